@@ -149,6 +149,11 @@ pub enum Doubt {
     Unproven,
     #[error("it is stored, but may not be visible yet: {0}")]
     Unsettled(Refusal),
+    /// The servers were not shown to hold this snapshot as it was when a provisional write was stored.
+    #[error(
+        "the library may have lost snapshot {0}, as by going back to a backup; keep your copies, and tell the tenant"
+    )]
+    OtherHistory(u64),
     #[error("this client has been disconnected")]
     Disconnected,
 }

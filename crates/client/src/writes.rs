@@ -78,6 +78,9 @@ impl Client {
     }
 
     /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
+    ///
+    /// If the library has lost a provisional write of this client or its clones, this and every later call ends in
+    /// [`Doubt::OtherHistory`].
     pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
         let newest = self.newest.clone();
         let settled = self.ask(|network| async move { network.settle(snapshot, &newest).await }).await;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_client::{Error, Options};
+use lanternfold_client::{Client, Doubt, Error, Options};
 use lanternfold_protocol::Peer;
-use lanternfold_protocol::catalog::{Commit, Manifest};
+use lanternfold_protocol::catalog::{Commit, Manifest, TERMS_KEPT};
 use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Stage, State};
 use lanternfold_protocol::trust::{Role, Roster};
 use lanternfold_server::store::File;
@@ -307,6 +307,78 @@ fn notice_an_old_fork(role: Role) {
     let mut violations = run(0, || Shape { replicas: 1, ..shape() }, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
+}
+
+/// Tells a story in which the library goes back to a backup. That loses writes, so only the story's own assertions count.
+fn with_a_rollback(story: impl AsyncFnOnce(&Load)) {
+    let mut violations = run(0, || Shape { replicas: 1, settling_ms: 1000, ..shape() }, story).violations;
+    violations.retain(|violation| violation.starts_with("Panic"));
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+/// Takes a backup, does `what`, and goes back to the backup.
+async fn lose<T>(load: &Load, what: impl Future<Output = T>) -> T {
+    sleep(SECOND).await;
+    let library = &load.library;
+    let nodes = [library.cells().concat(), vec![library.machine("librarian-0")]].concat();
+    let copies: Vec<_> = nodes.iter().map(|node| node.drive.files()).collect();
+    let register = library.register.lock().value;
+    let outcome = what.await;
+    nodes.iter().for_each(|node| inject(library, node, MachineFault::Kill));
+    sleep(10 * SECOND).await;
+    library.register.lock().value = register;
+    for (node, copy) in nodes.iter().zip(copies) {
+        node.drive.replace(copy);
+        restore(library, node);
+    }
+    sleep(10 * SECOND).await;
+    outcome
+}
+
+#[test]
+fn provisional_writes_that_the_library_has_lost_are_not_settled_and_those_that_it_has_kept_are() {
+    settle_after_a_rollback(4);
+}
+
+#[test]
+fn so_it_is_when_their_manifests_are_long_gone() {
+    settle_after_a_rollback(800);
+}
+
+fn settle_after_a_rollback(writes_since: u32) {
+    with_a_rollback(async move |load: &Load| {
+        let [kept, lost, goes_on] = [(); 3].map(|()| load.person(Role::Writer).client.provisional());
+        let put = async |writer: &Client| writer.put(load.name(0), vec![7]).await.unwrap().snapshot;
+        sleep(SECOND).await;
+        let kept_at = put(&kept).await;
+        let (lost_at, _) = lose(load, async { (put(&lost).await, put(&goes_on).await) }).await;
+        let mut last = 0;
+        for _ in 0..writes_since {
+            last = put(&goes_on).await;
+            sleep(SECOND / 4).await;
+        }
+        kept.settle(kept_at).await.unwrap();
+        for (writer, snapshot) in [(&lost, lost_at), (&lost, lost_at), (&goes_on, last)] {
+            let settled = writer.settle(snapshot).await;
+            assert!(matches!(settled, Err(Error::UnknownOutcome(Doubt::OtherHistory(_)))), "{settled:?}");
+        }
+    });
+}
+
+#[test]
+fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
+    crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
+        let (librarian, mut last) = (library.machine("librarian-0"), 0);
+        for at in 0..TERMS_KEPT + 2 {
+            last = writer.put(format!("imported-{at}").parse().unwrap(), "Granted.").await.unwrap().snapshot;
+            inject(library, &librarian, MachineFault::Kill);
+            sleep(SECOND).await;
+            restore(library, &librarian);
+            sleep(5 * SECOND).await;
+        }
+        writer.settle(last).await.unwrap();
+    });
 }
 
 /// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.

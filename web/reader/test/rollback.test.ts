@@ -140,3 +140,30 @@ test("nor does a device of either reader that has only written, once a checkpoin
   }
   assert.deepEqual(outcomes, ["fork", "fork", "fork", "read"]);
 });
+
+test("provisional writes that the library has lost are not settled, and those that it has kept are", async () => {
+  await goBack();
+  const later = join(library.dir, "the backup before the settling");
+  const put = async (writer: typeof kept) => (await writer.put("ruling", noise(10), { provisional: true })).snapshot;
+  const [kept, lost, goesOn] = [await device("early"), await device("late"), await device("goes on")];
+  const keptAt = await put(kept);
+  await library.pause();
+  cpSync(library.home, later, { recursive: true });
+  assert.ok(await library.resume());
+  const lostAt = await put(lost);
+  await put(goesOn);
+
+  // With the readers left open.
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(later, library.home, { recursive: true });
+  assert.ok(await library.resume());
+  let last = 0;
+  for (let at = 0; at < 4; at++) last = await put(goesOn);
+  const told = (error: any) => (/may have lost/.test(error.message) ? error.kind : error.message);
+  const settle = (writer: typeof kept, snapshot: number) => writer.settle(snapshot).then(() => "settled", told);
+  assert.deepEqual(
+    [await settle(kept, keptAt), await settle(lost, lostAt), await settle(lost, lostAt), await settle(goesOn, last)],
+    ["settled", "unknown-outcome", "unknown-outcome", "unknown-outcome"],
+  );
+});

@@ -27,6 +27,7 @@ mod retrieval;
 mod roster;
 mod route;
 mod status;
+mod unsettled;
 mod upkeep;
 mod writer;
 

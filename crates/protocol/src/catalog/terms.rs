@@ -50,6 +50,11 @@ impl Sighting {
         Some(Self { number: commit.number, term: commit.term_of(commit.number)? })
     }
 
+    /// Whether `commit` is this snapshot, or shows that it comes after it.
+    pub fn is_held_by(&self, commit: &Commit) -> bool {
+        commit.number >= self.number && commit.term_of(self.number) == Some(self.term)
+    }
+
     /// Fails if `commit` has a snapshot of this number in its history, and lists another term for it.
     pub fn check(&self, commit: &Commit) -> Result<(), Fork> {
         let is_rival = commit.number >= self.number && commit.term_of(self.number).is_some_and(|it| it != self.term);

@@ -28,9 +28,10 @@ const CONTRADICTED = "contradicted";
 /** The newest snapshot whose manifest the device has taken, and its term. */
 const TERM = "term";
 const Sighting = struct({ number: uint, term: Term });
+export type Sighting = Of<typeof Sighting>;
 
 /** All that descend from a snapshot say the same of it, or nothing. */
-const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
+export const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
 
 export class NewestHead {
   readonly #store: Store;
@@ -39,7 +40,7 @@ export class NewestHead {
   /** The last heads that were found in the store. Another tab may have stored one that our catalog has not reached. */
   #found: SnapshotId[] = [];
   /** Of the newest manifest that this tab has taken. Another may have stored a later one. */
-  #seen?: Of<typeof Sighting>;
+  #seen?: Sighting;
 
   constructor(store: Store) {
     this.#store = store;

@@ -4,10 +4,12 @@ import { type Manifest, openChain } from "../catalog/manifest.ts";
 import { WRITER_CALL_LIMIT_MS, WRITER_SHORT_PATIENCE_MS } from "../limits.ts";
 import { type Bytes, check, equal, hex, sha256 } from "../protocol/bytes.ts";
 import { GetManifests, GetProof, type Head, type SnapshotId } from "../protocol/messages.ts";
+import { forked } from "../protocol/refusal.ts";
 import { verifyAttestations, vouchesFor } from "../protocol/roster.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
+import { type Sighting, termOf } from "./newest.ts";
 import { scoped, unlessRefused } from "./waiting.ts";
 
 /** It need not be fresh, since the id of the write is. */
@@ -16,10 +18,21 @@ const CHALLENGE = new Uint8Array(32);
 /** A snapshot's manifest, and the head that leads to it. */
 export type Proven = { manifest: Manifest; head: Head };
 
+/** Whether `manifest` is that snapshot's, or shows that it comes after it. */
+function holds(manifest: Manifest, { number, term }: Sighting): boolean {
+  const listed = termOf(manifest, number);
+  return manifest.number >= number && listed?.first === term.first && listed.author === term.author;
+}
+
 export class Proofs {
   readonly #membership: Membership;
   /** The last proof that was asked for, which the writes of one commit share. */
   #last?: { claim: string; proven: Promise<Proven | undefined> };
+  /**
+   * The commits of provisional writes. Each stands for those that it comes after, so there is usually one. One that the
+   * library has lost stays for good.
+   */
+  #unsettled: readonly Sighting[] = [];
 
   constructor(membership: Membership) {
     this.#membership = membership;
@@ -36,6 +49,31 @@ export class Proofs {
     const isListed = proven?.manifest.writes.some((write) => equal(write.id, listed) && write.existed === existed);
     if (!isListed && this.#last === proof) this.#last = undefined;
     return isListed ? proven : undefined;
+  }
+
+  get unsettled(): readonly Sighting[] {
+    return this.#unsettled;
+  }
+
+  noteUnsettled(manifest: Manifest) {
+    const [{ number }, term] = [manifest, termOf(manifest, manifest.number)];
+    if (term) this.#unsettled = [...this.#unsettled.filter((earlier) => !holds(manifest, earlier)), { number, term }];
+  }
+
+  /** A history that holds all of `proven` has been settled up to `snapshot`. */
+  noteSettled(proven: readonly Sighting[], snapshot: number) {
+    this.#unsettled = this.#unsettled.filter((commit) => commit.number > snapshot || !proven.includes(commit));
+  }
+
+  /** Throws unless the servers' newest manifest, which is about `head`, comes after all of `commits`. */
+  async confirmHeld(librarian: Front, head: Head, commits: readonly Sighting[], signal: AbortSignal) {
+    if (commits.length === 0) return;
+    // The next quorum may lack a head that is still being published.
+    const { pin, firstPage } = await this.#proof(librarian, Math.max(1, head.id.number - 1), signal);
+    check(firstPage.length > 0);
+    const [newest] = await openChain(pin.head.id, firstPage.slice(0, 1));
+    const lost = commits.find((commit) => !holds(newest, commit));
+    if (lost) throw forked(lost.number);
   }
 
   /** Throws unless `librarian` can show that the servers have settled this snapshot. Returns their head. */
