@@ -265,11 +265,17 @@ fn undo(
     let is_true = |one: &Logged| one.write.existed && !is_stray_text(one);
     let text = latest.iter().rfind(|one| one.is_text && is_true(one));
     let first = text.filter(|_| !is_true(first)).unwrap_or(first);
+    // A purge of an empty name still erases what was displaced before, back to the purge before it.
+    let before_first = history.iter().rev().filter(|one| one.number < first.number);
+    let had_versions = before_first.take_while(|one| one.write.action != Action::Purge).any(|one| one.write.existed);
+    let has_erased = had_versions && latest.iter().any(|one| one.write.action == Action::Purge);
+    let is_empty = matches!(last.write.action, Action::Delete | Action::Restore(None) | Action::Purge);
     match (is_true(first), first.is_kept) {
         (true, false) => Undo::NotKept,
         // Even if the name is empty again: what was deleted last may have been somebody's upload.
         _ if first.number < last_lost => Undo::Untold(first.number),
-        (false, _) if matches!(last.write.action, Action::Delete | Action::Restore(None)) => Undo::Done,
+        (false, _) if is_empty && has_erased => Undo::NotKept,
+        (false, _) if is_empty => Undo::Done,
         (true, true) => Undo::Restore(Some(first.number)),
         (false, _) => Undo::Restore(None),
     }

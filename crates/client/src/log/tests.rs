@@ -10,7 +10,8 @@ fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
 }
 
 /// A word for each write to one name: the writer's letter, and then `+` for a new document, `=` for a replacement, `-` for
-/// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge.
+/// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge, which is `0` if
+/// the name was empty.
 /// A closing `?` says that its version is no longer kept. A word that begins with `.` is a write to the name of its text,
 /// and one that ends with `*` displaces a text.
 pub(crate) fn log_of(words: &str) -> Log {
@@ -22,6 +23,7 @@ pub(crate) fn log_of(words: &str) -> Log {
             "-" => (Action::Delete, true),
             "~" => (Action::Describe, true),
             "<" => (Action::Restore(word[2..].parse().ok()), true),
+            "0" => (Action::Purge, false),
             _ => (Action::Purge, true),
         };
         let is_kept = existed && !word.ends_with(['?', '!']);
@@ -62,6 +64,26 @@ fn undoing_a_thief_goes_back_to_the_last_that_anyone_else_wrote() {
     ] {
         let log = log_of(words);
         let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(since)));
+        assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
+    }
+}
+
+#[test]
+fn undoing_a_thiefs_purge_ends_and_says_whether_versions_were_erased() {
+    for (words, expected) in [
+        ("h+ h-? t0", Undo::NotKept),
+        ("h+ h-? t0 t0", Undo::NotKept),
+        ("h+ h-? t+ t!", Undo::NotKept),
+        ("h+ h-? t0 t+", Undo::Restore(None)),
+        ("h+ h-? t0 t+ a<", Undo::NotKept),
+        ("h+ t!", Undo::NotKept),
+        ("t0", Undo::Done),
+        ("t+ t=? t!", Undo::Done),
+        ("h+ a! t0", Undo::Done),
+        ("h+ h-? t0 a0", Undo::Done),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
         assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
     }
 }
