@@ -9,19 +9,20 @@ use futures::future::join_all;
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::newest_held;
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, Commit, Head, Manifest, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role, Roster};
+use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::late_heads::{status, tell};
 use crate::load::Load;
-use crate::machine::Step;
+use crate::machine::{Machine, Step};
 use crate::regressions::holds;
+use crate::run::run;
 use crate::shape::Shape;
 use crate::{dice, long};
 
@@ -300,4 +301,35 @@ fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be
         let (_, receipt) = tokio::join!(biased; early.put(load.name(0), vec![7]), retire);
         receipt.expect("every server of the roster is up");
     });
+}
+
+/// The tenant goes back to servers that a thief has retired. The thief's hear of that first, and let them in again.
+#[test]
+fn a_retired_server_takes_no_later_snapshot_from_those_that_replaced_it() {
+    let story = async |load: &Load| {
+        sleep(SECOND).await;
+        let (library, cells, both) = (&load.library, load.library.cells(), load.library.roster());
+        let mut roster = Roster { version: 2, ..Roster::clone(&both) };
+        roster.cells.remove(0);
+        publish(library, roster).await;
+        sleep(5 * SECOND).await;
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        let before: Vec<_> = cells[0].iter().map(|server| status(server).head).collect();
+
+        let (signed, network) =
+            (library.issue(Roster { version: 3, ..Roster::clone(&both) }), library.network_of(Role::Admin).1);
+        let offer = async |server: &Arc<Machine>| {
+            Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await
+        };
+        join_all(cells[1].iter().map(offer)).await;
+        for _ in 0..500 {
+            sleep(SECOND / 100).await;
+            for (Status { roster, head, .. }, before) in cells[0].iter().map(|server| status(server)).zip(&before) {
+                assert!(roster == 3 || head == *before, "a retired server took a head whose pieces it cannot fetch");
+            }
+        }
+    };
+    let mut violations = run(0, || Shape { replicas: 2, librarians: 1, ..Shape::small() }, story).violations;
+    violations.retain(|violation| violation.starts_with("Panic"));
+    assert!(violations.is_empty(), "{violations:#?}");
 }
