@@ -1,10 +1,7 @@
 """The episodes: stories of faults, each with its details drawn by lot."""
-import fcntl
-import os
 import random
 import shutil
 import signal
-import threading
 
 from clients import Command, run_until
 from common import INF, PATIENCE, PROGRAM, note, now, run, sleep, together
@@ -334,33 +331,25 @@ class Episodes:
         if library.etcd:
             return self.librarians()
         load.resting, load.rest_from = ("writers",), now()
-        sleep(3)
+        sleep(4)
         spoiled = self._some(17)
-        held = self._some(7, spoiled)
         staged = lambda: {file.name for file in spoiled[0].data.glob("manifest-*")}
-        # Seven servers are held for a moment, only so that the register's lock is taken at that step.
-        before, deadline = staged(), now() + 1
-        library.fail([(node, "pause") for node in held])
-        writer = threading.Thread(target=load.put, args=[load.commands[0], load.names[0], load.lots.randint(16, 2000)], daemon=True)
-        writer.start()
-        while not staged() - before and now() < deadline:
-            sleep(0.005)
         spans = [note(trouble=1, role="librarian", index=n.index, kind="register away", may=[now(), INF]) for n in library.librarians]
-        lock = os.open(library.librarians[0].data, os.O_RDONLY)
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        # It can still be read, so the commit is staged and only its swap fails.
+        register, before = library.librarians[0].data, staged()
+        run("mount", "--bind", register, register, check=True)
+        run("mount", "-o", "remount,ro,bind", register, check=True)
+        load.put(load.commands[0], load.names[0], load.lots.randint(16, 2000))
         note(at=now(), staged=sorted(staged() - before))
-        library.mend(held)
-        sleep(1)
         for node in spoiled:
             library.mend(library.fail([(node, "wipe")]))
             if not library.await_ready([node]):
                 break
         self.remade |= set(spoiled)
-        os.close(lock)
+        run("umount", "-l", register, check=True)
         library.await_ready(library.librarians)
         for span in spans:
             span["may"][1] = now()
-        writer.join()
         # For longer than servers keep a piece that has been replaced.
         sleep(10)
         self._all_read({"name": load.names[1]})
