@@ -21,4 +21,4 @@ The roll's six bytes cannot give two names that are gone, so this takes another 
 Refusing such searches would end all searching after a few hundred deletions, until an indexer runs. `known_bug_522_deletions_hide_no_other_document` is expected to fail.
 
 **An attempt that failed.** In a model of the roll with random keys, we also undid one deletion with one addition, where just one name fits. With 10,000 of each among 100,000 documents that brought back 11,900 of the 40,600 that deletions hid,
-but gave 1.4 documents another's number, on average over five runs, and 93 among a million. A wrong name is worse than a counted gap, so we left it out. The rule for one deletion has the same weakness: [bug 600](bug-600-a-search-names-the-wrong-document.md).
+but gave 1.4 documents another's number, on average over five runs, and 93 among a million. A wrong name is worse than a counted gap, so we left it out. The rule for one deletion had the same weakness. Since [bug 600](bug-600-a-search-names-the-wrong-document.md) it is not applied after hundreds of deletions and uploads, which hides more.

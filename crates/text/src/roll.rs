@@ -4,6 +4,9 @@
 //! Names are put into buckets by their keys, and numbered by bucket and then by key. The roll has each bucket's count
 //! and the XOR of its keys. That shows whether the bucket has changed since, and which names came, or which one went.
 //! The documents of a bucket with other changes are not found until the indexer has caught up, and are counted.
+//!
+//! Where two went and one came, the XOR seems to give one that went about once in 2,500 times. So once a bucket shows
+//! that this has happened to it, no other is believed to have lost just one.
 
 use itertools::Itertools;
 
@@ -85,24 +88,34 @@ impl Numbering {
 
 fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> (Vec<Option<u32>>, usize) {
     let (mut numbers, mut unnumbered) = (Vec::with_capacity(members.len()), 0);
+    let mut all = Vec::new();
     for (bucket, &[low, high, xor @ ..]) in (0..buckets).zip(roll.as_chunks::<BUCKET_BYTES>().0) {
         let (here, rest) = members.split_at(members.partition_point(|(key, _)| key % buckets == bucket));
-        let count = usize::from(u16::from_le_bytes([low, high]));
+        all.push((bucket, here, usize::from(u16::from_le_bytes([low, high])), u32::from_le_bytes(xor)));
+        members = rest;
+    }
+    let are_losses_single =
+        all.iter().all(|&(bucket, here, count, xor)| here.len() + 1 != count || odd(here, xor) % buckets == bucket);
+    for (_, here, count, xor) in all {
         let end = most.min(numbers.len() + count);
-        let as_indexed = as_indexed(here, count, u32::from_le_bytes(xor), |key| key % buckets == bucket);
+        let as_indexed = as_indexed(here, count, xor, are_losses_single);
         if as_indexed.is_none() && count > 1 {
             unnumbered += count.min(here.iter().filter(|(_, at)| at.is_some()).count());
         }
         numbers.extend(as_indexed.into_iter().flatten().map(|(_, at)| at));
         numbers.resize(end, None);
-        members = rest;
     }
     (numbers, unnumbered)
 }
 
+/// The XOR of the keys that have come or gone.
+fn odd(now: &[Member], xor: u32) -> u32 {
+    now.iter().fold(xor, |xor, (key, _)| xor ^ key)
+}
+
 /// What a bucket held when the roll was made, if that can be told from what it holds now.
-fn as_indexed(now: &[Member], count: usize, xor: u32, belongs: impl Fn(u32) -> bool) -> Option<Vec<Member>> {
-    let odd = now.iter().fold(xor, |xor, (key, _)| xor ^ key);
+fn as_indexed(now: &[Member], count: usize, xor: u32, are_losses_single: bool) -> Option<Vec<Member>> {
+    let odd = odd(now, xor);
     let mut then = now.to_vec();
     if now.len() == count && odd == 0 {
         // Nothing has changed.
@@ -112,7 +125,7 @@ fn as_indexed(now: &[Member], count: usize, xor: u32, belongs: impl Fn(u32) -> b
         for at in only_set(now, now.len() - count, odd)?.into_iter().rev() {
             then.remove(at);
         }
-    } else if now.len() + 1 == count && belongs(odd) && now.iter().all(|&(key, _)| key != odd) {
+    } else if now.len() + 1 == count && are_losses_single && now.iter().all(|&(key, _)| key != odd) {
         then.insert(now.partition_point(|&(key, _)| key < odd), (odd, None));
     } else {
         return None;
@@ -156,8 +169,7 @@ mod tests {
 
     /// Of 100,000 indexed documents a tenth go, and as many others come.
     #[test]
-    #[should_panic(expected = "got the number of")]
-    fn known_bug_600_no_document_gets_the_number_of_another() {
+    fn no_document_gets_the_number_of_another() {
         let roll = Roll::new(1 << 16);
         for library in 0..40 {
             let names = Vec::from_iter((0..110_000).map(|number| format!("{library}/{number}")));
@@ -170,5 +182,32 @@ mod tests {
                 assert!(name_key(now) == name_key(then), "{now} got the number of {then}");
             }
         }
+    }
+
+    /// How many of the `listed` names get their numbers, and how many are said to have none.
+    fn numbered(indexed: &[String], listed: &[String]) -> (usize, usize) {
+        let (roll, mut indexed) = (Roll::new(1 << 16), indexed.to_vec());
+        let block = roll.call(&mut indexed, String::as_str);
+        let header = Header { buckets: roll.buckets, ..Header::default() };
+        let Numbering([main, _], unnumbered) = Numbering::new(&header, &block, listed.iter().map(String::as_str));
+        let pairs = main.iter().zip(&indexed).filter_map(|(at, then)| Some((&listed[(*at)? as usize], then)));
+        (pairs.inspect(|(now, then)| assert!(now == then, "{now} got the number of {then}")).count(), unnumbered)
+    }
+
+    #[test]
+    fn everyday_deletions_hide_nothing_and_what_many_hide_is_counted() {
+        let names = Vec::from_iter((0..110_000).map(|number| format!("case {number}")));
+        for (gone, new) in [(1, 0), (1, 100), (20, 20)] {
+            assert_eq!(numbered(&names[..100_000], &names[gone..100_000 + new]), (100_000 - gone, 0));
+        }
+        // The TypeScript reader must give the same.
+        assert_eq!(numbered(&names[..100_000], &names[10_000..]), (34_858, 59_717));
+    }
+
+    /// These two names have one key.
+    #[test]
+    #[should_panic(expected = "got the number of")]
+    fn known_bug_600_a_new_name_does_not_get_the_number_of_a_deleted_one_with_its_key() {
+        numbered(&["costarring".into()], &["liquid".into()]);
     }
 }

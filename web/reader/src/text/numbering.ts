@@ -46,6 +46,9 @@ export function numbering(header: Header, roll: Bytes, keys: Uint32Array): Numbe
   );
   const claimed = counts.reduce((sum, count) => sum + count, 0);
   const ofMain = new Int32Array(Math.min(claimed, 2 * keys.length + MOST_VANISHED)).fill(GONE);
+  /** Buckets that seem to have lost one name. None is believed if another has lost several and gained some. */
+  const short: { at: number; count: number; listed: number }[] = [];
+  let areLossesSingle = true;
   for (let bucket = 0, at = 0; bucket < inRoll && at + counts[bucket] <= ofMain.length; at += counts[bucket++]) {
     const [here, xor] = [sorted.subarray(starts[bucket], starts[bucket + 1]), readU32(roll, BUCKET_BYTES * bucket + 2)];
     const isIntact =
@@ -60,6 +63,13 @@ export function numbering(header: Header, roll: Bytes, keys: Uint32Array): Numbe
     const then = asIndexed(now.sort(byKey), counts[bucket], xor, belongs);
     if (!then && counts[bucket] > 1) unnumbered += Math.min(counts[bucket], here.length);
     ofMain.set(then?.map(({ position }) => position) ?? [], at);
+    if (now.length + 1 !== counts[bucket]) continue;
+    areLossesSingle &&= belongs(oddOf(now, xor));
+    if (then) short.push({ at, count: counts[bucket], listed: here.length });
+  }
+  for (const { at, count, listed } of areLossesSingle ? [] : short) {
+    ofMain.fill(GONE, at, at + count);
+    unnumbered += listed;
   }
 
   // Names that share a key are told apart by their order, so only while none of them has come or gone.
@@ -71,6 +81,9 @@ export function numbering(header: Header, roll: Bytes, keys: Uint32Array): Numbe
 }
 
 const byKey = (one: Member, other: Member) => one.key - other.key;
+
+/** The XOR of the keys that have come or gone. */
+const oddOf = (now: Member[], xor: number) => now.reduce((odd, { key }) => odd ^ key, xor) >>> 0;
 
 /** Sorts positions by bucket and then by key, with no object for each, and notes in `starts` where each bucket begins. */
 function byBucket(positions: Int32Array, keys: Uint32Array, starts: Int32Array): Int32Array {
@@ -98,7 +111,7 @@ function byBucket(positions: Int32Array, keys: Uint32Array, starts: Int32Array):
 
 /** What a bucket held when the roll was made, if that can be told from what it holds now. */
 function asIndexed(now: Member[], count: number, xor: number, belongs: (key: number) => boolean): Member[] | undefined {
-  const odd = now.reduce((odd, { key }) => odd ^ key, xor) >>> 0;
+  const odd = oddOf(now, xor);
   if (now.length === count && odd === 0) return now;
   if (now.length >= 2 * count) return onlySet(now, count, xor)?.map((at) => now[at]);
   if (now.length > count) {
