@@ -7,6 +7,7 @@ mod written;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
@@ -14,6 +15,7 @@ use lanternfold_protocol::catalog::{
     Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, Loss, NameTag,
     Piece, Shelf, Splice, Volume,
 };
+use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
@@ -32,12 +34,14 @@ const VOLUMES_IN_A_COMMIT: usize = 4;
 /// Keeps its manifest short.
 const DROPPED_IN_A_COMMIT: usize = 1024;
 const CACHE_BYTES: usize = 64 << 20;
+/// A librarian that runs looks at the age with every commit or chore. Of a longer gap, such as a pause, only this counts.
+const LONGEST_GAP: Duration = CHORE_PAUSE.saturating_mul(10);
 
 pub struct Archivist {
     pub calendar: Calendar,
     /// The library's age at some moment since which all commits were ours, and none was refused. Counting from there,
     /// we can only fall behind the true age, so a version is never dropped early.
-    anchor: Option<(u64, Instant)>,
+    anchor: Option<(Duration, Instant)>,
     /// The items of volumes written or read lately, by first root.
     cache: Mutex<Recent<Digest, Arc<[Item]>>>,
 }
@@ -76,7 +80,7 @@ impl Archivist {
     /// Takes in a commit, which has dropped the pieces with these roots.
     pub fn note(&mut self, commit: &Commit, is_ours: bool, dropped: &BTreeSet<Digest>) {
         if !is_ours || self.anchor.is_none() {
-            self.anchor = Some((commit.archive.age_ms, Instant::now()));
+            self.anchor = Some((Duration::from_millis(commit.archive.age_ms), Instant::now()));
         }
         self.cache.lock().retain(|root, _| !dropped.contains(root));
     }
@@ -177,8 +181,11 @@ impl Archivist {
 
     /// The library's age now.
     fn age_ms(&mut self, archive: &Archive) -> u64 {
-        let (age_ms, at) = *self.anchor.get_or_insert((archive.age_ms, Instant::now()));
-        age_ms.saturating_add(at.elapsed().as_millis() as u64)
+        let now = Instant::now();
+        let (age, at) = self.anchor.unwrap_or((Duration::from_millis(archive.age_ms), now));
+        let age = age.saturating_add(LONGEST_GAP.min(now - at));
+        self.anchor = Some((age, now));
+        u64::try_from(age.as_millis()).unwrap_or(u64::MAX)
     }
 
     /// A volume's items, without those that are purged.

@@ -234,6 +234,23 @@ fn a_version_lasts_its_time_and_no_longer_though_librarians_keep_restarting_with
 }
 
 #[test]
+fn a_version_is_not_used_up_while_the_librarians_are_paused() {
+    holds(Shape { keeping: Keeping { seconds: 40, ..Keeping::default() }, ..Shape::small() }, async |load| {
+        let (library, admin, writer) = (&load.library, load.person(Role::Admin), load.person(Role::Writer));
+        load.write(&writer, load.name(0), false).await;
+        let librarians = library.machines_of(&library.roster().librarians);
+        librarians.iter().for_each(|librarian| inject(library, librarian, MachineFault::Pause));
+        sleep(Duration::from_secs(60)).await;
+        librarians.iter().for_each(|librarian| restore(library, librarian));
+        sleep(Duration::from_secs(10)).await;
+        assert!(log_of(&admin).await.entries[0].is_kept, "the pause was counted");
+        sleep(Duration::from_secs(45)).await;
+        assert!(!log_of(&admin).await.entries[0].is_kept, "it never expired");
+        ending::heal(load).await;
+    });
+}
+
+#[test]
 fn a_purge_of_many_versions_is_finished_by_the_next_librarian_and_reaches_a_server_that_was_down() {
     holds(Shape::small(), async |load| {
         let (library, admin, writer) = (&load.library, load.person(Role::Admin), load.person(Role::Writer));
