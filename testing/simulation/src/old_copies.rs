@@ -381,6 +381,23 @@ fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
     });
 }
 
+#[test]
+fn a_device_without_a_folder_notices_that_what_it_has_only_written_or_listed_is_lost() {
+    with_a_rollback(async |load: &Load| {
+        let [writer, lister, other] = [Role::Writer, Role::Reader, Role::Writer].map(|role| load.person(role).client);
+        let correct = async {
+            writer.put(load.name(0), vec![7]).await.unwrap();
+            lister.refresh_listing().await.unwrap();
+        };
+        lose(load, correct).await;
+        for turn in 0..4 {
+            other.put(load.name(1), vec![turn]).await.unwrap();
+        }
+        let is_told = async |device: Client| matches!(device.get(&load.name(0)).await, Err(Error::Verification(_)));
+        assert_eq!([is_told(writer).await, is_told(lister).await], [true; 2]);
+    });
+}
+
 /// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.
 async fn go_back_to_before_a_replica(load: &Load) {
     let (library, first) = (&load.library, &load.library.cells()[0]);

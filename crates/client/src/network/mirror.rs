@@ -163,6 +163,7 @@ impl<P: ReadersPart> Mirror<P> {
         let lineage = self.lineage.clone();
         offload(move || {
             state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests))?;
+            lineage.check(&update.manifests)?;
             update.manifests.last().map_or(Ok(()), |newest| lineage.follow(newest))?;
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
@@ -369,6 +370,22 @@ mod tests {
             assert_eq!(mirror.id(), Some(source.chain[reached].id()));
             let restarted = Mirror { state: Some(open()), ..new_mirror() };
             assert_eq!(restarted.advance(&source, source.chain[9].id(), patience()).await, outcome);
+        }
+    }
+
+    /// These manifests have no terms, so only the hashes can tell.
+    #[tokio::test]
+    async fn without_a_folder_a_longer_history_must_lead_through_what_the_process_has_written_or_listed() {
+        let source = twenty_commits(Duration::ZERO);
+        let (parent, names) = (source.chain[4].id().manifest, vec![(Name::new("rival").unwrap(), None)]);
+        let rival = Manifest::new(Commit { number: 6, parent, names, ..Commit::default() });
+        for (taken, outcome) in [(&*source.chain[5], Ok(())), (&rival, Err(Refusal::Fork(6)))] {
+            let mirror = new_mirror();
+            mirror.lineage.follow(taken).unwrap();
+            mirror.lineage.follow(&source.chain[7]).unwrap();
+            assert_eq!(mirror.advance(&source, source.chain[9].id(), patience()).await, outcome);
+            mirror.lineage.forget();
+            mirror.advance(&source, source.chain[9].id(), patience()).await.unwrap();
         }
     }
 
