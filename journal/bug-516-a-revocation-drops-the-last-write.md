@@ -13,6 +13,8 @@
 **Fix.** `Server::write_head` in `catch_up.rs` already stored what `held` gives. It now also keeps that in memory. With that, both of the tester's cases endorsed snapshot 3.
 Such a cell is still `blocked` until the librarian is revoked, which is right: it has been shown that acknowledged writes are missing.
 
+**What the fix broke at first.** A new server that had all the manifests, and no catalog yet, no longer counted as new, so writes waited for it. Two tests in `replicas.rs` showed that. Being new is now noted apart.
+
 **Test.** `revocation::a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_they_cannot_follow`, in the simulation, fails without the fix.
 
 **Cost.** None.

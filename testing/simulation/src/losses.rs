@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lanternfold_client::{Cause, Change, Class, Client, Error, Name, Since, Testing, Undo};
 use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::WriteId;
-use lanternfold_protocol::messages::{State, Status};
+use lanternfold_protocol::messages::{GetPiece, State, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
@@ -126,6 +126,23 @@ fn a_running_server_that_loses_its_files_writes_its_head_back_first() {
         sleep(20 * SECOND).await;
         server.drive.replace(Default::default());
         while server.drive.files().is_empty() {
+            sleep(SECOND / 1000).await;
+        }
+        assert!(server.drive.files().keys().any(|name| matches!(File::parse(name), Some(File::Head(_)))));
+    });
+}
+
+#[test]
+fn a_running_server_that_loses_its_files_writes_its_head_back_before_a_volume() {
+    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let server = &load.library.cells()[0][0];
+        load.person(Role::Writer).client.put(load.name(0), vec![1; 50]).await.unwrap();
+        let File::Volume(root) = last_written(load).1[0] else { unreachable!() };
+        sleep(22 * SECOND).await;
+        server.drive.replace(Default::default());
+        let service = server.state.lock().service.clone().unwrap();
+        service.handle(GetPiece { root, share: 0 }.into()).await.unwrap_err();
+        while !server.drive.files().contains_key(&File::Volume(root).to_string()) {
             sleep(SECOND / 1000).await;
         }
         assert!(server.drive.files().keys().any(|name| matches!(File::parse(name), Some(File::Head(_)))));
