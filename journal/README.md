@@ -264,7 +264,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 380 | [A build of the tests copied a folder that Cargo was changing](bug-380-a-build-copied-a-changing-folder.md) | Fixed |
 | 400 | [A search of the text missed documents that had the quoted phrase](bug-400-a-quoted-phrase-was-missed.md) | **Partly fixed** |
 | 401 | [The pages of a search of the text skipped and repeated documents](bug-401-pages-of-a-text-search-skipped.md) | Fixed |
-| 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | **Partly fixed** |
+| 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | Fixed |
 | 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
 | 420 | [Beside a folder's upload, stored writes ended with an unknown outcome](bug-420-checkpoints-outran-settling.md) | Fixed |
 | 421 | [A slice that came back from old copies gave replaced bytes, and an old catalog](bug-421-a-slice-from-old-copies.md) | Fixed |
@@ -304,11 +304,11 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 490 | [The test of torn writes sometimes tore nothing that was needed](bug-490-torn-writes-that-harmed-nothing.md) | Fixed |
 | 491 | [A write is left in doubt after more than 5 s, if an outage begins just after its receipt](bug-491-a-late-doubt-after-a-receipt.md) | **Open** |
 | 492 | [A new address of the sign-in provider let revoked people back in](bug-492-a-new-issuer-undid-revocations.md) | Fixed |
-| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bug-493-a-fork-behind-the-oldest-manifest.md) | **Open** |
+| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bug-493-a-fork-behind-the-oldest-manifest.md) | ?? |
 | 494 | [A hostile server can make a new device without a relay miss its deadline](bug-494-a-hostile-server-holds-up-a-newcomer.md) | **Open** |
 | 495 | [A relay that has just resumed answers for a second in an outage](bug-495-a-resumed-relay-reads-through-an-outage.md) | **Open** |
 | 496 | [A test waited for ever for a node that had ended](bug-496-a-test-waited-for-a-node-that-had-ended.md) | Fixed |
-| 497 | [A write was refused just after going back to servers that a thief had retired](bug-497-a-write-refused-after-going-back.md) | **Open** |
+| 497 | [A write was refused just after going back to servers that a thief had retired](bug-497-a-write-refused-after-going-back.md) | Fixed |
 | 500 | [`restore NAME` brought back an older version in place of a lost one](bug-500-restore-passed-over-a-lost-version.md) | Fixed |
 | 501 | [A mistyped address of the only librarian was published](bug-501-a-mistyped-librarian.md) | Fixed |
 | 502 | [Repeating a finished `publish` failed once the retired cell was off](bug-502-a-finished-retirement-could-not-be-repeated.md) | Fixed |
@@ -325,7 +325,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 513 | [`--accept-losses` did not retire a lost cell of which 21 to 23 servers ran](bug-513-a-lost-cell-with-21-servers.md) | Fixed |
 | 514 | [Revoking a librarian endorsed copies that were older than the replica](bug-514-endorsing-copies-from-before-a-replica.md) | Fixed |
 | 515 | [A second `restore --writer` left a long PDF's text deleted](bug-515-a-deleted-text-behind-a-forged-one.md) | Fixed |
-| 516 | [Revoking a librarian drops the last acknowledged write, if the cell started under a head that it cannot follow](bug-516-a-revocation-drops-the-last-write.md) | **Open** |
+| 516 | [Revoking a librarian drops the last acknowledged write, if the cell started under a head that it cannot follow](bug-516-a-revocation-drops-the-last-write.md) | Fixed |
 | 520 | [`get -o` replaced a link, and made a private file readable by all](bug-520-get-replaced-a-link.md) | Fixed |
 | 521 | [A PDF that is scanned in part was not listed by `is:scan`](bug-521-a-partly-scanned-pdf-was-not-listed.md) | Fixed |
 | 522 | [An import made a search of the text miss older documents](bug-522-an-import-hid-indexed-documents.md) | **Partly fixed** |
@@ -340,16 +340,32 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 544 | [Volumes that could not be read for a moment were never read again](bug-544-volumes-were-not-read-again.md) | Fixed |
 | 545 | [A server stayed `blocked` long after it could remove files again](bug-545-blocked-after-a-failed-removal.md) | Fixed |
 | 546 | [After servers restart, a query can reach a deleted document for 8 s more](bug-546-a-restart-reopens-a-deleted-document.md) | **Open** |
-| 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | **Open** |
+| 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | Fixed |
 | 548 | [`status` never learned of a roster that replaced the first server](bug-548-status-missed-a-roster.md) | Fixed |
 | 560 | [After a rollback, a list of lost documents passed for the newest](bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
 | 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | **Partly fixed** |
-| 562 | [`put` was left in doubt when librarians restarted in turn](bug-562-settling-asked-each-librarian-once.md) | **Partly fixed** |
-| 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | **Open** |
+| 562 | [`put` was left in doubt when librarians restarted in turn](bug-562-settling-asked-each-librarian-once.md) | Fixed |
+| 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | Fixed |
 | 580 | [`--since` took a time in another zone for UTC](bug-580-a-zone-after-a-fraction.md) | Fixed |
 | 581 | [An import made anew a text that had been purged](bug-581-an-import-remade-a-purged-text.md) | Fixed |
 | 583 | [A second upgrade by the guide put its copy inside the first one](bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
-| 584 | [An export in an earlier format unties the text of a long PDF whose name is no path](bug-584-an-old-export-unties-a-text.md) | **Open** |
+| 584 | [An export in an earlier format unties the text of a long PDF whose name is no path](bug-584-an-old-export-unties-a-text.md) | Fixed |
+| 600 | [After many deletions and uploads, a search of the text can name the wrong document](bug-600-a-search-names-the-wrong-document.md) | **Partly fixed** |
+| 601 | [Repeating an upgrade discarded the copies from before it](bug-601-a-repeated-upgrade-discarded-its-copies.md) | Fixed |
+| 620 | [The API's list ran ahead of the newest head that the device had seen](bug-620-a-list-ran-ahead-of-the-head.md) | Fixed |
+| 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bug-621-a-page-forgot-what-the-device-had-seen.md) | Fixed |
+| 622 | [The API searched a list from before what the device had read or written](bug-622-a-search-lacked-what-the-device-had-seen.md) | Fixed |
+| 630 | [`/ready` passed for a server with an empty disk](bug-630-ready-with-an-empty-disk.md) | Fixed |
+| 631 | [A server went on writing when its data folder was swapped under it](bug-631-a-folder-swapped-under-a-server.md) | Fixed |
+| 632 | [A server that had lost its files would not start while it was writing them back](bug-632-pieces-came-back-before-the-head.md) | Fixed |
+| 633 | [Messages changed, and the wire version did not](bug-633-messages-changed-under-one-version.md) | Fixed |
+| 634 | [A server that started on damaged volumes passed for whole](bug-634-damaged-volumes-passed-for-whole.md) | Fixed |
+| 635 | [Going back to retired servers could endorse the thief's snapshot, without its pieces](bug-635-going-back-took-the-thiefs-snapshot.md) | Fixed |
+| 636 | [The recorder's episode `late_commit` no longer kept the register away](bug-636-an-episode-that-held-nothing-up.md) | Fixed |
+| 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | Fixed |
+| 641 | [A client without a folder forgot what it had written](bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
+| 642 | [Undoing a thief's purge of a deleted name never ended](bug-642-undoing-a-purge-never-ended.md) | Fixed |
+| 650 | [A paused librarian used up the days for restoring](bug-650-a-pause-used-up-the-days.md) | Fixed |
 
 ## Words that the entries use
 
