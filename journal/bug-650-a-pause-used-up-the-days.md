@@ -7,9 +7,9 @@ It erased the version as soon as it resumed, though nobody could have restored i
 
 **The cause.** A librarian stopped counting the library's age only when a turn of its failed, and one that is paused takes no turns.
 
-**The fix.** It looks at the age with every commit, and every second when idle. Of the time between two looks, at most 10 s count.
+**The fix.** It looks at the age with every commit, and every second when idle. Of the time between two looks, at most 12 s count, which is as long as a writer waits.
 Such a gap is cut short and not left out, or a library whose commits were all slow would never erase anything.
 
 **Test.** `a_version_is_not_used_up_while_the_librarians_are_paused`, in the simulation, was seen to fail without the fix. It also checks that the version expires afterwards. The first case now passes on real processes.
 
-**Cost.** Each pause still uses up to 10 s. If a commit takes more than 10 s, versions are erased later by the excess. Commits are sized to be staged in 2 s. No format changes.
+**Cost.** Each pause still uses up to 12 s. If a commit takes longer than that, versions are erased later by the excess. Commits are sized to be staged in 2 s. No format changes.

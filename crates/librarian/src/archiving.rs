@@ -15,7 +15,7 @@ use lanternfold_protocol::catalog::{
     Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, Loss, NameTag,
     Piece, Shelf, Splice, Volume,
 };
-use lanternfold_protocol::timing::CHORE_PAUSE;
+use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
@@ -34,8 +34,6 @@ const VOLUMES_IN_A_COMMIT: usize = 4;
 /// Keeps its manifest short.
 const DROPPED_IN_A_COMMIT: usize = 1024;
 const CACHE_BYTES: usize = 64 << 20;
-/// A librarian that runs looks at the age with every commit or chore. Of a longer gap, such as a pause, only this counts.
-const LONGEST_GAP: Duration = CHORE_PAUSE.saturating_mul(10);
 
 pub struct Archivist {
     pub calendar: Calendar,
@@ -183,7 +181,8 @@ impl Archivist {
     fn age_ms(&mut self, archive: &Archive) -> u64 {
         let now = Instant::now();
         let (age, at) = self.anchor.unwrap_or((Duration::from_millis(archive.age_ms), now));
-        let age = age.saturating_add(LONGEST_GAP.min(now - at));
+        // We look at every commit or chore. A gap that no writer would wait out, such as a pause, is an outage from there on.
+        let age = age.saturating_add(WRITER_PATIENCE_IN_DOUBT.min(now - at));
         self.anchor = Some((age, now));
         u64::try_from(age.as_millis()).unwrap_or(u64::MAX)
     }
