@@ -1,6 +1,6 @@
 # Bug 621: under `lanternfold open`, the page went back behind what the device had seen
 
-**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed,** but for a page that stays open. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.
 At the next `lanternfold open`, the page showed the replaced document as verified.
@@ -12,6 +12,7 @@ And its own calls passed through the command unread, so what it had seen since t
 The command stores the head of each pin, retrieval and proof of a write that it passes on, before the page gets the reply. None of them depends on a name, and the command never learns how decoding went.
 
 **What we did not do.** A page that is open is not told of heads that other programs on the device see later. It would have to ask on the thread that draws, and what it then sent could show how long a document took.
+So after a rollback it can show an older version than the command has read, unless it had seen that snapshot too. The last test of [`rollback.test.ts`](../web/reader/test/rollback.test.ts) shows that, and is expected to fail.
 
 **Tests.** The last three of [`going-back.test.js`](../testing/browser/going-back.test.js) failed without the fix.
 

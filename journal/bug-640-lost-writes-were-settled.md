@@ -1,6 +1,6 @@
 # Bug 640: writes that the library had lost were settled
 
-**Fixed,** in both readers. Found by a tester, in a review made within the project, apart from the code, on real processes.
+**Fixed,** in both readers, but for the limit at the end. Found by a tester, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A writer was suspended between its provisional receipts and their settling. The library went back to a backup, and others wrote four times.
 `lanternfold put` then said "Stored 1 document." and exited with 0, and `settle` succeeded. The next `get` gave no such document, or the earlier bytes.
@@ -13,10 +13,11 @@ After `Settle` it asks for the newest manifest, which must list the same terms f
 **What we did not do.** Proving the commit itself needs every manifest since, which servers keep only for four checkpoints. A long or suspended import would have ended in doubt with nothing lost.
 Forgetting a lost commit once it is reported would let a second call, or the next file's, succeed.
 
-**Tests.** `old_copies::provisional_writes_that_the_library_has_lost_…`, the one after it, where the manifests are gone, and the last of [`rollback.test.ts`](../web/reader/test/rollback.test.ts). Each failed without the fix.
+**Tests.** `old_copies::provisional_writes_that_the_library_has_lost_…`, the one after it, where the manifests are gone, and "provisional writes that the library has lost…" in [`rollback.test.ts`](../web/reader/test/rollback.test.ts). Each failed without the fix.
 Each has a writer whose commit is in the backup, which is acknowledged, and one that writes on after the loss. `an_import_is_settled_however_often_…` has 34 starts of the librarian.
 
 **Cost.** One more `GetProof`, with about two manifests, for each settling. No message changes. A client that has lost a provisional write settles nothing more: run the command again, or load the page again.
 The outcome is also unknown if librarians start, and commit, 32 times between a receipt and that client's next receipt or settling.
 
 **Limit.** As in bug 493, terms miss a rollback after which the first commit is made by a librarian that ran on, cut off, from before the backup.
+`known_bug_640_…` in [`terms.rs`](../crates/protocol/src/catalog/terms.rs) shows that the check which settling makes then passes, and is expected to fail.

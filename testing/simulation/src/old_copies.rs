@@ -398,6 +398,34 @@ fn a_device_without_a_folder_notices_that_what_it_has_only_written_or_listed_is_
     });
 }
 
+/// The backup was taken when only three servers had staged the commit, which is too few to rebuild it.
+#[test]
+#[should_panic(expected = "a listing stopped the library")]
+fn known_bug_572_a_listing_does_not_stop_a_library_whose_backup_has_its_commit_half_staged() {
+    with_a_rollback(async |load: &Load| {
+        let (library, lister) = (&load.library, load.person(Role::Reader).client);
+        let early = &library.cells()[0][..3];
+        let correct = async {
+            load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+            lister.refresh_listing().await.unwrap();
+            Vec::from_iter(early.iter().map(|server| server.drive.files()))
+        };
+        for (server, mut staged) in early.iter().zip(lose(load, correct).await) {
+            inject(library, server, MachineFault::Kill);
+            staged.retain(|name, _| !name.starts_with("head"));
+            staged.extend(server.drive.files());
+            server.drive.replace(staged);
+            restore(library, server);
+        }
+        let newcomer = async || library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
+        sleep(10 * SECOND).await;
+        newcomer().await.expect("the backup is served");
+        _ = lister.refresh_listing().await;
+        sleep(10 * SECOND).await;
+        assert!(newcomer().await.is_ok(), "a listing stopped the library");
+    });
+}
+
 /// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.
 async fn go_back_to_before_a_replica(load: &Load) {
     let (library, first) = (&load.library, &load.library.cells()[0]);

@@ -4,12 +4,13 @@ import assert from "node:assert/strict";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
-import { Commit, Contents, type Term, Terms } from "../src/catalog/manifest.ts";
+import { test, type TestContext } from "node:test";
+import { Commit, Contents, type Manifest, type Term, Terms } from "../src/catalog/manifest.ts";
 import type { Front } from "../src/network/front.ts";
 import { Source } from "../src/network/history.ts";
 import { Mirror } from "../src/network/mirror.ts";
 import { NewestHead } from "../src/network/newest.ts";
+import { MemoryStore } from "../src/network/store.ts";
 import { FolderStore } from "../src/node/folder.ts";
 import { type Bytes, concat, hex, sha256 } from "../src/protocol/bytes.ts";
 import { GetBlob, GetOutline, isSame, type SnapshotId } from "../src/protocol/messages.ts";
@@ -153,3 +154,49 @@ test("news cannot lead one tab past a snapshot that another tab has seen, by ano
   const news = await source.manifests(snapshots.get("5b")!, 3);
   await assert.rejects(following.follow(news), { reason: { kind: "fork", number: 4 } });
 });
+
+function emptyStore(t: TestContext) {
+  const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  return new FolderStore(folder);
+}
+
+/** As much of a manifest as tells its terms, each of which is its first snapshot and its author. */
+const listing = (number: number, ...terms: [number, number][]) =>
+  ({ number, terms: terms.map(([first, author]) => ({ first, author })) }) as Manifest;
+
+test("no flipped bit in the note of a term makes a fork of an honest history, and the note is made anew", async (t) => {
+  const [store, author] = [emptyStore(t), 0xdeadbeef];
+  await new NewestHead(store).followTerms(listing(2, [1, author]));
+  const sound = (await store.get("term"))!;
+  for (let bit = 0; bit < 8 * sound.length; bit++) {
+    await store.put(
+      "term",
+      sound.map((byte, at) => (at === bit >> 3 ? byte ^ (1 << (bit & 7)) : byte)),
+    );
+    await new NewestHead(store).followTerms(listing(4, [1, author], [3, 7]));
+    await assert.rejects(new NewestHead(store).followTerms(listing(5, [4, 8])), {
+      reason: { kind: "fork", number: 4 },
+    });
+  }
+});
+
+for (const means of ["terms", "hashes"]) {
+  test(`a fork that was found by ${means} is still reported once its terms have left the list`, async (t) => {
+    const { snapshots } = await historiesWith(0);
+    const rival = { ...listing(5, [1, 1], [4, 2]), id: snapshots.get("5b")!, parentId: snapshots.get("4b")! };
+    const [store, tab] = [emptyStore(t), new NewestHead(new MemoryStore())];
+    for (const open of [() => new NewestHead(store), () => tab]) {
+      await open().raise(headOf(snapshots.get("4")!));
+      await open().followTerms(listing(4, [1, 1]));
+      await open().raise(headOf(rival.id));
+      const fork = { reason: { kind: "fork", number: 4 } };
+      await assert.rejects(means === "terms" ? open().followTerms(rival) : open().checkHistory([rival], "index"), fork);
+      await assert.rejects(open().followTerms(listing(90, [50, 3])), fork);
+
+      // The disks with what was lost come back.
+      await open().followTerms(listing(6, [1, 1], [6, 4]));
+      await open().followTerms(listing(90, [50, 5]));
+    }
+  });
+}

@@ -1,9 +1,12 @@
 // A library that has gone back to its backup, and devices of both readers that know of what it has lost.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { cpSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { loadConfig, openReader, Session } from "../src/node/index.ts";
 import { Pin } from "../src/protocol/messages.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -166,4 +169,27 @@ test("provisional writes that the library has lost are not settled, and those th
     [await settle(kept, keptAt), await settle(lost, lostAt), await settle(lost, lostAt), await settle(goesOn, last)],
     ["settled", "unknown-outcome", "unknown-outcome", "unknown-outcome"],
   );
+});
+
+// This reader does not follow the library, like a page in Safari, or one that has missed the news.
+test("a page that is open does not go back behind what the command has read since", { todo: "bug 621" }, async (t) => {
+  await goBack();
+  forgetTheCommandsState();
+  const as = ["--profile", join(library.home, "writer.toml"), "--state", join(library.dir, "command")];
+  const room = spawn(process.env.LANTERNFOLD!, [...as, "open", "--no-browser"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(room, "exit");
+  t.after(() => (room.kill("SIGKILL"), exited));
+  const [said] = await Promise.race([once(room.stdout, "data"), exited]);
+  const config = await loadConfig(new URL("config.json", String(said).split("\n")[0]));
+  const page = await openReader({ config, session: (await Session.resume(config))!, deadlineMs: 60_000 });
+  t.after(() => page.close());
+  const before = await page.refresh();
+
+  await library.put("ruling", noise(10));
+  await library.command("get", "ruling");
+  await goBack();
+  const read = await page.get("ruling").catch(() => undefined);
+  assert.ok(!read || read.snapshot > before, "the page went back");
 });

@@ -162,9 +162,11 @@ impl<P: ReadersPart> Mirror<P> {
         let (current, state, trail) = (self.current.clone(), self.state.clone(), self.trail.clone());
         let lineage = self.lineage.clone();
         offload(move || {
-            state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests))?;
-            lineage.check(&update.manifests)?;
-            update.manifests.last().map_or(Ok(()), |newest| lineage.follow(newest))?;
+            if let Some(newest) = update.manifests.last() {
+                let stored = state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests));
+                stored.and_then(|()| lineage.check(&update.manifests)).inspect_err(|_| lineage.note_fork(newest))?;
+                lineage.follow(newest)?;
+            }
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
                 trail.extend(update.manifests.iter().cloned());

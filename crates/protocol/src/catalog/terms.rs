@@ -60,6 +60,13 @@ impl Sighting {
         let is_rival = commit.number >= self.number && commit.term_of(self.number).is_some_and(|it| it != self.term);
         if is_rival { Err(Fork(self.number)) } else { Ok(()) }
     }
+
+    /// As [`check`](Self::check), but if this is the one that was `contradicted` before, a `commit` whose terms no longer
+    /// reach back to it fails too.
+    pub fn check_again(&self, commit: &Commit, contradicted: Option<Self>) -> Result<(), Fork> {
+        let is_still_lost = contradicted == Some(*self) && commit.number >= self.number && !self.is_held_by(commit);
+        if is_still_lost { Err(Fork(self.number)) } else { self.check(commit) }
+    }
 }
 
 #[cfg(test)]
@@ -124,6 +131,15 @@ mod tests {
         let lost = history(&Commit::default(), [1, 2, 2, 2]);
         let newest = history(&lost[2], [1; 4]).pop().unwrap();
         assert!(Sighting::of(&lost[4]).unwrap().check(&newest).is_err(), "the fork is not found");
+    }
+
+    /// Settling asks just this of the newest manifest. The librarian is cut off as above.
+    #[test]
+    #[should_panic(expected = "a lost write is settled")]
+    fn known_bug_640_a_lost_write_is_not_settled_by_a_librarian_that_has_not_been_started_again() {
+        let lost = history(&Commit::default(), [1, 2, 2, 2]);
+        let newest = history(&lost[2], [1; 4]).pop().unwrap();
+        assert!(!Sighting::of(&lost[4]).unwrap().is_held_by(&newest), "a lost write is settled");
     }
 
     #[test]

@@ -27,11 +27,25 @@ function idIn(key: string): SnapshotId {
 const CONTRADICTED = "contradicted";
 /** The newest snapshot whose manifest the device has taken, and its term. */
 const TERM = "term";
+/** What that was when a manifest's terms last left it out. It counts only while the two are the same. */
+const TERM_CONTRADICTED = "term-contradicted";
 const Sighting = struct({ number: uint, term: Term });
 export type Sighting = Of<typeof Sighting>;
+/** A sighting is stored twice over, since a damaged one would make a fork of an honest history. */
+const Note = struct({ seen: Sighting, copy: Sighting });
+
+const isSameTerm = (one: Term, other: Term) => one.first === other.first && one.author === other.author;
+const agree = (one: Sighting, other?: Sighting) => one.number === other?.number && isSameTerm(one.term, other.term);
 
 /** All that descend from a snapshot say the same of it, or nothing. */
 export const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
+
+/** One that was `contradicted` before stays left out when the terms no longer reach back to it. */
+function leavesOut(manifest: Manifest, seen: Sighting, contradicted?: Sighting) {
+  if (seen.number > manifest.number) return false;
+  const term = termOf(manifest, seen.number);
+  return term ? !isSameTerm(term, seen.term) : agree(seen, contradicted);
+}
 
 export class NewestHead {
   readonly #store: Store;
@@ -41,6 +55,8 @@ export class NewestHead {
   #found: SnapshotId[] = [];
   /** Of the newest manifest that this tab has taken. Another may have stored a later one. */
   #seen?: Sighting;
+  /** What that was when a manifest's terms last left it out. */
+  #contradicted?: Sighting;
 
   constructor(store: Store) {
     this.#store = store;
@@ -80,6 +96,7 @@ export class NewestHead {
     const leftOut = [contradicted, ...replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
     if (leftOut) {
       await this.#write(CONTRADICTED, SnapshotId, leftOut);
+      await this.#checkTerms(manifests.at(-1)!).catch(() => {});
       throw forked(leftOut.number);
     }
     await this.followTerms(manifests.at(-1)!);
@@ -93,15 +110,32 @@ export class NewestHead {
    * newest. This needs none of the manifests between the two.
    */
   async followTerms(manifest: Manifest) {
-    const [{ number }, stored] = [manifest, await this.#read(TERM, Sighting)];
-    for (const seen of [stored, this.#seen]) {
-      if (!seen || seen.number > number) continue;
-      const { first, author } = termOf(manifest, seen.number) ?? seen.term;
-      if (first !== seen.term.first || author !== seen.term.author) throw forked(seen.number);
-    }
+    const [{ number }, stored] = [manifest, await this.#checkTerms(manifest)];
     const term = termOf(manifest, number);
     if (term && number > (this.#seen?.number ?? 0)) this.#seen = { number, term };
-    if (term && number > (stored?.number ?? 0)) await this.#write(TERM, Sighting, { number, term });
+    if (term && number > (stored?.number ?? 0)) await this.#note(TERM, { number, term });
+  }
+
+  /** The stored sighting. Throws if `manifest` leaves out that or our own. Later ones must then show that they hold it. */
+  async #checkTerms(manifest: Manifest): Promise<Sighting | undefined> {
+    const [stored, contradicted] = await Promise.all([this.#noted(TERM), this.#noted(TERM_CONTRADICTED)]);
+    const own = this.#seen && leavesOut(manifest, this.#seen, this.#contradicted) ? this.#seen : undefined;
+    if (own) this.#contradicted = own;
+    if (stored && leavesOut(manifest, stored, contradicted)) {
+      if (!agree(stored, contradicted)) await this.#note(TERM_CONTRADICTED, stored);
+      throw forked(stored.number);
+    }
+    if (own) throw forked(own.number);
+    return stored;
+  }
+
+  async #noted(key: string): Promise<Sighting | undefined> {
+    const note = await this.#read(key, Note);
+    return note && agree(note.seen, note.copy) ? note.seen : undefined;
+  }
+
+  #note(key: string, seen: Sighting): Promise<void> {
+    return this.#write(key, Note, { seen, copy: seen });
   }
 
   /** Oldest first. */
