@@ -9,10 +9,13 @@
 **Fix.** A server is `catching-up`, and says why, if in the last 20 s it has heard from fewer than 6 others of its cell and from no sibling. Any 7 of a cell include one that has each acknowledged write.
 It goes on answering, so only what is reported changes.
 
+**The second fix.** A tester of the first, in a review made within the project, apart from the code, paused a server while the tenant replaced it. Every peer then denied it, which counted as being heard, so it stayed ready.
+A peer that has denied a call and served none since no longer counts. `/ready` also said only "0 pieces to go", and now says why if no piece is missing.
+
 **Not taken.** Asking for 21 of its cell. The first servers of a replica that is rebuilt one at a time would never be ready, though their siblings keep them current.
 So 7 or more that are cut off together, or two siblings, still call themselves ready. `doctor` shows that.
 
 **Tests.** In `regressions.rs`, `a_server_that_is_cut_off_does_not_call_itself_ready` was expected to fail. It and `of_a_cell_of_40_…` fail without the fix. The second also shows that 21 stay ready beside 19 silent ones,
-and `a_server_that_hears_only_from_another_replica_stays_ready` that a sibling is enough.
+and `a_server_that_hears_only_from_another_replica_stays_ready` that a sibling is enough. `a_server_that_was_replaced_while_…` fails without the second fix.
 
-**Cost.** After a cut or a pause of over 20 s, a server takes about 2 s to call itself ready, and until then relays ask it last.
+**Cost.** After a cut or a pause of over 20 s, a server takes about 2 s to call itself ready, and until then relays ask it last. One that is shut out still calls itself ready until it has asked most of its cell, for up to about 10 s.

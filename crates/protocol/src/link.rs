@@ -1,5 +1,6 @@
 //! The calling end.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -70,12 +71,13 @@ pub struct Peer {
     pub node: Node,
     network: Arc<dyn Network>,
     link: OnceLock<Arc<dyn Link>>,
+    denies: AtomicBool,
 }
 
 impl Peer {
     /// A peer that `network` makes a link to when it is first called.
     pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
-        Self { node, network, link: OnceLock::new() }
+        Self { node, network, link: OnceLock::new(), denies: false.into() }
     }
 
     /// Sends one request, and decodes its reply.
@@ -86,7 +88,16 @@ impl Peer {
 
     /// For passing on somebody else's request.
     pub async fn call_encoded(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        self.link.get_or_init(|| self.network.link(&self.node)).call(request).await
+        let reply = self.link.get_or_init(|| self.network.link(&self.node)).call(request).await;
+        if matches!(reply, Ok(_) | Err(Refusal::Denied(_))) {
+            self.denies.store(reply.is_err(), Relaxed);
+        }
+        reply
+    }
+
+    /// Whether it has denied a call, and has served none since.
+    pub fn denies(&self) -> bool {
+        self.denies.load(Relaxed)
     }
 
     /// What the latest calls to it have shown.

@@ -115,12 +115,19 @@ impl Server {
         let mut summary = update.checkpoint.expect("who has nothing gets a checkpoint");
         update.manifests.iter().try_for_each(|manifest| summary.apply(manifest))?;
 
+        let volumes = summary.archive().volumes().filter_map(|volume| volume.coded.roots.get(self.slice).copied());
+        let volumes = Vec::from_iter(volumes);
+        // The reading goes on after this call, and what it has not reached counts as lacking.
+        self.change(|inventory| inventory.volumes.check(&volumes));
+        _ = self.soon(|inventory| (inventory.volumes.unchecked() == 0).then_some(())).await;
+
         let on_disk = self.store.list().await.map_err(|_| Refusal::Behind)?;
         let is_held = |file: &File| on_disk.binary_search(file).is_ok() && !self.store.is_set_aside(file);
         let stripes = summary.stripes().iter().flatten().filter_map(|stripe| stripe.roots.get(self.slice));
-        let volumes = summary.archive().volumes().filter_map(|volume| volume.coded.roots.get(self.slice));
         let stripes = stripes.filter(|&&root| !is_held(&File::Piece(root)));
-        let volumes = volumes.filter(|&&root| !is_held(&File::Volume(root)));
+        let inventory = self.inventory.lock();
+        let volumes =
+            volumes.iter().filter(|&&root| !is_held(&File::Volume(root)) || inventory.volumes.is_unread(&root));
         Ok(Lacking(stripes.chain(volumes).copied().take(Lacking::MOST).collect()))
     }
 }

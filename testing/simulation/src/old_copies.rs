@@ -174,6 +174,33 @@ fn servers_that_wait_for_another_replica_say_what_their_disks_lack() {
     });
 }
 
+#[test]
+fn servers_that_wait_for_another_replica_do_not_take_a_volumes_name_for_the_volume() {
+    tell(2, shape(), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        let root = library.truth.lock().newest().archive.written().next().unwrap().roots[0];
+        sleep(5 * SECOND).await;
+        library.nodes().iter().for_each(|node| inject(library, node, MachineFault::Kill));
+        let mut files = servers[0].drive.files();
+        files.insert(File::Volume(root).to_string(), Default::default()).unwrap();
+        servers[0].drive.replace(files);
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        let network = library.network_of(Role::Admin).1;
+        for (server, expected) in servers.iter().zip([vec![root], vec![]]) {
+            for _ in 0..2 {
+                let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
+                assert_eq!(roots, expected);
+            }
+        }
+        let is_empty = || servers[0].drive.files()[&File::Volume(root).to_string()].is_empty();
+        library.nodes().iter().for_each(|node| restore(library, node));
+        sleep(20 * SECOND).await;
+        assert!(!is_empty(), "it is mended once the wait is over");
+    });
+}
+
 /// Here no server has all of its siblings.
 #[test]
 fn replicas_come_back_from_a_power_cut_with_other_shares_down_in_each() {
@@ -535,6 +562,24 @@ fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
             sleep(SECOND / 10).await;
         }
         assert!(servers.iter().map(|server| status(server)).all(|it| (it.state, it.roster) == (State::Ready, 2)));
+    });
+}
+
+/// `publish` is interrupted after one call, and the rest get the roster from their peers, as old copies would.
+#[test]
+#[should_panic(expected = "a cell that is current refuses reads")]
+fn known_bug_512_a_cell_goes_on_answering_when_adding_a_replica_that_it_cannot_reach_is_interrupted() {
+    tell(1, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells.push(library.new_cell(1, 0, 2));
+        let added = library.machines_of(&roster.cells[1].servers);
+        added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
+        offer_as_the_tenant(load, roster, &servers[..1]).await;
+        sleep(30 * SECOND).await;
+        let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
+        assert!(read.is_ok(), "a cell that is current refuses reads");
     });
 }
 

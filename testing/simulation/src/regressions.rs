@@ -704,6 +704,23 @@ fn a_server_that_is_cut_off_does_not_call_itself_ready() {
 }
 
 #[test]
+fn a_server_that_was_replaced_while_it_was_cut_off_does_not_call_itself_ready() {
+    crate::attacks::holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let server = &library.cells()[0][0];
+        inject(library, server, MachineFault::Cut);
+        roster.version += 1;
+        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(5 * SECOND).await;
+        restore(library, server);
+        sleep(30 * SECOND).await;
+        let status = crate::late_heads::status(server);
+        assert_eq!((status.roster, status.state), (1, State::CatchingUp));
+    });
+}
+
+#[test]
 fn of_a_cell_of_40_those_cut_off_together_are_not_ready_and_the_rest_stay_so() {
     for count in [6, 19] {
         crate::attacks::holds_once(crate::attacks::real_code(100, 0), async |load| {

@@ -92,6 +92,9 @@ impl Monitor {
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             _ if self.membership.members().role_of(&self.key).is_none() => "retired".into(),
             State::Starting => status.trouble.as_ref().map_or("starting".into(), |why| format!("starting: {why}")),
+            State::CatchingUp if let (0, Some(why)) = (status.missing_pieces, &status.trouble) => {
+                format!("catching up: {why}")
+            }
             State::CatchingUp => format!("catching up, with {} pieces to go", status.missing_pieces),
             State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
             // It answers queries, but whoever waits for it before replacing the next disk must go on waiting.

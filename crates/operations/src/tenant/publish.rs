@@ -49,13 +49,13 @@ impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it retires. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
-        let network = self.dialer();
-        let published = self.publish_over(network.clone(), gone).await?;
+        let (network, as_reader) = (self.dialer(), self.dialer_as(Role::Reader));
+        let published = self.publish_through(network.clone(), &as_reader, gone).await?;
         if !self.in_force()?.1.awaits_endorsement() {
             return Ok(published);
         }
         self.endorse(network.clone()).await?;
-        self.publish_over(network, gone).await
+        self.publish_through(network, &as_reader, gone).await
     }
 
     /// Signs the second roster of a revocation or a change of root key. The servers have shut the old keys out by now, so
@@ -77,7 +77,12 @@ impl Tenant {
         self.draft(&roster.endorsing(head, self.next_version()?))
     }
 
-    async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
+    async fn publish_through(
+        &self,
+        network: Arc<dyn Network>,
+        as_reader: &Arc<dyn Network>,
+        gone: bool,
+    ) -> Result<Published> {
         let (new, published) = (self.signed()?, self.published()?);
         let signed = Signed::new(&new, self.key());
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
@@ -153,7 +158,11 @@ impl Tenant {
         self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
         let servers = new.cells.iter().flat_map(|cell| &cell.servers);
-        ask(&network, servers, offer).await;
+        // An admin's offer spares a server the wait for the cells that it adds, and a reader's does not.
+        let added = newest_in_added_cells(&new, &statuses);
+        let is_current = |node: &&Node| statuses.get(&node.key).map_or(0, |status| status.applied) >= added;
+        let (current, others): (Vec<_>, Vec<_>) = servers.partition(is_current);
+        tokio::join!(ask(&network, current.into_iter(), offer), ask(as_reader, others.into_iter(), offer));
         ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
 
         let holders = self.holders(&network, new.nodes().map(|(_, node)| node), &signed, new.version).await?;
@@ -208,14 +217,18 @@ impl Tenant {
         (roster.validate().is_ok() && !roster.is_draft && roster.charters.follow(charters)).then_some(roster)
     }
 
-    /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
     pub(super) fn dialer(&self) -> Arc<dyn Network> {
+        self.dialer_as(Role::Admin)
+    }
+
+    /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
+    fn dialer_as(&self, role: Role) -> Arc<dyn Network> {
         let key = SigningKey::generate();
         let credential = Credential {
             charters: self.charters.clone(),
             holder: "the tenant".into(),
             key: key.public(),
-            role: Role::Admin,
+            role,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
         };
@@ -238,6 +251,19 @@ pub(super) async fn ask_strangers<'a, T>(
     };
     _ = timeout(NODE_PATIENCE, ask(network, strangers, note)).await;
     replies.into_inner().expect("nothing panics under it")
+}
+
+/// The newest snapshot in the cells that `new` adds. That is 0 at first, but the command may be repeated much later, when
+/// an older cell has come back from copies.
+fn newest_in_added_cells(new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> u64 {
+    let newest_in = |cell: &Cell| {
+        let heard = cell.servers.iter().filter_map(|node| statuses.get(&node.key));
+        let mut numbers = Vec::from_iter(heard.map(|status| status.head.map_or(0, |head| head.number())));
+        numbers.sort();
+        let are_enough = numbers.len() >= new.scheme.pin_quorum();
+        numbers.into_iter().nth_back(new.scheme.colluders).filter(|_| are_enough).unwrap_or(u64::MAX)
+    };
+    new.cells.iter().filter(|cell| cell.since == new.version).map(newest_in).max().unwrap_or(0)
 }
 
 /// An old copy of this folder would file one roster after another, until its versions had overtaken the real ones. A few

@@ -109,7 +109,8 @@ impl Link for Nodes {
                 let committed = Some(head.id);
                 let head = self.key.and_then(|key| self.showing.get(&key).copied()).unwrap_or(head);
                 let (state, head) = if is_among(&self.blocked) { (State::Blocked, None) } else { (state, Some(head)) };
-                GetStatus::reply(Ok(Status { state, roster: 2, head, committed, ..Status::default() }))
+                let applied = head.map_or(0, |head| head.number());
+                GetStatus::reply(Ok(Status { state, roster: 2, head, applied, committed, ..Status::default() }))
             }
             Request::GetManifests(_) if is_among(&self.staged) => GetManifests::reply(Ok(Page(vec![Bytes::new()]))),
             Request::GetHeld(_) if is_among(&self.rebuilding) => Err(Refusal::Behind),
@@ -135,6 +136,12 @@ impl Link for Nodes {
 
     fn health(&self) -> Health {
         Health::default()
+    }
+}
+
+impl Tenant {
+    async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
+        self.publish_through(network.clone(), &network, gone).await
     }
 }
 
@@ -711,5 +718,35 @@ async fn no_snapshot_from_before_a_cell_was_added_is_endorsed_while_that_cell_na
         let tenant = tenant.accepting_losses(accepts);
         assert_eq!(tenant.endorse(Arc::new(nodes)).await.is_ok(), endorsed.is_some(), "{ahead} are ahead");
         assert_eq!(tenant.signed().unwrap().endorsement.map(|it| it.head.number()), endorsed);
+    }
+}
+
+/// Publishes a roster that adds cell 1, in which so many servers have a later head than the rest, as have the `current` ones
+/// of cell 0. Returns how many of cell 0 were offered it by an admin, which spares them the wait for cell 1.
+async fn spared_the_wait(ahead: usize, current: usize) -> usize {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = test_tenant(dir.path());
+    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let mut both = Roster { version: 3, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    both.cells[1].since = 3;
+    tenant.release(&Roster { version: 2, cells: both.cells[..1].to_vec(), ..both.clone() }).unwrap();
+    tenant.release(&both).unwrap();
+
+    let (first, added) = (&both.cells[0].servers, &both.cells[1].servers);
+    let ahead = Arc::new(first[..current].iter().chain(&added[..ahead]).map(|node| node.key).collect());
+    let admin = Nodes { ahead, ..Nodes::committing_at(Instant::now()) };
+    let reader = Nodes { told: Arc::default(), ..admin.clone() };
+    let as_reader: Arc<dyn Network> = Arc::new(reader.clone());
+    tenant.publish_through(Arc::new(admin.clone()), &as_reader, false).await.unwrap();
+    let told = |by: &Nodes| first.iter().filter(|node| by.told.lock().contains(&node.key)).count();
+    assert_eq!(told(&admin) + told(&reader), 40);
+    told(&admin)
+}
+
+#[tokio::test(start_paused = true)]
+async fn publishing_again_vouches_only_for_servers_that_have_what_the_added_cell_has() {
+    for (ahead, current, spared) in [(0, 0, 40), (4, 0, 40), (40, 40, 40), (40, 0, 0), (5, 3, 3)] {
+        assert_eq!(spared_the_wait(ahead, current).await, spared, "{ahead} ahead, and {current} current");
     }
 }
