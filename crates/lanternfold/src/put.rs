@@ -107,9 +107,9 @@ impl Put {
                             }
                             (None, _) => {}
                         }
-                        if Some(snapshot) > last {
-                            last = Some(snapshot);
-                            newest.send_replace(snapshot);
+                        // After a lower number too, which may be of a library that has gone back to a backup.
+                        if last.replace(snapshot) != Some(snapshot) {
+                            newest.send_modify(|newest| *newest = snapshot.max(*newest));
                         }
                     }
                     Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),

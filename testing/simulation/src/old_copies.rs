@@ -392,6 +392,36 @@ fn settle_after_a_rollback(writes_since: u32) {
     });
 }
 
+/// `put` settles now and then on its way, and answers for the whole folder only at the end.
+#[test]
+fn an_import_is_not_settled_if_the_library_has_lost_what_was_settled_on_the_way() {
+    with_a_rollback(async |load: &Load| {
+        let writer = load.person(Role::Writer).client.provisional();
+        let put = async || writer.settle(writer.put(load.name(0), vec![7]).await.unwrap().snapshot).await;
+        lose(load, put()).await.unwrap();
+        let settled = put().await;
+        assert!(matches!(settled, Err(Error::UnknownOutcome(Doubt::OtherHistory(_)))), "{settled:?}");
+    });
+}
+
+#[test]
+fn a_writer_that_has_settled_does_so_again_however_often_the_librarian_has_started_since() {
+    crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
+        let (librarian, other) = (library.machine("librarian-0"), load.person(Role::Writer).client);
+        let put = async || writer.settle(writer.put(load.name(0), vec![7]).await.unwrap().snapshot).await;
+        put().await.unwrap();
+        for _ in 0..TERMS_KEPT + 2 {
+            inject(library, &librarian, MachineFault::Kill);
+            sleep(SECOND).await;
+            restore(library, &librarian);
+            sleep(5 * SECOND).await;
+            other.put(load.name(1), vec![8]).await.unwrap();
+        }
+        put().await.unwrap();
+    });
+}
+
 #[test]
 fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
     crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
