@@ -304,7 +304,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 490 | [The test of torn writes sometimes tore nothing that was needed](bug-490-torn-writes-that-harmed-nothing.md) | Fixed |
 | 491 | [A write is left in doubt after more than 5 s, if an outage begins just after its receipt](bug-491-a-late-doubt-after-a-receipt.md) | **Open** |
 | 492 | [A new address of the sign-in provider let revoked people back in](bug-492-a-new-issuer-undid-revocations.md) | Fixed |
-| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bug-493-a-fork-behind-the-oldest-manifest.md) | ?? |
+| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bug-493-a-fork-behind-the-oldest-manifest.md) | **Partly fixed** |
 | 494 | [A hostile server can make a new device without a relay miss its deadline](bug-494-a-hostile-server-holds-up-a-newcomer.md) | **Open** |
 | 495 | [A relay that has just resumed answers for a second in an outage](bug-495-a-resumed-relay-reads-through-an-outage.md) | **Open** |
 | 496 | [A test waited for ever for a node that had ended](bug-496-a-test-waited-for-a-node-that-had-ended.md) | Fixed |

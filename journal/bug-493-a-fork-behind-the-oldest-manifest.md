@@ -1,3 +1,14 @@
+# Bug 493: a device cannot notice a fork that lies behind the oldest manifest
+
+**Partly fixed.**
+
+**How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. A device read a corrected document. Every server and the register were then put back to an earlier backup,
+and 30,000 files were imported before that device, or any other that knew better, came back. It then got the uncorrected document with exit 0, in both readers. After only six writes it reported the fork.
+
+**Cause.** Servers keep manifests back to the fourth newest checkpoint. A reader that is further behind starts afresh from a checkpoint, and nothing ties that to older heads.
+A device with no catalog, such as one that has only written, starts from the newest checkpoint, and one can be due after 128 changes.
+The correction is by then on no disk, so what was missing is the error.
+
 **The fix.** A librarian's first commit after each start begins a [term](../crates/protocol/src/catalog/terms.rs), and every manifest lists the last 32. No librarian follows the register back, so the first commit after a rollback begins one.
 A device notes the number and the term of the newest manifest that it has taken, in catching up or in a write's proof. A manifest that has another term for that number is a fork.
 Later commits only add later terms and drop the first, so no snapshot can contradict one that it descends from. A revocation makes a device forget the note with its catalog. No message changes.
