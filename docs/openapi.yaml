@@ -226,7 +226,7 @@ components:
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
         | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
-        | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as what the device has read or written. The room is fetching it |
+        | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as a search needs (see `/v1/refresh`). The room is fetching it |
         | 504 | `unknown_outcome` | A write may or may not have been applied |
       content:
         application/json:

@@ -14,7 +14,20 @@ The command stores the head of each pin, retrieval and proof of a write that it 
 **What we did not do.** A page that is open is not told of heads that other programs on the device see later. It would have to ask on the thread that draws, and what it then sent could show how long a document took.
 So after a rollback it can show an older version than the command has read, unless it had seen that snapshot too. The last test of [`rollback.test.ts`](../web/reader/test/rollback.test.ts) shows that, and is expected to fail.
 
-**Tests.** The last three of [`going-back.test.js`](../testing/browser/going-back.test.js) failed without the fix.
+**Tests.** The three of [`going-back.test.js`](../testing/browser/going-back.test.js) in which the page does not go back failed without the fix.
 
 **Cost.** The command checks the signatures of the page's pins too, and a reply that brings a new head waits for a write to the disk. We did not time that. `config.json` has the new `viaHead`.
 If the head cannot be stored, the page is answered all the same, and the command's next refresh reports it.
+
+## Two faults of that fix
+
+A tester found both, on real processes. Each has a test in the same file, which failed without its fix.
+
+**A suspended `get` that held the state folder stopped the page,** which blamed the servers. Each reply with a new head waited 15 s for the folder, and the page gives up after 4.4 s.
+The command now stores one thing at a time, in the background, and a reply waits only until the store that is under way has taken 1 s.
+
+**The command did not learn the rosters that the page learned.** After a librarian was replaced, and until its own refresh, it dropped that one's heads and could not pass the page's uploads on to it.
+It now takes up each roster that it passes on, with the usual checks, and the page waits up to 0.5 s for that.
+
+**Cost, and what is left.** While the folder is held, or its disk takes over 1 s, the page sees heads that are not stored yet. If the command ends then, or the folder stays held, a page that is loaded later is not held to them.
+A pin that comes before the roster of its signer is not stored either, though the next pin or retrieval is.

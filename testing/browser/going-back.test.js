@@ -1,11 +1,14 @@
 // `lanternfold open` in front of a library that goes back to its backup.
 
 import assert from "node:assert/strict";
-import { cpSync, rmSync, writeFileSync } from "node:fs";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { click, open, sees, settled, texts, until } from "./support/browser.js";
+import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
 
 const { library, enter } = await suite({ "ruling.txt": "The old version." });
@@ -21,6 +24,16 @@ async function refreshedRoom(state) {
   const room = await library.room("writer", { state });
   await until(async () => (await fetch(`${room.address}v1/search`)).ok);
   return room;
+}
+
+async function upload(page, name) {
+  writeFileSync(join(library.dir, name), "Mine.");
+  await click(page, "Add or delete");
+  const chooser = page.waitForFileChooser();
+  await page.evaluate(() => {});
+  await click(page, "Choose files");
+  await (await chooser).accept([join(library.dir, name)]);
+  await sees(page, "#writes li", /Acknowledged at snapshot/);
 }
 
 /** A page without a catalog opens nothing. Later tests find the library as its backup has it. */
@@ -89,14 +102,57 @@ test("nor behind what it has written", async () => {
   const room = await refreshedRoom("writing");
   const page = await enter(room.address);
   await settled(page);
-  writeFileSync(join(library.dir, "mine.txt"), "Mine.");
-  await click(page, "Add or delete");
-  const chooser = page.waitForFileChooser();
-  await page.evaluate(() => {});
-  await click(page, "Choose files");
-  await (await chooser).accept([join(library.dir, "mine.txt")]);
-  await sees(page, "#writes li", /Acknowledged at snapshot/);
+  await upload(page, "mine.txt");
   await page.close();
   await room.stop();
   await goBackAndBeRefused("writing");
+});
+
+test("the page reads and writes while another process holds the state folder", async (t) => {
+  const room = await refreshedRoom("held");
+  t.after(room.stop);
+  const page = await enter(room.address);
+  await settled(page);
+  const [folder] = readdirSync(join(library.dir, "held"));
+  const holder = spawn("flock", [join(library.dir, "held", folder), "sh", "-c", "echo held; cat"]);
+  try {
+    await once(holder.stdout, "data");
+    await correct();
+    await open(page, "ruling");
+    await sees(page, ".sheet", "corrected");
+    await upload(page, "held.txt");
+  } finally {
+    holder.stdin.end();
+    await page.close();
+  }
+});
+
+test("the API does not search a list from before what the page has read", { todo: "bug 622" }, async (t) => {
+  const room = await refreshedRoom("searching");
+  t.after(room.stop);
+  const search = async () => (await fetch(`${room.address}v1/search`)).json();
+  const before = (await search()).snapshot;
+  await library.put("ruling.txt", "The third version.");
+  const page = await enter(room.address);
+  await open(page, "ruling");
+  await sees(page, ".sheet", "third");
+  await page.close();
+  assert.notEqual((await search()).snapshot, before);
+});
+
+// The last, since it leaves no librarian.
+test("the command takes up a roster that the page is given", async (t) => {
+  const room = await refreshedRoom("roster");
+  t.after(room.stop);
+  const roster = async () => (await (await fetch(`${room.address}config.json`)).json()).roster;
+  const before = await roster();
+
+  const tenant = join(library.dir, "tenant");
+  cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
+  for (const file of ["roster", "published/roster-1"]) cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
+  const { key } = JSON.parse(await library.command("status", "--json")).nodes.find(({ role }) => role === "librarian");
+  await run(process.env.LANTERNFOLD, ["tenant", "--dir", tenant, "revoke", key]);
+
+  await enter(room.address);
+  await until(async () => (await roster()) !== before);
 });

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use lanternfold_protocol::catalog::{BlockNumber, Head, TextIndex};
+use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::search::SearchRequest;
 use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
@@ -98,6 +99,11 @@ impl<'a> Steps<'a> {
         if !is_known && head.verify(&members.library, &members.roster).is_ok() {
             _ = self.0.ask(|network| async move { network.note_acknowledged(&newest, head).await }).await;
         }
+    }
+
+    /// Adopts a roster that another reader on this device was given, if the tenant published it and it is newer. Sends nothing.
+    pub async fn note_roster(self, roster: Signed<Roster>) {
+        _ = self.0.ask(|network| async move { network.note_roster(roster).await }).await;
     }
 
     /// The bytes that the client has sent and received.
