@@ -345,7 +345,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 560 | [After a rollback, a list of lost documents passed for the newest](bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
 | 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | **Partly fixed** |
 | 562 | [`put` was left in doubt when librarians restarted in turn](bug-562-settling-asked-each-librarian-once.md) | Fixed |
-| 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | Fixed |
+| 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | **Partly fixed** |
 | 580 | [`--since` took a time in another zone for UTC](bug-580-a-zone-after-a-fraction.md) | Fixed |
 | 581 | [An import made anew a text that had been purged](bug-581-an-import-remade-a-purged-text.md) | Fixed |
 | 583 | [A second upgrade by the guide put its copy inside the first one](bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
@@ -353,8 +353,8 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 600 | [After many deletions and uploads, a search of the text can name the wrong document](bug-600-a-search-names-the-wrong-document.md) | **Partly fixed** |
 | 601 | [Repeating an upgrade discarded the copies from before it](bug-601-a-repeated-upgrade-discarded-its-copies.md) | Fixed |
 | 620 | [The API's list ran ahead of the newest head that the device had seen](bug-620-a-list-ran-ahead-of-the-head.md) | Fixed |
-| 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bug-621-a-page-forgot-what-the-device-had-seen.md) | Fixed |
-| 622 | [The API searched a list from before what the device had read or written](bug-622-a-search-lacked-what-the-device-had-seen.md) | Fixed |
+| 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bug-621-a-page-forgot-what-the-device-had-seen.md) | **Partly fixed** |
+| 622 | [The API searched a list from before what the device had read or written](bug-622-a-search-lacked-what-the-device-had-seen.md) | **Partly fixed** |
 | 630 | [`/ready` passed for a server with an empty disk](bug-630-ready-with-an-empty-disk.md) | Fixed |
 | 631 | [A server went on writing when its data folder was swapped under it](bug-631-a-folder-swapped-under-a-server.md) | Fixed |
 | 632 | [A server that had lost its files would not start while it was writing them back](bug-632-pieces-came-back-before-the-head.md) | Fixed |
@@ -362,7 +362,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 634 | [A server that started on damaged volumes passed for whole](bug-634-damaged-volumes-passed-for-whole.md) | Fixed |
 | 635 | [Going back to retired servers could endorse the thief's snapshot, without its pieces](bug-635-going-back-took-the-thiefs-snapshot.md) | Fixed |
 | 636 | [The recorder's episode `late_commit` no longer kept the register away](bug-636-an-episode-that-held-nothing-up.md) | Fixed |
-| 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | Fixed |
+| 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | **Partly fixed** |
 | 641 | [A client without a folder forgot what it had written](bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
 | 642 | [Undoing a thief's purge of a deleted name never ended](bug-642-undoing-a-purge-never-ended.md) | Fixed |
 | 650 | [A paused librarian used up the days for restoring](bug-650-a-pause-used-up-the-days.md) | Fixed |
