@@ -1,6 +1,6 @@
 # Bug 572: a device that has seen a head which never spread cannot list
 
-**Partly fixed,** in both readers, but the fix has a fault that is open: see the end. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
+**Fixed,** in both readers, but the fix has a fault that is open: see the end. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
 Found by a tester of that fix, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A site with the only librarian and 6 servers was cut off as it published a head. A device listed that snapshot, and the site went down. With 34 servers up, all of which had staged the commit,

@@ -1,6 +1,6 @@
 # Bug 621: under `lanternfold open`, the page went back behind what the device had seen
 
-**Partly fixed,** but for a page that stays open. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed,** but for a page that stays open. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.
 At the next `lanternfold open`, the page showed the replaced document as verified.

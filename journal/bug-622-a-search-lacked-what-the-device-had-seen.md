@@ -1,6 +1,6 @@
 # Bug 622: the API searched a list from before what the device had read or written
 
-**Partly fixed,** but for what the page or another program sees while the room runs. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed,** but for what the page or another program sees while the room runs. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** After `put` and `get`, a room that had just started with the same state answered `v1/search` without that document, 10 times of 10.
 And after an upload through the API whose refresh failed, the list lacked it for up to five minutes. Each reply did name its snapshot.

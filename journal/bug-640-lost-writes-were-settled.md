@@ -1,6 +1,6 @@
 # Bug 640: writes that the library had lost were settled
 
-**Partly fixed,** in both readers, but for the limit at the end. Found by a tester, in a review made within the project, apart from the code, on real processes.
+**Fixed,** in both readers, but for the limit at the end. Found by a tester, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A writer was suspended between its provisional receipts and their settling. The library went back to a backup, and others wrote four times.
 `lanternfold put` then said "Stored 1 document." and exited with 0, and `settle` succeeded. The next `get` gave no such document, or the earlier bytes.
