@@ -29,6 +29,9 @@ The one thing that we found to be without a bound takes a failed disk, and is [b
 **What remains.** In the last run the librarian's cache filled, and its use stayed between 92 and 113 MiB from the fourth minute on. Its heaps grew on to 221 MiB, though by only 3 in the last two minutes.
 No run was long enough to show where that ends. The cache stays, since `give-up` can save a lost volume from it.
 
+A later run of 30 minutes, at `133d35e` with seed 802792, also failed `creep`, for the librarian alone: 75, 96, 125 and 135 MB. The largest server had 37, 41, 46 and 47, and a relay 45, 52, 57 and 64.
+Disks were level, and every other check passed, in 66,405 reads, 9,170 writes and 2,047 faults, the export at the end among them.
+
 **Test.** `a_server_does_not_grow_a_heap_for_each_thread` failed with the old program. The check `creep` takes too long to be among the tests.
 
 **Cost.** More threads share a lock. We compared `91614a8` with `f3cfd38`, which has this and many other fixes, in three alternating runs each on a quiet machine of 32 cores:
