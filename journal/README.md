@@ -362,6 +362,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 634 | [A server that started on damaged volumes passed for whole](bug-634-damaged-volumes-passed-for-whole.md) | Fixed |
 | 635 | [Going back to retired servers could endorse the thief's snapshot, without its pieces](bug-635-going-back-took-the-thiefs-snapshot.md) | Fixed |
 | 636 | [The recorder's episode `late_commit` no longer kept the register away](bug-636-an-episode-that-held-nothing-up.md) | Fixed |
+| 637 | [A test started a server again before the old one had ended](bug-637-a-test-restarted-a-node-too-soon.md) | Fixed |
 | 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | **Partly fixed** |
 | 641 | [A client without a folder forgot what it had written](bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
 | 642 | [Undoing a thief's purge of a deleted name never ended](bug-642-undoing-a-purge-never-ended.md) | Fixed |

@@ -173,8 +173,8 @@ impl Node {
         let read = |file| fs::read_to_string(format!("/proc/{}/{file}", self.pid)).unwrap_or_default();
         let (line, status) = (read("cmdline"), read("status"));
         if !line.is_empty() {
-            // Its id may have gone to another process, or to a thread of one.
-            return line.split_terminator('\0').eq(&self.command);
+            // Its id may have gone to another process, or to a thread of one. The line is cut short if it dies between two reads.
+            return (self.command.join("\0") + "\0").starts_with(&line);
         }
         // Its command line goes before its sockets do. They are closed once only its first thread is left, waiting to be reaped.
         status.contains("Name:\tlanternfold\n") && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
