@@ -13,3 +13,5 @@ Every later reply waited behind them, so the relays and then the servers seemed 
 
 **Why it is not fixed.** Without a relay, a long retrieval should ask for no more than its line carries in a second or two. But the reader does not know its line before the first answers have come, and then a slow line looks like a slow scan.
 Asking for one slot at a time would make every such retrieval miss its deadline where a scan takes a second. We wrote no fix. The next to try is a window that opens with the best rate at which bytes have come.
+
+**Perhaps a relative.** In [the last check of the promises](../docs/promises.md), at `0c7ccfc` with seed 695879, four reads on 2 Mbit/s were refused over 17 s. The first was a long retrieval that began 1.2 s after both relays had come back. It was not traced.
