@@ -340,7 +340,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 544 | [Volumes that could not be read for a moment were never read again](bug-544-volumes-were-not-read-again.md) | Fixed |
 | 545 | [A server stayed `blocked` long after it could remove files again](bug-545-blocked-after-a-failed-removal.md) | Fixed |
 | 546 | [After servers restart, a query can reach a deleted document for 8 s more](bug-546-a-restart-reopens-a-deleted-document.md) | **Open** |
-| 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | Fixed |
+| 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | **Partly fixed** |
 | 548 | [`status` never learned of a roster that replaced the first server](bug-548-status-missed-a-roster.md) | Fixed |
 | 560 | [After a rollback, a list of lost documents passed for the newest](bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
 | 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | **Partly fixed** |
