@@ -1,6 +1,6 @@
 # Bug 561: a writer could read a snapshot from before its own write
 
-**Partly fixed,** in both readers: see its limits. Found by a tester of the readers, in a review made within the project, apart from the code, on real processes.
+**Fixed,** in both readers, within the limits of bug 493. Found by a tester of the readers, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device stored a corrected document, and every disk then went back to a backup. The same device's `get` gave the earlier version, and exited with 0. A device that had only read the correction was refused, as promised.
 
@@ -22,7 +22,7 @@ It costs a device that only writes up to 100 KB, or in TypeScript 1,025 empty en
 
 **Limits.** That list finds a fork only in manifests that the reader fetches. It forgets the lost head if the device stores over 1,024 more before it reads, or loses power just as it replaces that one.
 So a writer now also notes the term of each write, which is the fix of [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md), and no later write replaces a note that it contradicts. That bug's limits are what is left of this one.
-`known_bug_561_a_fork_behind_a_checkpoint_is_found_after_a_power_cut_…` shows the power cut, and is expected to fail.
+The note is now synced, so a power cut is not among them. `a_fork_behind_a_checkpoint_is_found_after_a_power_cut_…` failed without that.
 
 **Tried a third time.** Another tester found no false fork in 3,200 calls in Rust, over 1,600 writes in TypeScript, and three tabs of Chromium. There was one more way to the earlier version, in both readers.
 A device's first `ls` starts from the newest checkpoint, and then forgot the replaced heads from before it, unchecked. They are now kept until the index has caught up. The forks have the case, which failed in both readers without that.

@@ -1,6 +1,6 @@
 # Bug 572: a device that has seen a head which never spread cannot list
 
-**Fixed,** in both readers, but the fix has a fault that is open: see the end. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
+**Fixed,** in both readers. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
 Found by a tester of that fix, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A site with the only librarian and 6 servers was cut off as it published a head. A device listed that snapshot, and the site went down. With 34 servers up, all of which had staged the commit,
@@ -16,10 +16,17 @@ The refresh still succeeds only once a pin shows the head, so nothing rests on t
 **Tests.** [`unspread-head.test.ts`](../web/reader/test/unspread-head.test.ts) has both readers, and the command without a relay too. Each failed without the fix.
 The first of [`rollback.test.ts`](../web/reader/test/rollback.test.ts) shows that a library which was rolled back still refuses such a device, and serves others.
 
-**Cost.** A new request. A device whose head the servers lack sends it once in each attempt, and is charged about one retrieval for each cell.
+**Cost.** A new request. A device whose head the servers lack sends it once in each attempt, and is charged about three retrievals for each cell.
 
-**What is open.** We said that `OfferHead` never stops a library that has gone back to a backup. That was false, as a tester showed on real processes, in a review made within the project, apart from the code.
+**A fault of the fix.** We said that `OfferHead` never stops a library that has gone back to a backup. That was false, as a tester showed on real processes, in a review made within the project, apart from the code.
 A server takes the head if it holds the manifest, whether or not 24 hold the pieces, and it then spreads the head. With a backup taken while a commit was staged on 20 servers, one listing by a device whose head was that commit
-succeeded, and all reads and writes stopped. Before the fix, that listing was refused and the library went on. Nothing is lost but what the rollback lost, and a `get` from that device always did the same.
-So we keep the fix: the fault that it mends needs only an outage, and this one a use of backups that the guide warns against. `old_copies::known_bug_572_…` is expected to fail.
-We have tried no fix. No one server can tell, so the offer needs a round before it which asks, without effect, whether enough servers of every slice have the pieces.
+succeeded, and all reads and writes stopped. Before the fix, that listing was refused and the library went on.
+
+Whoever offers the head to servers, a relay or a direct reader, now first asks them with `GetHoldings`, which has no effect. It goes on only if 28 of some cell of every slice have the commit with all its pieces.
+So many are up of the 34 that staged it, and 24 of them are honest. If a backup has the commit on that many, its register may still be from before, and writes would stop until `recover-register`.
+So it also asks the librarians, and offers nothing if one that is ready has an earlier snapshot in its register.
+`old_copies::a_listing_does_not_stop_…` failed without the first check, and the one after it without the second.
+
+No message changes, but any role may now send `GetHoldings`, so upgrade the servers first. An offer takes two more round trips, and up to 0.4 s if a librarian is silent.
+If 6 servers that staged the commit are down and others deny having it, or a stolen librarian objects, the listing is refused until a retrieval has handed over the head.
+If no librarian answers, a listing can still bring back a commit that a backup has whole and its register lacks. Reads then go on, with that write, and the librarian asks for `recover-register`.

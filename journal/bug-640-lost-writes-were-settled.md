@@ -1,6 +1,6 @@
 # Bug 640: writes that the library had lost were settled
 
-**Fixed,** in both readers, but for the limit at the end. Found by a tester, in a review made within the project, apart from the code, on real processes.
+**Fixed,** in both readers. Found by a tester, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A writer was suspended between its provisional receipts and their settling. The library went back to a backup, and others wrote four times.
 `lanternfold put` then said "Stored 1 document." and exited with 0, and `settle` succeeded. The next `get` gave no such document, or the earlier bytes.
@@ -22,5 +22,5 @@ Each has a writer whose commit is in the backup, which is acknowledged, and one 
 **Cost.** One more `GetProof`, with about two manifests, for each settling. No message changes. A client that has lost a provisional write settles nothing more: run the command again, or load the page again.
 The outcome is also unknown if librarians start, and commit, 32 times between a receipt and that client's next receipt or settling.
 
-**Limit.** As in bug 493, terms miss a rollback after which the first commit is made by a librarian that ran on, cut off, from before the backup.
-`known_bug_640_…` in [`terms.rs`](../crates/protocol/src/catalog/terms.rs) shows that the check which settling makes then passes, and is expected to fail.
+**The third fix.** Terms missed a rollback after which the first commit was made by a librarian that ran on, cut off, from before the backup. The newest manifest must now also not show that a commit's author had stopped before it.
+Bug 493 has the fix, its cost and its limits. `old_copies::a_lost_write_is_noticed_though_…` and the one after it settled a lost write without it.

@@ -15,7 +15,8 @@ use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{first_piece, status, tell};
 use crate::load::Load;
-use crate::machine::Machine;
+use crate::machine::{Machine, Step};
+use crate::register;
 use crate::run::run;
 use crate::shape::Shape;
 
@@ -338,16 +339,23 @@ fn notice_an_old_fork(role: Role) {
 
 /// Tells a story in which the library goes back to a backup. That loses writes, so only the story's own assertions count.
 fn with_a_rollback(story: impl AsyncFnOnce(&Load)) {
-    let mut violations = run(0, || Shape { replicas: 1, settling_ms: 1000, ..shape() }, story).violations;
+    with_a_rollback_of(1, story);
+}
+
+fn with_a_rollback_of(librarians: usize, story: impl AsyncFnOnce(&Load)) {
+    let mut violations = run(0, || Shape { replicas: 1, librarians, settling_ms: 1000, ..shape() }, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
 /// Takes a backup, does `what`, and goes back to the backup.
 async fn lose<T>(load: &Load, what: impl Future<Output = T>) -> T {
+    lose_on(load, [load.library.cells().concat(), vec![load.library.machine("librarian-0")]].concat(), what).await
+}
+
+async fn lose_on<T>(load: &Load, nodes: Vec<Arc<Machine>>, what: impl Future<Output = T>) -> T {
     sleep(SECOND).await;
     let library = &load.library;
-    let nodes = [library.cells().concat(), vec![library.machine("librarian-0")]].concat();
     let copies: Vec<_> = nodes.iter().map(|node| node.drive.files()).collect();
     let register = library.register.lock().value;
     let outcome = what.await;
@@ -388,6 +396,62 @@ fn settle_after_a_rollback(writes_since: u32) {
         for (writer, snapshot) in [(&lost, lost_at), (&lost, lost_at), (&goes_on, last)] {
             let settled = writer.settle(snapshot).await;
             assert!(matches!(settled, Err(Error::UnknownOutcome(Doubt::OtherHistory(_)))), "{settled:?}");
+        }
+    });
+}
+
+#[test]
+fn a_lost_write_is_noticed_though_the_librarians_that_go_on_were_only_cut_off() {
+    go_on_with_librarians_that_were_cut_off(true);
+}
+
+#[test]
+fn so_it_is_if_its_librarian_never_heard_that_it_had_won_the_swap() {
+    go_on_with_librarians_that_were_cut_off(false);
+}
+
+/// The third sees nothing of what is lost, and goes on first. The second makes the lost commit, and goes on later.
+fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
+    with_a_rollback_of(3, async move |load: &Load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
+        let librarians = library.machines_of(&library.roster().librarians);
+        let leave_only = async |at: usize| {
+            sleep(5 * SECOND).await;
+            librarians.iter().for_each(|librarian| inject(library, librarian, MachineFault::Pause));
+            restore(library, &librarians[at]);
+            sleep(5 * SECOND).await;
+        };
+        let write_by = async |at: usize| {
+            leave_only(at).await;
+            for turn in 0..3 {
+                load.person(Role::Writer).client.put(load.name(1), vec![turn]).await.unwrap();
+            }
+        };
+        for at in [0, 2, 1] {
+            write_by(at).await;
+        }
+        let lose_the_reply = async {
+            if !hears_that_it_won {
+                library.register.lock().ailment = Some(register::Ailment::LosingReplies);
+                librarians[1].state.lock().trap = Some((Step::AfterSwap, 1));
+                librarians[1].trapped.notified().await;
+                library.register.lock().ailment = None;
+                restore(library, &librarians[0]);
+            }
+        };
+        let correct = async {
+            let ((), receipt) = tokio::join!(biased; lose_the_reply, writer.put(load.name(0), vec![7]));
+            inject(library, &librarians[0], MachineFault::Kill);
+            inject(library, &librarians[1], MachineFault::Pause);
+            receipt.unwrap().snapshot
+        };
+        let lost_at = lose_on(load, library.cells().concat(), correct).await;
+        for at in [2, 1] {
+            write_by(at).await;
+            let settled = writer.settle(lost_at).await;
+            assert!(matches!(settled, Err(Error::UnknownOutcome(_))), "by {at}: {settled:?}");
+            let unharmed = load.person(Role::Writer).client.provisional();
+            unharmed.settle(unharmed.put(load.name(2), vec![9]).await.unwrap().snapshot).await.unwrap();
         }
     });
 }
@@ -457,11 +521,21 @@ fn a_device_without_a_folder_notices_that_what_it_has_only_written_or_listed_is_
 
 /// The backup was taken when only three servers had staged the commit, which is too few to rebuild it.
 #[test]
-#[should_panic(expected = "a listing stopped the library")]
-fn known_bug_572_a_listing_does_not_stop_a_library_whose_backup_has_its_commit_half_staged() {
-    with_a_rollback(async |load: &Load| {
+fn a_listing_does_not_stop_a_library_whose_backup_has_its_commit_half_staged() {
+    list_what_the_backup_has_staged(3, false);
+    list_what_the_backup_has_staged(3, true);
+}
+
+/// The register's copy is from before the commit.
+#[test]
+fn nor_does_it_stop_the_writes_of_one_whose_backup_has_it_staged_everywhere() {
+    list_what_the_backup_has_staged(10, true);
+}
+
+fn list_what_the_backup_has_staged(servers: usize, has_a_librarian: bool) {
+    with_a_rollback(async move |load: &Load| {
         let (library, lister) = (&load.library, load.person(Role::Reader).client);
-        let early = &library.cells()[0][..3];
+        let early = &library.cells()[0][..servers];
         let correct = async {
             load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
             lister.refresh_listing().await.unwrap();
@@ -477,9 +551,15 @@ fn known_bug_572_a_listing_does_not_stop_a_library_whose_backup_has_its_commit_h
         let newcomer = async || library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
         sleep(10 * SECOND).await;
         newcomer().await.expect("the backup is served");
+        let librarian = library.machine("librarian-0");
+        if !has_a_librarian {
+            inject(library, &librarian, MachineFault::Kill);
+        }
         _ = lister.refresh_listing().await;
+        restore(library, &librarian);
         sleep(10 * SECOND).await;
         assert!(newcomer().await.is_ok(), "a listing stopped the library");
+        load.person(Role::Writer).client.put(load.name(1), vec![8]).await.expect("a listing stopped the writes");
     });
 }
 

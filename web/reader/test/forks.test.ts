@@ -5,11 +5,11 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { Commit, Contents, type Manifest, type Term, Terms } from "../src/catalog/manifest.ts";
+import { Commit, Contents, type Manifest, openChain, type Term, Terms } from "../src/catalog/manifest.ts";
 import type { Front } from "../src/network/front.ts";
 import { Source } from "../src/network/history.ts";
 import { Mirror } from "../src/network/mirror.ts";
-import { NewestHead } from "../src/network/newest.ts";
+import { holds, NewestHead, sightingOf } from "../src/network/newest.ts";
 import { MemoryStore } from "../src/network/store.ts";
 import { FolderStore } from "../src/node/folder.ts";
 import { type Bytes, concat, hex, sha256 } from "../src/protocol/bytes.ts";
@@ -161,9 +161,9 @@ function emptyStore(t: TestContext) {
   return new FolderStore(folder);
 }
 
-/** As much of a manifest as tells its terms, each of which is its first snapshot and its author. */
-const listing = (number: number, ...terms: [number, number][]) =>
-  ({ number, terms: terms.map(([first, author]) => ({ first, author })) }) as Manifest;
+/** As much of a manifest as tells its terms: each one's first snapshot, its author, and how long that has been idle. */
+const listing = (number: number, ...terms: [number, number, number?][]) =>
+  ({ number, terms: terms.map(([first, author, idle = 0]) => ({ first, author, idle })) }) as Manifest;
 
 test("no flipped bit in the note of a term makes a fork of an honest history, and the note is made anew", async (t) => {
   const [store, author] = [emptyStore(t), 0xdeadbeef];
@@ -200,3 +200,44 @@ for (const means of ["terms", "hashes"]) {
     }
   });
 }
+
+test("a fork is found that a librarian begins without having been started again, and a lost write is not held", async (t) => {
+  const [store, fork] = [emptyStore(t), { reason: { kind: "fork", number: 3 } }];
+  const [backup, lost] = [listing(2, [1, 1, 1], [2, 2, 0]), listing(3, [1, 1, 0], [2, 2, 1])];
+  const [rival, later] = [listing(6, [1, 1, 5], [2, 2, 0]), listing(6, [1, 1, 3], [2, 2, 0])];
+  const held = [rival, later].flatMap((newest) => [backup, lost].map((it) => holds(newest, sightingOf(it)!)));
+  assert.deepEqual(held, [true, false, true, true]);
+  await new NewestHead(store).followTerms(lost);
+  await assert.rejects(new NewestHead(store).followTerms(rival), fork);
+  // Its author has left the list.
+  await assert.rejects(new NewestHead(store).followTerms(listing(90, [2, 2, 0])), fork);
+  await new NewestHead(store).followTerms(later);
+});
+
+test("how long each author has been idle follows the terms, and has one encoding", async () => {
+  const { snapshots, relay } = await historiesWith(0);
+  const bare = (await relay.call(GetOutline, snapshots.get("2")!, AbortSignal.timeout(60_000))).manifest;
+  const idlesOf = async (...counts: number[]) => {
+    const bytes = concat([bare, Uint8Array.of(2, 1, 7, 2, 8, ...counts)]);
+    const [{ terms }] = await openChain({ number: 2, manifest: await sha256(bytes) }, [bytes]);
+    return terms.map(({ idle }) => idle);
+  };
+  assert.deepEqual([...(await idlesOf()), ...(await idlesOf(2, 0xac, 2, 0))], [0, 0, 300, 0]);
+  for (const counts of [[0], [1, 1], [2, 0, 0], [3, 1, 1, 1], [2, 1, 1, 1]]) await assert.rejects(idlesOf(...counts));
+});
+
+test("a note from before they had authors still counts", async (t) => {
+  const store = emptyStore(t);
+  await store.put("term", Uint8Array.of(2, 1, 1, 2, 1, 1));
+  const fork = { reason: { kind: "fork", number: 2 } };
+  await assert.rejects(new NewestHead(store).followTerms(listing(3, [1, 1, 2], [2, 2])), fork);
+  await new NewestHead(store).followTerms(listing(3, [1, 1, 1], [3, 2]));
+});
+
+test("the note of a term outlasts a power cut", async (t) => {
+  const [store, afterTheCut] = [emptyStore(t), emptyStore(t)];
+  store.put = async (key, bytes, isDurable) => (isDurable ? afterTheCut.put(key, bytes) : undefined);
+  await new NewestHead(store).followTerms(listing(2, [1, 1]));
+  const fork = { reason: { kind: "fork", number: 2 } };
+  await assert.rejects(new NewestHead(afterTheCut).followTerms(listing(3, [1, 1, 2], [2, 2])), fork);
+});

@@ -238,20 +238,28 @@ fn the_first_and_the_last_replaced_heads_are_kept_also_after_a_torn_record() {
     assert_eq!(state.replaced().0, kept);
 }
 
-/// Of the two files, only the head is synced.
+fn next_by(parent: &Commit, author: u64) -> Manifest {
+    Manifest::new(Commit { number: parent.number + 1, terms: parent.terms_of_next(author), ..Commit::default() })
+}
+
+/// The cut undoes whatever was written into the file in place. One that replaces it has been synced.
 #[test]
-#[should_panic(expected = "the fork is not found")]
-fn known_bug_561_a_fork_behind_a_checkpoint_is_found_after_a_power_cut_just_after_the_lost_write() {
-    let next = |parent: &Commit, author| {
-        Manifest::new(Commit { number: parent.number + 1, terms: parent.terms_of_next(author), ..Commit::default() })
-    };
-    let (fixture, backup) = (Fixture::new(0), next(&Commit::default(), 1));
+fn a_fork_behind_a_checkpoint_is_found_after_a_power_cut_just_after_the_lost_write() {
+    let (fixture, backup) = (Fixture::new(0), next_by(&Commit::default(), 1));
     let state = fixture.open();
     state.follow_terms(&backup).unwrap();
     let on_disk = fs::read(state.folder.join(TERM)).unwrap();
-    state.follow_terms(&next(&backup, 1)).unwrap();
-    let rival = next(&next(&backup, 2), 2);
-    assert_eq!(state.follow_terms(&rival), Err(Fork(2)));
-    fs::write(state.folder.join(TERM), on_disk).unwrap();
-    assert!(state.follow_terms(&rival).is_err(), "the fork is not found");
+    let mut synced = File::options().write(true).open(state.folder.join(TERM)).unwrap();
+    state.follow_terms(&next_by(&backup, 1)).unwrap();
+    synced.write_all(&on_disk).unwrap();
+    assert_eq!(fixture.open().follow_terms(&next_by(&next_by(&backup, 2), 2)), Err(Fork(2)));
+}
+
+#[test]
+fn a_note_from_before_they_had_authors_still_counts() {
+    let (fixture, backup) = (Fixture::new(0), next_by(&Commit::default(), 1));
+    let state = fixture.open();
+    state.note(TERM, &(2_u64, 1_u64, 1_u32)).unwrap();
+    assert_eq!(state.follow_terms(&next_by(&next_by(&backup, 2), 2)), Err(Fork(2)));
+    state.follow_terms(&next_by(&next_by(&backup, 1), 2)).unwrap();
 }

@@ -28,7 +28,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
         (GetHeld.into(), EVERYONE),
-        (GetHoldings(head.id).into(), &[Server, Librarian]),
+        (GetHoldings(head.id).into(), EVERYONE),
         (GetErased.into(), &[Admin]),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),

@@ -73,10 +73,26 @@ pub struct Commit {
 #[derive(Deserialize)]
 struct Terms(#[serde(deserialize_with = "at_most::<TERMS_KEPT, _, _>")] Vec<Term>);
 
+/// The [`Term::idle`] of each. They follow the terms, unless all are 0.
+#[derive(Deserialize)]
+struct Idles(#[serde(deserialize_with = "at_most::<TERMS_KEPT, _, _>")] Vec<u32>);
+
+fn parse_terms(bytes: &[u8]) -> Result<Vec<Term>, Malformed> {
+    let (Terms(mut terms), rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    if !rest.is_empty() {
+        let Idles(idles) = decode(rest)?;
+        if idles.len() != terms.len() || idles.iter().all(|&idle| idle == 0) {
+            return Err(Malformed);
+        }
+        terms.iter_mut().zip(idles).for_each(|(term, idle)| term.idle = idle);
+    }
+    if terms.is_empty() { Err(Malformed) } else { Ok(terms) }
+}
+
 /// One try at a commit. By making the next, a librarian gives up this one for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitAttempt {
-    /// Drawn at random by a librarian each time it starts.
+    /// Drawn at random by a librarian each time it starts, and changed if the library may have lost a commit of its own.
     pub author: u64,
     /// Rises with each commit that this author stages.
     pub count: u64,
@@ -132,7 +148,9 @@ impl Manifest {
     /// Encodes and hashes a commit.
     pub fn new(commit: Commit) -> Self {
         let bytes = encode_after(vec![FORMAT], &commit);
-        let bytes = Bytes::from(if commit.terms.is_empty() { bytes } else { encode_after(bytes, &commit.terms) });
+        let bytes = if commit.terms.is_empty() { bytes } else { encode_after(bytes, &commit.terms) };
+        let idles = Vec::from_iter(commit.terms.iter().map(|term| term.idle));
+        let bytes = Bytes::from(if idles.iter().all(|&idle| idle == 0) { bytes } else { encode_after(bytes, &idles) });
         Self { commit, digest: Digest::of(&bytes), bytes }
     }
 
@@ -147,7 +165,7 @@ impl Manifest {
         let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
         let (mut commit, rest) = postcard::take_from_bytes::<Commit>(body.ok_or(Malformed)?).map_err(|_| Malformed)?;
         if !rest.is_empty() {
-            commit.terms = Some(decode::<Terms>(rest)?.0).filter(|terms| !terms.is_empty()).ok_or(Malformed)?;
+            commit.terms = parse_terms(rest)?;
         }
         if commit.checkpoint.number >= commit.number || commit.stripe_count.max(commit.block_stripe_count) > MAX_STRIPES
         {

@@ -69,8 +69,19 @@ export const Term = struct({ first: uint, author: uint });
 export type Term = Of<typeof Term>;
 /** The last ones, oldest first. They follow the commit in a manifest, unless there are none. */
 export const Terms = list(Term, TERMS_KEPT);
+/** For each term, how many commits have followed its author's last, at least. They follow the terms, unless all are 0. */
+export const Idles = list(uint, TERMS_KEPT);
 
-export type Manifest = Of<typeof Commit> & { terms: Term[]; id: SnapshotId; parentId: SnapshotId; bytes: Bytes };
+type ListedTerm = Term & { idle: number };
+export type Manifest = Of<typeof Commit> & { terms: ListedTerm[]; id: SnapshotId; parentId: SnapshotId; bytes: Bytes };
+
+function readTerms(input: Input): ListedTerm[] {
+  if (input.left === 0) return [];
+  const terms = Terms.read(input);
+  const idles = input.left > 0 ? decode(Idles, input.take(input.left)) : undefined;
+  check(terms.length > 0 && (!idles || (idles.length === terms.length && idles.some((idle) => idle > 0))));
+  return terms.map((term, at) => ({ ...term, idle: idles?.[at] ?? 0 }));
+}
 
 /** The hashes of the blobs of each section of a checkpoint. */
 export const Contents = struct({
@@ -88,9 +99,7 @@ export async function openChain(newest: SnapshotId, page: Bytes[]): Promise<Mani
   return page.map((bytes, at) => {
     check(equal(digests[at], id.manifest) && bytes[0] === FORMAT);
     const input = new Input(bytes.subarray(1));
-    const [commit, rest] = [Commit.read(input), input.take(input.left)];
-    const terms = rest.length > 0 ? decode(Terms, rest) : [];
-    check(terms.length > 0 || rest.length === 0);
+    const [commit, terms] = [Commit.read(input), readTerms(input)];
     check(commit.number === id.number && commit.checkpoint.number < id.number && commit.stripeCount <= MOST_STRIPES);
     const manifest = { ...commit, terms, id, parentId: { number: id.number - 1, manifest: commit.parent }, bytes };
     id = manifest.parentId;

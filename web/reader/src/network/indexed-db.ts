@@ -28,12 +28,17 @@ export class IndexedDbStore implements Store {
     return (await Promise.all([choose(), transaction.done]))[0];
   }
 
+  async held(name: string): Promise<Bytes | undefined> {
+    return (await (await this.#database()).get("newest", name))?.bytes;
+  }
+
   async get(key: string): Promise<Bytes | undefined> {
     return (await this.#database()).get("catalog", key);
   }
 
-  async put(key: string, bytes: Bytes) {
-    const transaction = (await this.#database()).transaction("catalog", "readwrite", { durability: "relaxed" });
+  async put(key: string, bytes: Bytes, isDurable = false) {
+    const durability = isDurable ? "strict" : "relaxed";
+    const transaction = (await this.#database()).transaction("catalog", "readwrite", { durability });
     await Promise.all([transaction.store.put(bytes, key), transaction.done]);
   }
 

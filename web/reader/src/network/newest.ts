@@ -7,10 +7,11 @@ import { type Manifest, Term } from "../catalog/manifest.ts";
 import { HEADS_REMEMBERED, REPLACED_KEPT } from "../limits.ts";
 import { fromHex, hex } from "../protocol/bytes.ts";
 import { Head, isSame, SnapshotId } from "../protocol/messages.ts";
-import { type Codec, decode, encode, type Of, struct, uint } from "../protocol/postcard.ts";
+import { type Codec, decode, encode, type Of, option, struct, uint } from "../protocol/postcard.ts";
 import { errorOf, forked } from "../protocol/refusal.ts";
+import { isValidHead, type Roster } from "../protocol/roster.ts";
 import { raise } from "./membership.ts";
-import type { Store } from "./store.ts";
+import { type Store, storeSince } from "./store.ts";
 
 /**
  * The heads that later ones have replaced in the store, until the manifests after them have been checked. A writer
@@ -25,26 +26,50 @@ function idIn(key: string): SnapshotId {
 }
 /** A snapshot that the device had seen, and that a longer history left out. */
 const CONTRADICTED = "contradicted";
+/** The version of the roster for whose endorsement the head was last carried over. */
+const HEAD_SINCE = "head-since";
 /** The newest snapshot whose manifest the device has taken, and its term. */
 const TERM = "term";
 /** What that was when a manifest's terms last left it out. It counts only while the two are the same. */
 const TERM_CONTRADICTED = "term-contradicted";
-const Sighting = struct({ number: uint, term: Term });
+/** Its `author` is whoever committed it, if its terms tell. */
+const Sighting = struct({ number: uint, term: Term, author: option(uint) });
 export type Sighting = Of<typeof Sighting>;
 /** A sighting is stored twice over, since a damaged one would make a fork of an honest history. */
 const Note = struct({ seen: Sighting, copy: Sighting });
+const WithoutAuthor = struct({ number: uint, term: Term });
+/** As devices stored it before it had its author. */
+const EarlierNote = struct({ seen: WithoutAuthor, copy: WithoutAuthor });
 
 const isSameTerm = (one: Term, other: Term) => one.first === other.first && one.author === other.author;
-const agree = (one: Sighting, other?: Sighting) => one.number === other?.number && isSameTerm(one.term, other.term);
+const agree = (one: Sighting, other?: Sighting) =>
+  one.number === other?.number && isSameTerm(one.term, other.term) && one.author === other.author;
 
 /** All that descend from a snapshot say the same of it, or nothing. */
-export const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
+const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
+/** If a thief has listed an author twice, the last counts, since that leaves the list last. */
+const idleOf = ({ terms }: Manifest, author?: number) => terms.findLast((term) => term.author === author)?.idle;
 
-/** One that was `contradicted` before stays left out when the terms no longer reach back to it. */
+export function sightingOf(manifest: Manifest): Sighting | undefined {
+  const [{ number, terms }, term] = [manifest, termOf(manifest, manifest.number)];
+  return term && { number, term, author: terms.findLast(({ author }) => idleOf(manifest, author) === 0)?.author };
+}
+
+/** Whether it lists another term for that number, or shows that the snapshot's author had made its last commit before. */
+function contradicts(manifest: Manifest, { number, term, author }: Sighting) {
+  const listed = termOf(manifest, number);
+  return (idleOf(manifest, author) ?? 0) > manifest.number - number || (!!listed && !isSameTerm(listed, term));
+}
+
+/** Whether `manifest` is that snapshot's, or shows that it comes after it. */
+export const holds = (manifest: Manifest, seen: Sighting) =>
+  manifest.number >= seen.number && !!termOf(manifest, seen.number) && !contradicts(manifest, seen);
+
+/** One that was `contradicted` before stays left out when the terms no longer reach back to it, or to its author. */
 function leavesOut(manifest: Manifest, seen: Sighting, contradicted?: Sighting) {
   if (seen.number > manifest.number) return false;
-  const term = termOf(manifest, seen.number);
-  return term ? !isSameTerm(term, seen.term) : agree(seen, contradicted);
+  if (!agree(seen, contradicted)) return contradicts(manifest, seen);
+  return !holds(manifest, seen) || (seen.author !== undefined && idleOf(manifest, seen.author) === undefined);
 }
 
 export class NewestHead {
@@ -57,13 +82,38 @@ export class NewestHead {
   #seen?: Sighting;
   /** What that was when a manifest's terms last left it out. */
   #contradicted?: Sighting;
+  #carrying?: Promise<void>;
 
   constructor(store: Store) {
     this.#store = store;
   }
 
+  /**
+   * Takes over the head from before the roster's endorsement, unless that has made it void. `device` is the whole store,
+   * and `last` the version whose part of it this tab has used so far.
+   */
+  carryOver(device: Store, roster: Roster, last = 0) {
+    const since = roster.endorsement?.since ?? 0;
+    const carry = async () => {
+      const noted = await device.get(HEAD_SINCE);
+      const from = Math.max(last, noted ? Number(new TextDecoder().decode(noted)) || 0 : 0);
+      if (from >= since) return;
+      const stored = await storeSince(device, from).held("head");
+      const head = stored && decode(Head, stored);
+      if (head && (await isValidHead(roster, head))) await this.#raise(head);
+      await device.put(HEAD_SINCE, new TextEncoder().encode(String(since)), true);
+    };
+    // A store that fails does so again at the first pin, which reports it.
+    if (since > 0) this.#carrying = carry().catch(() => {});
+  }
+
   /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
   async raise(pinned: Head): Promise<Head> {
+    if (this.#carrying) await this.#carrying;
+    return this.#raise(pinned);
+  }
+
+  async #raise(pinned: Head): Promise<Head> {
     const later = (head: Head) => (this.#head && this.#head.id.number >= head.id.number ? this.#head : head);
     const offered = later(pinned);
     const held = await raise(this.#store, "head", { version: offered.id.number, bytes: encode(Head, offered) });
@@ -110,10 +160,9 @@ export class NewestHead {
    * newest. This needs none of the manifests between the two.
    */
   async followTerms(manifest: Manifest) {
-    const [{ number }, stored] = [manifest, await this.#checkTerms(manifest)];
-    const term = termOf(manifest, number);
-    if (term && number > (this.#seen?.number ?? 0)) this.#seen = { number, term };
-    if (term && number > (stored?.number ?? 0)) await this.#note(TERM, { number, term });
+    const [seen, stored] = [sightingOf(manifest), await this.#checkTerms(manifest)];
+    if (seen && seen.number > (this.#seen?.number ?? 0)) this.#seen = seen;
+    if (seen && seen.number > (stored?.number ?? 0)) await this.#note(TERM, seen);
   }
 
   /** The stored sighting. Throws if `manifest` leaves out that or our own. Later ones must then show that they hold it. */
@@ -131,11 +180,14 @@ export class NewestHead {
 
   async #noted(key: string): Promise<Sighting | undefined> {
     const note = await this.#read(key, Note);
-    return note && agree(note.seen, note.copy) ? note.seen : undefined;
+    if (note && agree(note.seen, note.copy)) return note.seen;
+    const earlier = await this.#read(key, EarlierNote);
+    const [seen, copy] = [earlier?.seen, earlier?.copy].map((half) => half && { ...half, author: undefined });
+    return seen && agree(seen, copy) ? seen : undefined;
   }
 
   #note(key: string, seen: Sighting): Promise<void> {
-    return this.#write(key, Note, { seen, copy: seen });
+    return this.#store.put(key, encode(Note, { seen, copy: seen }), true).catch(() => {});
   }
 
   /** Oldest first. */

@@ -9,7 +9,7 @@ import { verifyAttestations, vouchesFor } from "../protocol/roster.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
-import { type Sighting, termOf } from "./newest.ts";
+import { holds, type Sighting, sightingOf } from "./newest.ts";
 import { scoped, unlessRefused } from "./waiting.ts";
 
 /** It need not be fresh, since the id of the write is. */
@@ -17,12 +17,6 @@ const CHALLENGE = new Uint8Array(32);
 
 /** A snapshot's manifest, and the head that leads to it. */
 export type Proven = { manifest: Manifest; head: Head };
-
-/** Whether `manifest` is that snapshot's, or shows that it comes after it. */
-function holds(manifest: Manifest, { number, term }: Sighting): boolean {
-  const listed = termOf(manifest, number);
-  return manifest.number >= number && listed?.first === term.first && listed.author === term.author;
-}
 
 export class Proofs {
   readonly #membership: Membership;
@@ -56,8 +50,8 @@ export class Proofs {
   }
 
   noteUnsettled(manifest: Manifest) {
-    const [{ number }, term] = [manifest, termOf(manifest, manifest.number)];
-    if (term) this.#unsettled = [...this.#unsettled.filter((earlier) => !holds(manifest, earlier)), { number, term }];
+    const commit = sightingOf(manifest);
+    if (commit) this.#unsettled = [...this.#unsettled.filter((earlier) => !holds(manifest, earlier)), commit];
   }
 
   /** A history that holds all of `proven` has been settled up to `snapshot`. */

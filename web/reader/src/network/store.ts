@@ -18,9 +18,11 @@ export interface Store {
    * among all who share the store, and durable before it returns.
    */
   raise(name: string, offered: Versioned): Promise<Held>;
+  /** The bytes that `raise` has kept, if any. */
+  held(name: string): Promise<Bytes | undefined>;
   get(key: string): Promise<Bytes | undefined>;
-  /** It need not be durable, since all that is read back is checked against a hash. */
-  put(key: string, bytes: Bytes): Promise<void>;
+  /** Most of what is put need not be durable, since it is checked against a hash when it is read back. */
+  put(key: string, bytes: Bytes, isDurable?: boolean): Promise<void>;
   delete(key: string): Promise<void>;
   /** In order. */
   keys(prefix: string): Promise<string[]>;
@@ -37,6 +39,7 @@ export class MemoryStore implements Store {
     return { ...offered, replaced: held?.bytes };
   }
 
+  held = async (name: string) => this.#newest.get(name)?.bytes;
   get = async () => undefined;
   put = async () => {};
   delete = async () => {};
@@ -52,8 +55,9 @@ export function storeSince(store: Store, version: number): Store {
   const prefix = `since-${version}-`;
   return {
     raise: (name, offered) => store.raise(prefix + name, offered),
+    held: (name) => store.held(prefix + name),
     get: (key) => store.get(prefix + key),
-    put: (key, bytes) => store.put(prefix + key, bytes),
+    put: (key, bytes, isDurable) => store.put(prefix + key, bytes, isDurable),
     delete: (key) => store.delete(prefix + key),
     keys: async (start) => (await store.keys(prefix + start)).map((key) => key.slice(prefix.length)),
   };

@@ -33,13 +33,19 @@ export class FolderStore implements Store {
     }
   }
 
+  async held(name: string): Promise<Bytes | undefined> {
+    const newest = (await this.keys(`${name}.`)).at(-1);
+    return newest === undefined ? undefined : this.get(newest);
+  }
+
   async get(key: string): Promise<Bytes | undefined> {
     const bytes = await readFile(join(this.#folder, key)).catch(unless("ENOENT"));
     return bytes && new Uint8Array(bytes);
   }
 
-  async put(key: string, bytes: Bytes) {
-    await rename(await this.#draft(bytes, false), join(this.#folder, key));
+  async put(key: string, bytes: Bytes, isDurable = false) {
+    await rename(await this.#draft(bytes, isDurable), join(this.#folder, key));
+    if (isDurable) await this.#syncFolder();
   }
 
   async delete(key: string) {

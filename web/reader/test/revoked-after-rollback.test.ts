@@ -1,0 +1,48 @@
+// A library goes back to its backup, and the tenant then revokes a librarian that had not signed what was lost.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { FolderStore } from "../src/node/folder.ts";
+import { loadProfile } from "../src/node/index.ts";
+import { equal, fromBase64, fromHex, hex } from "../src/protocol/bytes.ts";
+import { Head, Signed } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { openRoster } from "../src/protocol/roster.ts";
+import { noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+
+test("a device keeps a lost head that a revocation has not made void", async (t) => {
+  const library = await Library.start(["--relays", "1", "--librarians", "2"]);
+  t.after(() => library.stop());
+  const [backup, state, tenant] = ["backup", "device", "tenant"].map((name) => join(library.dir, name));
+  const device = async () => (await library.reader("writer", { state })).reader;
+  await library.pause();
+  cpSync(library.home, backup, { recursive: true });
+  assert.ok(await library.resume());
+  await (await device()).put("lost", noise(10));
+  await library.closeReaders();
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(backup, library.home, { recursive: true });
+  assert.ok(await library.resume());
+
+  const { config } = await loadProfile(join(library.home, "reader.toml"));
+  const { librarians } = await openRoster(fromHex(config.library), decode(Signed, fromBase64(config.roster)));
+  const { signer } = decode(Head, (await new FolderStore(join(state, `web-${config.library}`)).held("head"))!);
+  // The tenant's folder is put together from the files of `up`.
+  cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
+  for (const file of ["roster", "published/roster-1"]) {
+    cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
+  }
+  const other = librarians.find(({ key }) => !equal(key, signer))!;
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(other.key)]);
+
+  // The commit under a new roster may or may not have taken the lost snapshot's number by now.
+  const kind = /verification|unavailable|deadline|overload/;
+  for (const when of ["as it hears of the revocation", "when it is opened again"]) {
+    await assert.rejects((await device()).get("lost"), { kind }, when);
+  }
+});
