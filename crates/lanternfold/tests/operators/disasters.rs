@@ -47,6 +47,29 @@ fn the_root_key_takes_its_passphrase_and_a_new_one_takes_two_recovery_keys() {
     shell.prints("lanternfold --profile ben.toml get iqbal.txt", "Dismissed.");
 }
 
+/// Bug 690. Whoever pastes a recipe does not stop at a refusal.
+#[test]
+fn replacing_the_recovery_keys_can_be_interrupted_and_repeated() {
+    let mut shell = small_library(&["Be ready"]);
+    let recipe = Shell::commands("If a recovery key is lost or stolen");
+    let (replace, pasted) = (recipe.lines().next().unwrap(), format!("set +e\n{recipe}set -e"));
+    // It ends just after it has written the new keys, since it cannot write the root key.
+    shell.run("cp -a safe-1 old-1; cp -a safe-2 old-2; mv tenant/tenant.toml root; mkdir tenant/tenant.toml");
+    shell.run(&format!("! {replace}; rmdir tenant/tenant.toml; mv root tenant/tenant.toml"));
+    assert_eq!(shell.run("ls tenant-recovery | wc -l"), "3\n");
+    let printed = shell.run(&pasted);
+    shell.run("diff -r old-1 safe-1; diff -r old-2 safe-2");
+    assert!(printed.contains("Keep the keys that you have"), "{printed}");
+
+    // As if it had ended just after it filed the roster.
+    shell.run(&format!(
+        "rm -r tenant-recovery; {replace}; for n in 2 3; do mv tenant-recovery/$n.toml{{,.pending}}; done"
+    ));
+    shell.run(&pasted);
+    shell
+        .run("cmp old-1/key.toml safe-1/key.toml.~1~; lanternfold tenant replace-root safe-2/key.toml safe-3/key.toml");
+}
+
 #[test]
 fn what_a_thief_of_the_root_key_signed_stops_counting_and_honest_people_go_on() {
     let mut shell = Shell::with_library();

@@ -1,8 +1,9 @@
 //! `tenant.toml`, which holds the root key under a passphrase, and the files of the recovery keys.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::{create_folder, read_toml, require_empty, write};
 use lanternfold_protocol::trust::encoding::armored;
@@ -14,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 /// OWASP's setting for 16 MiB. OpenSSL would refuse to open a file that takes more than 32.
 const SCRYPT_LOG_N_R_P: (u8, u32, u32) = (14, 8, 5);
+
+/// Ends the name of a new recovery key until a roster names it, so that nobody puts it in the place of a valid one.
+pub(super) const PENDING: &str = ".pending";
 
 /// What `tenant.toml` holds.
 #[derive(Serialize, Deserialize)]
@@ -96,7 +100,8 @@ impl RecoveryPlan {
         Ok((Recovery { keys: keys.iter().map(SigningKey::public).collect(), threshold: self.threshold }, keys))
     }
 
-    pub(super) fn write(&self, library: PublicKey, keys: Vec<SigningKey>) -> Result<()> {
+    /// The files' names get this `ending`.
+    pub(super) fn write(&self, library: PublicKey, keys: Vec<SigningKey>, ending: &str) -> Result<()> {
         create_folder(&self.folder)?;
         for (number, recovery_key) in (1..).zip(keys) {
             let Self { keys, threshold, .. } = self;
@@ -105,9 +110,27 @@ impl RecoveryPlan {
                 "# Recovery key {number} of {keys} of a Lanternfold library. Any {threshold} can take the library over.\n\
                  # Keep it offline, and apart from the others.\n{body}"
             );
-            write(&self.folder.join(format!("{number}.toml")), text.as_bytes())?;
+            write(&self.folder.join(format!("{number}.toml{ending}")), text.as_bytes())?;
         }
         Ok(())
+    }
+
+    /// Gives the pending keys that are among the `valid` ones their names. Returns whether there are others.
+    pub(super) fn confirm(&self, valid: &Recovery) -> Result<bool> {
+        let mut has_others = false;
+        for file in if self.folder.is_dir() { super::files_in(&self.folder)? } else { Vec::new() } {
+            if !file.as_os_str().as_encoded_bytes().ends_with(PENDING.as_bytes()) {
+                continue;
+            }
+            if valid.keys.contains(&RecoveryKey::load(&file)?.recovery_key.public()) {
+                // A crash may undo this, which does no harm.
+                fs::rename(&file, file.with_extension(""))
+                    .with_context(|| format!("cannot rename {}", file.display()))?;
+            } else {
+                has_others = true;
+            }
+        }
+        Ok(has_others)
     }
 }
 

@@ -77,7 +77,7 @@ impl Tenant {
 
         create_folder(&dir.join(PUBLISHED))?;
         Description::begin(dir, name, slices)?;
-        recovery.write(library, secrets)?;
+        recovery.write(library, secrets, "")?;
         write_toml(&dir.join(KEYS), &file)?;
         Ok(Self { key: Some(root), ..Self::open(dir)? })
     }

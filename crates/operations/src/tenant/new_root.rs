@@ -15,7 +15,7 @@ use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, PublicKey, Reco
 use lanternfold_protocol::{Network, Peer, Refusal};
 
 use super::credentials::Record;
-use super::key_file::{KeyFile, RecoveryKey, RecoveryPlan};
+use super::key_file::{KeyFile, PENDING, RecoveryKey, RecoveryPlan};
 use super::publish::{ask, ask_strangers};
 use super::{KEYS, PUBLISHED, Tenant, departures, succession};
 
@@ -58,8 +58,8 @@ pub(super) struct Unknown {
 }
 
 impl Tenant {
-    /// Opens a folder with a new root key, which the `recovery` keys appoint. The old one need not be there. Nothing is
-    /// written yet. Also returns the new recovery keys, if the `plan` asks for some.
+    /// Opens a folder with a new root key, which the `recovery` keys appoint. The old one need not be there. Nothing new
+    /// is written yet. Also returns the new recovery keys, if the `plan` asks for some.
     fn with_new_root(dir: &Path, recovery: &[PathBuf], plan: Option<&RecoveryPlan>) -> Result<(Self, Vec<SigningKey>)> {
         let files = recovery.iter().map(|file| RecoveryKey::load(file)).collect::<Result<Vec<_>>>()?;
         let Some(library) = files.first().map(|file| file.library) else { bail!(bad_input!("name the keys")) };
@@ -85,6 +85,15 @@ impl Tenant {
             false => "",
         };
         let Roster { charters: old, version: after, .. } = last_published;
+        // An earlier run may have been interrupted before it filed its roster, or just after.
+        if let Some((plan, last)) = plan.zip(old.last()) {
+            require!(
+                !plan.confirm(&last.recovery)?,
+                "{} holds keys that an interrupted command made, and that this folder's roster does not name. Keep \
+                 the keys that you have, and repeat this command with a new folder",
+                plan.folder.display()
+            );
+        }
         let signers = Vec::from_iter(files.into_iter().map(|file| file.recovery_key));
         let then =
             |old: &Charters, charter| old.then(&library, charter, &signers).map_err(|it| bad_input!("{it}{advice}"));
@@ -93,7 +102,8 @@ impl Tenant {
         let old = if old.last().is_some() { old } else { then(&old, implied)? };
         let last = old.last().expect("there is one now");
 
-        let (next, new_keys) = plan.map_or(Ok((last.recovery.clone(), Vec::new())), RecoveryPlan::generate)?;
+        let generated = plan.map_or(Ok((last.recovery.clone(), Vec::new())), RecoveryPlan::generate);
+        let (next, new_keys) = generated.map_err(|it| bad_input!("{it}{advice}"))?;
         let root = SigningKey::generate();
         tenant.charters = then(&old, Charter { root: root.public(), after, recovery: next })?;
         tenant.key = Some(root);
@@ -193,10 +203,11 @@ impl Tenant {
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;
-        new_recovery.map(|plan| plan.write(tenant.library, new_keys)).transpose()?;
+        new_recovery.map(|plan| plan.write(tenant.library, new_keys, PENDING)).transpose()?;
         departures::add_strangers(dir, strangers)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
+        new_recovery.zip(tenant.charters.last()).map(|(plan, charter)| plan.confirm(&charter.recovery)).transpose()?;
         Ok((tenant, Replaced { kept, dropped, undone, retained }))
     }
 
