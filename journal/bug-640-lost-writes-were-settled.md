@@ -11,7 +11,7 @@
 After `Settle` it asks for the newest manifest, which must list the same terms for those numbers. If not, the outcome is unknown, and the message says to keep the copies.
 
 **The second fix.** Another tester showed that `put` of a folder still exited with 0 if the library went back just after one of its settlings on the way. The Rust client now keeps a settled commit too,
-until a later one of its own does not contradict it, and `put` also settles after a receipt with a lower number. `an_import_is_not_settled_if_…` fails without the first. The page settles each file for itself.
+until a later one of its own does not contradict it, and `put` also settles after a receipt with a lower number. `an_import_is_not_settled_if_…` fails without the first, and `a_receipt_after_a_settling_…` without the second, which [missed an equal number](bug-691-an-import-throttled-itself.md). The page settles each file for itself.
 
 **What we did not do.** Proving the commit itself needs every manifest since, which servers keep only for four checkpoints. A long or suspended import would have ended in doubt with nothing lost.
 Forgetting a lost commit once it is reported would let a second call, or the next file's, succeed.

@@ -19,7 +19,7 @@ use lanternfold_protocol::trust::Digest;
 use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
 
-use self::outage::{Prospects, settle_last};
+use self::outage::{Prospects, Stored, settle_last};
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
@@ -85,13 +85,12 @@ impl Put {
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
         let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
-        let (prospects, (newest, to_settle)) = (Prospects::default(), watch::channel(0));
+        let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
         let mut texts = Vec::new();
         let send_all = async {
             let mut outcomes = futures::stream::iter(&uploads)
                 .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots, &prospects).await))
                 .buffer_unordered(at_once);
-            let mut last = None;
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
@@ -107,16 +106,13 @@ impl Put {
                             }
                             (None, _) => {}
                         }
-                        // After a lower number too, which may be of a library that has gone back to a backup.
-                        if last.replace(snapshot) != Some(snapshot) {
-                            newest.send_modify(|newest| *newest = snapshot.max(*newest));
-                        }
+                        Stored::note(&receipts, snapshot);
                     }
                     Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
                     Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
                 }
             }
-            drop(newest);
+            drop(receipts);
             Ok(())
         };
         let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
@@ -239,7 +235,7 @@ impl Upload<'_> {
             }
         };
         let (exported, is_long) = (self.exported_text(client.limits()), Cell::new(false));
-        let text = async {
+        let text = async || {
             is_long.set(true);
             match &exported {
                 Ok(Some(text)) => Some(text.clone()),
@@ -250,8 +246,9 @@ impl Upload<'_> {
         };
         // Again, since it may have waited for its turn to be parsed.
         prospects.check()?;
-        let put = client.put_with(self.name.clone(), document.clone(), details, heading, earlier, text);
-        let outcome = prospects.watch(put).await;
+        let put =
+            || client.put_with(self.name.clone(), document.clone(), details.clone(), heading.clone(), earlier, text());
+        let outcome = prospects.in_turn(put).await;
         let text = exported.and_then(|text| {
             require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
             Ok(())

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use lanternfold_client::{Error, Name, Testing};
 use lanternfold_protocol::catalog::{Change, Manifest, Packed, Receipt};
 use lanternfold_protocol::messages::{Call, GetProof, Request, Settle, Stage, Write};
-use lanternfold_protocol::timing::REFUSAL_DUE;
+use lanternfold_protocol::timing::{REFUSAL_DUE, WRITER_PATIENCE_IN_DOUBT};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
@@ -95,6 +95,25 @@ fn a_librarians_word_that_a_write_has_settled_is_not_believed() {
         assert!(matches!(writer.settle(stored.snapshot).await, Err(Error::UnknownOutcome(_))));
         assert!(matches!(writer.put(name, "Granted.").await, Err(Error::UnknownOutcome(_))));
     });
+}
+
+/// Bug 692.
+#[test]
+fn settling_waits_for_a_writers_rate_and_a_busy_librarian_but_not_for_ever() {
+    for (refusal, seconds) in [(Refusal::Throttled, 1), (Refusal::Busy, 1), (Refusal::Throttled, 100)] {
+        holds_once(Shape { librarians: 1, settling_ms: 1000, ..Shape::small() }, async |load| {
+            let writer = load.person(Role::Writer).client.provisional();
+            let stored = writer.put(Name::new("ruling").unwrap(), "Dismissed.").await.unwrap();
+            let (began, refusal) = (Instant::now(), refusal.clone());
+            load.library.machine("librarian-0").misbehave(move |honest, request| match request {
+                Request::Settle(_) if began.elapsed().as_secs() < seconds => ready(Err(refusal.clone())).boxed(),
+                request => honest.handle(request),
+            });
+            let settled = writer.settle(stored.snapshot).await;
+            assert_eq!(settled.is_ok(), seconds == 1, "{settled:?}");
+            assert!(began.elapsed() <= WRITER_PATIENCE_IN_DOUBT);
+        });
+    }
 }
 
 /// The thief commits the write, and keeps its refusal back until the writer has heard of the revocation.

@@ -36,6 +36,17 @@ test("writes are settled although each librarian is away when it is first asked"
   await reader.settle(snapshot);
 });
 
+test("writes are settled although the writer is over its rate, or the librarians busy, when it first asks", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  for (const kind of ["throttled", "busy"] as const) {
+    const { snapshot } = await reader.put("in a hurry", bytes, { provisional: true });
+    for (const librarian of librarians) {
+      librarian.conduct.Settle = (it) => (delete librarian.conduct.Settle, it.refuse({ kind }));
+    }
+    await reader.settle(snapshot);
+  }
+});
+
 test("a call to settle that has waited for another does not go round for as long again", async () => {
   const { reader, librarians } = await library.reader("writer");
   const asked: number[] = [];

@@ -23,8 +23,19 @@ impl Prospects {
         if self.are_hopeless.get() { Err(refusal()) } else { Ok(()) }
     }
 
+    /// Runs a write, and again if it was refused for the writer's rate while other files were stored, which used that up.
+    pub async fn in_turn<T, F: Future<Output = Result<T, Error>>>(&self, write: impl Fn() -> F) -> Result<T, Error> {
+        loop {
+            let before = self.last_stored.get();
+            match self.watch(write()).await {
+                Err(Error::Refused(Cause::Throttled)) if self.last_stored.get() != before => self.check()?,
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Runs a write, and notes its outcome. If this process was suspended meanwhile, a failure says nothing of the library.
-    pub async fn watch<T>(&self, write: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    async fn watch<T>(&self, write: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         let (mut write, mut was_suspended) = (pin!(write), false);
         loop {
             let began = Instant::now();
@@ -52,19 +63,34 @@ impl Prospects {
     }
 }
 
-/// Settles the last snapshot that is `stored`, beginning as soon as it comes. Returns once no more will.
+/// The snapshots of the receipts so far.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Stored {
+    highest: u64,
+    last: u64,
+}
+
+impl Stored {
+    pub fn note(stored: &watch::Sender<Self>, snapshot: u64) {
+        stored.send_modify(|stored| *stored = Self { highest: snapshot.max(stored.highest), last: snapshot });
+    }
+}
+
+/// Settles the highest snapshot that is `stored`, beginning as soon as it comes. Returns once no more will.
+/// Any receipt after a settling brings another, since a library that has gone back to a backup uses its numbers again.
 pub async fn settle_last<E>(
-    mut stored: watch::Receiver<u64>,
+    mut stored: watch::Receiver<Stored>,
     settle: impl AsyncFn(u64) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut outcome = Ok(());
     while stored.changed().await.is_ok() {
         outcome = loop {
-            let snapshot = *stored.borrow_and_update();
+            let seen = *stored.borrow_and_update();
             tokio::select! {
                 biased;
-                Ok(()) = stored.changed() => {}
-                outcome = settle(snapshot) => break outcome,
+                // The receipts of one commit share a settling.
+                Ok(_) = stored.wait_for(|now| *now != seen) => {}
+                outcome = settle(seen.highest) => break outcome,
             }
         };
     }
@@ -115,11 +141,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_last_snapshot_is_settled_while_other_files_wait_for_their_refusals() {
         for (seconds, outcome, ends) in [(&[][..], Ok(()), 5), (&[0, 1], Err(1), 5), (&[0, 4], Err(4), 7)] {
-            let (began, (note, stored)) = (Instant::now(), watch::channel(0));
+            let (began, (note, stored)) = (Instant::now(), watch::channel(Stored::default()));
             let send = async move {
                 for &second in seconds {
                     tokio::time::sleep_until(began + second * SECOND).await;
-                    note.send_replace(second.into());
+                    Stored::note(&note, second.into());
                 }
                 tokio::time::sleep_until(began + 5 * SECOND).await;
             };
@@ -129,6 +155,58 @@ mod tests {
             };
             assert_eq!(tokio::join!(send, settle_last(stored, settle)).1, outcome);
             assert_eq!(began.elapsed(), ends * SECOND);
+        }
+    }
+
+    /// Bugs 640 and 693. Snapshot 5 is settled, and then the library goes back to a backup.
+    #[tokio::test(start_paused = true)]
+    async fn a_receipt_after_a_settling_is_settled_whatever_its_number() {
+        for again in [3, 5, 6] {
+            let (has_gone_back, asked) = (&Cell::new(false), Cell::new(0));
+            let (note, stored) = watch::channel(Stored::default());
+            let send = async move {
+                for _ in 0..10 {
+                    Stored::note(&note, 5);
+                    sleep(SECOND / 100).await;
+                }
+                sleep(10 * SECOND).await;
+                has_gone_back.set(true);
+                Stored::note(&note, again);
+            };
+            let settle = async |snapshot| {
+                asked.set(asked.get() + 1);
+                sleep(SECOND).await;
+                if has_gone_back.get() { Err(snapshot) } else { Ok(()) }
+            };
+            assert_eq!(tokio::join!(send, settle_last(stored, settle)).1, Err(again.max(5)), "after {again}");
+            assert_eq!(asked.get(), 2);
+        }
+    }
+
+    /// Bug 691. Other files are stored for 10 s, and each try at this one is refused after 4 until it has had so many.
+    #[tokio::test(start_paused = true)]
+    async fn a_file_that_is_over_the_rate_is_sent_again_while_others_are_stored() {
+        let (throttled, in_doubt) = (|| Refusal::Throttled.into(), || Doubt::LastTry(Refusal::Throttled));
+        let cases: [(&dyn Fn() -> Error, _, _); 3] = [
+            (&throttled, 3, (true, 3)),
+            (&throttled, 99, (false, 4)),
+            (&|| Error::UnknownOutcome(in_doubt()), 3, (false, 1)),
+        ];
+        for (error, needed, expected) in cases {
+            let (prospects, tries) = (Prospects::default(), Cell::new(0));
+            let others = async {
+                for _ in 0..20 {
+                    sleep(SECOND / 2).await;
+                    prospects.note(&Ok(()));
+                }
+            };
+            let write = async || {
+                tries.set(tries.get() + 1);
+                sleep(4 * SECOND).await;
+                if tries.get() == needed { Ok(()) } else { Err(error()) }
+            };
+            let outcome = tokio::join!(others, prospects.in_turn(write)).1;
+            assert_eq!((outcome.is_ok(), tries.get()), expected);
         }
     }
 }
