@@ -7,6 +7,6 @@ An upgrade by the guide from `91614a8` stopped all writes and then all reads. Bo
 
 **Fix.** The wire version is 4. The two programs now refuse each other, and say which must upgrade. Version 3 is not kept, since it was never released, and the new fields guard against lost writes.
 
-**Test.** `a_caller_of_version_3_is_told_that_it_must_upgrade`, in `crates/net`. The tests that name a version, and the planted later releases, have each gone up by one.
+**Test.** `a_caller_of_version_3_is_told_that_it_must_upgrade`, in `crates/net`, fails if the version is put back to 3. The tests that name a version, and the planted later releases, have each gone up by one.
 
 **Cost.** Whoever runs a build with version 3 must upgrade all nodes, the page and the readers together. The data stays as it is.

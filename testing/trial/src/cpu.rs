@@ -51,8 +51,12 @@ impl Meter {
 impl Listed {
     /// The id may be of another machine, or someone else's by now.
     fn is_here(&self) -> bool {
-        fs::read_to_string(format!("/proc/{}/cmdline", self.pid))
-            .is_ok_and(|line| line.split_terminator('\0').eq(self.command.iter().map(String::as_str)))
+        fs::read(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|line| self.has_command_line(&line))
+    }
+
+    /// The line is cut short if the node dies between two reads of it. A thread of the kernel has none.
+    fn has_command_line(&self, line: &[u8]) -> bool {
+        !line.is_empty() && (self.command.join("\0") + "\0").as_bytes().starts_with(line)
     }
 }
 
@@ -70,4 +74,14 @@ pub fn is_still(pid: u32) -> bool {
 fn stat(pid: u32) -> Option<Vec<String>> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_is_known_by_a_command_line_that_is_cut_short() {
+        let node = super::Listed { role: "server".into(), pid: 1, command: vec!["serve".into(), "node-1".into()] };
+        let lines = ["serve\0node-1\0", "serve\0no", "", "serve\0node-10\0", "serve\0node-1\0more\0"];
+        assert_eq!(lines.map(|line| node.has_command_line(line.as_bytes())), [true, true, false, false, false]);
+    }
 }
