@@ -83,9 +83,9 @@ export class Copy {
     });
   }
 
-  /** `manifests` are oldest first. A log that is long grows no further, since the next start will replace it. */
+  /** `manifests` are oldest first. Even a long log grows, since the next start shows it before it can replace it. */
   keepManifests(manifests: Manifest[]) {
-    if (manifests.length === 0 || this.isLong) return;
+    if (manifests.length === 0) return;
     this.#changes += countChanges(manifests);
     const [newest, page] = [manifests.at(-1)!.id, manifests.map(({ bytes }) => bytes).reverse()];
     const key = `${this.#part}.log.${String(newest.number).padStart(16, "0")}.${manifests.length}`;
