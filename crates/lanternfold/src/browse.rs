@@ -1,7 +1,7 @@
 //! Listing and searching, which happen on this device. The servers see that the catalog was brought up to date, and of a
 //! search of the text that it was made.
 
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, ErrorKind, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -13,6 +13,13 @@ use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
 const MOST_WARNINGS: usize = 5;
+
+/// As `eprintln!`, but standard error may go to a pipe that is no longer read.
+macro_rules! remark {
+    ($($words:tt)*) => {{
+        let _ = writeln!(std::io::stderr(), $($words)*);
+    }};
+}
 
 #[derive(clap::Args)]
 pub struct Ls {
@@ -92,7 +99,7 @@ fn print_page(page: &Page, offset: usize, near: bool, json: bool) -> Result<()> 
     }
     print_names(page, offset, near || page.found == 0)?;
     if page.found == 0 {
-        eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+        remark!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
     }
     Ok(())
 }
@@ -126,25 +133,25 @@ fn search_text(session: &Session, about: About, query: SearchRequest, json: bool
 
 fn print_found(found: &TextPage, offset: usize) -> Result<()> {
     if found.indexed.is_none() {
-        eprintln!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
+        remark!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
         return Ok(());
     }
     print_names(&found.page, offset, false)?;
     for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
-        eprintln!("Inferred: {} is the case that other documents cite in that way.", hit.name);
+        remark!("Inferred: {} is the case that other documents cite in that way.", hit.name);
     }
     if !found.left_out.is_empty() {
-        eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
+        remark!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
     if found.unsearched > 0 {
-        eprintln!(
+        remark!(
             "Not searched: up to {} older documents, since the library has changed much since it was indexed. \
              Search again once the index has been updated.",
             found.unsearched
         );
     }
     if found.without_text > 0 {
-        eprintln!(
+        remark!(
             "Not searched in full: {} scans or other files whose text could not all be read. `search --text is:scan` lists them.",
             found.without_text
         );
@@ -158,23 +165,23 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     print(found.iter().map(|hit| &*hit.name))?;
     for hit in found.iter().filter(|hit| hit.unconfirmed).take(MOST_WARNINGS) {
         let year = hit.details.date.map_or(String::new(), |date| format!(" ({})", date.year()));
-        eprintln!(
+        remark!(
             "Not confirmed: {}{year} may be another case. The library does not know it by what you cited.",
             hit.name
         );
     }
     if let Some(more @ 1..) = found.iter().filter(|hit| hit.unconfirmed).count().checked_sub(MOST_WARNINGS) {
-        eprintln!("Nor are {more} more confirmed. --json marks each.");
+        remark!("Nor are {more} more confirmed. --json marks each.");
     }
     if page.total == 0 {
-        eprintln!("Nothing matches.");
+        remark!("Nothing matches.");
     } else if with_near_misses && !near.is_empty() {
-        eprintln!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
+        remark!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
         print(near.iter().map(|hit| &*hit.name))?;
     }
     let (all, end) = (if with_near_misses { page.total } else { page.found }, offset + page.documents.len());
     if page.next.is_some() && end < all {
-        eprintln!("There are {all} in all. For the next ones, use --offset {end}.");
+        remark!("There are {all} in all. For the next ones, use --offset {end}.");
     }
     Ok(())
 }
@@ -196,8 +203,11 @@ fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
     }
 }
 
+/// If whoever reads has seen enough, the command goes on, since its warnings and its exit code are still due.
 fn print<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
     let mut out = BufWriter::new(std::io::stdout().lock());
-    names.try_for_each(|name| writeln!(out, "{name}"))?;
-    Ok(out.flush()?)
+    match names.try_for_each(|name| writeln!(out, "{name}")).and_then(|()| out.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
+    }
 }

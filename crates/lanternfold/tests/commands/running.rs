@@ -156,6 +156,13 @@ fn nodes_end_with_an_up_that_is_killed_and_resume_on_other_ports() {
     };
     assert_eq!(shown(&["ls"]), "doc-000000\ndoc-000001\n");
     assert!(shown(&["search", "000001"]).starts_with("doc-000001\n"));
+    // Nor one that stops reading early, as `head` does.
+    for words in [&["ls"][..], &["search", "000001"], &["search", "--json", "000001"]] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let output = user.command(words).stdout(unread).output().unwrap();
+        assert_eq!(output.status.code(), Some(4), "{words:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("this device's catalog"));
+    }
 
     user.up(&["--port", &free_ports()]);
     assert!(user.run(&["get", "doc-000001"]).bytes() == expected);
