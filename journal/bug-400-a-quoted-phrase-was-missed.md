@@ -52,3 +52,7 @@ For the second, nothing but a rule marks where a footnote goes on, and a PDF dra
 
 A line's number is still taken for the page in `384 U.S.` `13 436`, and for the volume in `384` `13 U.S. 436`, which is spelled as a list of cases with pin pages is.
 `known_bug_400_a_lines_number_is_not_taken_for_a_citations_page` and `…_volume` are expected to fail.
+
+A later tester of the clients found three causes that are fixed as bugs [711](bug-711-a-citation-across-a-pages-end.md), [712](bug-712-a-footnotes-number-was-glued.md) and [713](bug-713-bold-words-were-read-twice.md), and these in hand-made files, for which we have tried no fix:
+RTF and HTML are indexed as their source, a star page's number stands within a phrase, a form's values are not drawn, a widely spaced heading is read as letters, and `4 a 384` is taken for a citation.
+`known_bug_400_a_phrase_is_found_across_markup_and_a_star_page` shows the first two, and is expected to fail.

@@ -154,7 +154,7 @@ impl<'a> Builder<'a> {
                 let case = self.cases.meant_by(mention).filter(|&case| case != name);
                 cited.extend(mention.citation.key().map(|key| Term::citation(&key)));
                 cited.extend(case.map(Term::citing));
-                let vote = case.filter(|_| mention.citation.page.is_some());
+                let vote = case.filter(|_| mention.citation.page.is_some() && !mention.is_guess);
                 votes.extend(vote.map(|case| (case, mention.citation.clone())));
             }
             let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));

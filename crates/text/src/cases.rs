@@ -4,7 +4,7 @@
 //! parties, the year, the kind of court and all that the document says of its volume must agree, and fit one document
 //! alone. A wrong authority is worse than none.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ const ENDINGS: [&str; 14] = ["inc", "co", "corp", "llc", "llp", "ltd", "et", "al
 pub struct Mention {
     pub citation: Citation,
     caption: Option<Caption>,
+    /// It is not in the text as that stands. It finds the document, but says nothing of whose citation it is.
+    pub is_guess: bool,
 }
 
 /// Enough of a case's name to look it up: the words on each side of the `v.`, and its year.
@@ -120,8 +122,31 @@ impl Known<'_> {
 
 /// The volume in which a document says that it will appear, and all that it cites.
 pub fn read(words: &[Word]) -> (Option<Volume>, Vec<Mention>) {
+    read_among(words, citations::find(words))
+}
+
+/// Adds what it cites across the ends of its pages, and once its raised marks are left out.
+pub fn add_guesses(mentions: &mut Vec<Mention>, words: &[Word], unmarked: Option<&[Word]>) {
+    let across = words::seams(words, MOST_PARTY_WORDS + MOST_WORDS_TO_YEAR).flat_map(|seam| {
+        // The number that ends a footnote is no volume, and a page's own number no page.
+        let is_likely = |found: &Placed| seam[found.words.start].is_bare() && !seam[found.words.end - 1].is_bare();
+        read_among(&seam, citations::find(&seam).into_iter().filter(is_likely).collect()).1
+    });
+    let forms = |it: &Mention| [(it.citation.clone(), None), (it.citation.clone(), it.caption.clone())];
+    let mut known: HashSet<_> = mentions.iter().flat_map(forms).collect();
+    for guess in across.chain(unmarked.into_iter().flat_map(|words| read(words).1)) {
+        let before = known.len();
+        known.extend(forms(&guess));
+        // However its pages are cut, it adds no more to the index than it has words.
+        if known.len() > before && mentions.len() < words.len() {
+            mentions.push(Mention { is_guess: true, ..guess });
+        }
+    }
+}
+
+fn read_among(words: &[Word], found: Vec<Placed>) -> (Option<Volume>, Vec<Mention>) {
     let (mut own_volume, mut mentions, mut last_end) = (None, Vec::<Mention>::new(), 0);
-    for Placed { citation, words: place } in citations::find(words) {
+    for Placed { citation, words: place } in found {
         let between = &words[last_end..place.start];
         if matches!(between, [.., cite, r#as] if cite.text == "cite" && r#as.text == "as") {
             own_volume.get_or_insert(citation.volume);
@@ -133,7 +158,7 @@ pub fn read(words: &[Word]) -> (Option<Volume>, Vec<Mention>) {
             } else {
                 caption(between, &words[place.end - 1..])
             };
-            mentions.push(Mention { citation, caption });
+            mentions.push(Mention { citation, caption, is_guess: false });
         }
         last_end = place.end;
     }

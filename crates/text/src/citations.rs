@@ -15,14 +15,14 @@ const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
 const SHORTER: [(&str, &str); 4] = [("supct", "sct"), ("fedapp", "fapp"), ("fedsupp", "fsupp"), ("lawed", "led")];
 
 /// One volume of a reporter.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Volume {
     /// Its words run together, so that `S. Ct.` and `S.Ct.` are the same.
     pub(crate) reporter: String,
     pub(crate) number: u32,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Citation {
     pub volume: Volume,
     /// `None` until the reporter is printed, as in `566 U. S. ___`.

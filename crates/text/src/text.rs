@@ -67,14 +67,16 @@ impl Text {
         let mut words = words::of_document(text);
         let has_too_many = words.len() > most_words;
         words.truncate(most_words);
-        let (volume, mentions) = cases::read(&words);
+        let (volume, mut mentions) = cases::read(&words);
+        let unmarked = words::without_raised_marks(text).filter(|words| words.len() <= most_words);
+        cases::add_guesses(&mut mentions, &words, unmarked.as_deref());
         let with_blanks = words.clone();
         words.retain(|word| !word.is_blank());
 
         // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
         let mut terms = Terms { most_stems, ..Terms::default() };
         terms.add(&words, 1);
-        for mut seam in words::seams(&with_blanks) {
+        for mut seam in words::seams(&with_blanks, words::SEAM_WORDS) {
             seam.retain(|word| !word.is_blank());
             terms.add(&seam, 0);
         }

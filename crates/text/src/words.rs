@@ -24,7 +24,7 @@ const LEAST_PROSE: usize = 4;
 /// So many of a page's lines are tried as the start of its footnotes.
 const FOOTNOTE_STARTS: usize = 4;
 /// On each side of a page's end, to hold the pairs that cross it.
-const SEAM_WORDS: usize = 8;
+pub const SEAM_WORDS: usize = 8;
 
 /// A run of letters and digits in lower case and without accents, or `_` for the blank in `566 U. S. ___`.
 #[derive(Clone)]
@@ -33,6 +33,8 @@ pub struct Word {
     /// What lies between it and the next word.
     gap: String,
     is_capitalised: bool,
+    /// Where in `text` its first capital was.
+    capital_at: Option<usize>,
 }
 
 impl Word {
@@ -46,6 +48,11 @@ impl Word {
 
     pub fn ends_parenthesis(&self) -> bool {
         self.gap.contains(')')
+    }
+
+    /// Whether no punctuation follows it.
+    pub fn is_bare(&self) -> bool {
+        !self.gap.contains(['.', ',', ';', ':', '(', ')', '[', ']'])
     }
 
     /// Whether `next` may be a footnote's mark, as in `counsel,2` and `1984.2 Then`, and not a part of a number, as in
@@ -107,11 +114,13 @@ pub fn split(text: &str) -> Vec<Word> {
         }
         let goes_on = |last: &Word| last.is_blank() == is_blank && last.gap.chars().all(|gap| gap == SOFT_HYPHEN);
         if !words.last().is_some_and(goes_on) {
-            words.push(Word { text: String::new(), gap: String::new(), is_capitalised: character.is_uppercase() });
+            let is_capitalised = character.is_uppercase();
+            words.push(Word { text: String::new(), gap: String::new(), is_capitalised, capital_at: None });
         }
         let word = words.last_mut().expect("one was just added");
         word.gap.clear();
         if !word.is_blank() && word.text.chars().count() < MOST_CHARACTERS {
+            word.capital_at = word.capital_at.or(character.is_uppercase().then_some(word.text.len()));
             word.text.extend(character.to_lowercase());
         }
     }
@@ -159,6 +168,11 @@ fn mended(words: Vec<Word>) -> Vec<Word> {
     mend(words, joins.iter().map(|join| join.is_likely))
 }
 
+/// Its words without the marks that are raised, if it has any.
+pub fn without_raised_marks(text: &str) -> Option<Vec<Word>> {
+    text.contains(FOOTNOTE_MARKS).then(|| of_document(&text.replace(FOOTNOTE_MARKS, " ")))
+}
+
 /// The other ways to read it, if any: without its footnote marks and the numbers of its lines, and with any
 /// two doubtful joins in a row taken each way.
 pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
@@ -170,6 +184,17 @@ pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
             word.text.truncate(letters.len());
             has_marks = true;
         }
+    }
+    // A footnote's own number may touch its first word.
+    let mut begins_line = true;
+    for word in &mut words {
+        let letters = word.text.trim_start_matches(|character: char| character.is_ascii_digit());
+        let digits = word.text.len() - letters.len();
+        if begins_line && (1..=3).contains(&digits) && word.capital_at == Some(digits) {
+            word.text.drain(..digits);
+            has_marks = true;
+        }
+        begins_line = word.ends_line();
     }
     // One after punctuation may as well be meant, as in `Art.3`, so the text is read with those and without.
     let numbers = line_numbers(&words);
@@ -200,18 +225,18 @@ fn line_numbers(words: &[Word]) -> HashSet<usize> {
     in_a_row.flat_map(|(one, next)| [one.2, next.2]).collect()
 }
 
-/// The words on both sides of each page's end, without what may be its footnotes and the next one's running head.
+/// So many words on each side of each page's end, without what may be its footnotes and the next one's running head.
 /// Nothing marks those, so each place where the body may end is tried with each where it may go on.
-pub fn seams(words: &[Word]) -> impl Iterator<Item = Vec<Word>> {
+pub fn seams(words: &[Word], reach: usize) -> impl Iterator<Item = Vec<Word>> {
     let pages = words.split_inclusive(Word::ends_page);
-    pages.clone().zip(pages.skip(1)).flat_map(|(page, next)| {
+    pages.clone().zip(pages.skip(1)).flat_map(move |(page, next)| {
         let foot = page.split_inclusive(Word::ends_line).rev().take(FOOT_LINES);
         let ends = margins(foot).map(|words| page.len() - words).chain(footnote_starts(page));
         let ends = ends.filter(|&end| end > 0).unique().collect_vec();
         let starts = margins(next.split_inclusive(Word::ends_line).take(HEAD_LINES));
         let starts = starts.filter(|&start| start < next.len()).collect_vec();
-        ends.into_iter().cartesian_product(starts).flat_map(|(end, start)| {
-            seam(&page[end.saturating_sub(SEAM_WORDS)..end], &next[start..next.len().min(start + SEAM_WORDS)])
+        ends.into_iter().cartesian_product(starts).flat_map(move |(end, start)| {
+            seam(&page[end.saturating_sub(reach)..end], &next[start..next.len().min(start + reach)])
         })
     })
 }

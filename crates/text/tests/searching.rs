@@ -240,6 +240,47 @@ fn a_citations_page_or_volume_is_not_taken_for_a_lines_number() {
 }
 
 #[test]
+fn a_citation_is_found_across_a_pages_end_and_before_a_raised_mark() {
+    let notes = "\n——————\n3 The State gave up its other claims, as we said at 45.\n";
+    let heads = ["12 ALDER v. REYES\nOpinion of the Court\n", "Cite as: 556 U. S. ____ (2009) 13\n", "12\n"];
+    let cited = ["Wilkie v.", "Robbins,", "551", "U.", "S.", "537,", "550", "(2007)."];
+    for (foot, head, at) in itertools::iproduct!(["\n", notes], heads, 1..cited.len()) {
+        let text =
+            format!("We said so in {}{foot}\x0c{head}{} That decides.", cited[..at].join(" "), cited[at..].join(" "));
+        let mut shelf = Shelf::default();
+        shelf.put("citing", &text);
+        shelf.put_case("wilkie", "Wilkie v. Robbins", 2007, &[], "The judgment is reversed.");
+        let index = shelf.index(LAYOUT);
+        assert!(shelf.search(&index, "551 U.S. 537").contains(&"citing"), "{text}");
+        assert_eq!(shelf.ask(&index, &Question::citing("wilkie", std::iter::empty())).0.len(), 1, "{text}");
+        assert!(!is_found_by(&text, "45 U.S. 537"), "{text}");
+        assert!(foot != notes || !is_found_by(&text, "551 U.S. 12"), "{text}");
+    }
+    assert!(is_found_by("Miranda, 384 U.S. 436⁴ forbids it.", "384 U.S. 436"));
+}
+
+#[test]
+fn a_phrase_is_found_from_the_first_word_of_a_footnote() {
+    let cases = [
+        ("The court agreed.\n13Paternoster found otherwise.", "Paternoster found"),
+        ("The court agreed.\n2In Frye we held so.", "in Frye"),
+        ("Look at Rule\n10b before suing.", "Rule 10b"),
+    ];
+    assert_eq!(missed(&cases), [""; 0]);
+}
+
+/// Bug 400, which is open for these.
+#[test]
+#[should_panic(expected = r#"missed ["Miranda v. Arizona", "custodial interrogation"]"#)]
+fn known_bug_400_a_phrase_is_found_across_markup_and_a_star_page() {
+    let missed = missed(&[
+        ("<p>See <i>Miranda</i> v. <em>Arizona</em>.</p>", "Miranda v. Arizona"),
+        ("It was a custodial *445 interrogation.", "custodial interrogation"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
 #[should_panic(expected = "the citation is misread")]
 fn known_bug_400_a_lines_number_is_not_taken_for_a_citations_page() {
     let pleading = "12 See Quagga v. Zebra, 384 U.S.\n13 436 (1966).";
