@@ -4,6 +4,7 @@
 
 **691.** For a writer of rate 1, `put` of 2,000 and of 1,500 small files had 16 and 17 refused as over the rate, on real processes. Its 48 writes compete for 100 calls a second, and an unlucky one lost every try for 4 s.
 `put` now sends such a file again if another was stored meanwhile, so it still ends when none is. A write in doubt is not sent again. Both imports are now whole, and take no longer. The page sends 4 files at a time, and is unchanged.
+`restore --writer` had the same fault, for 4 of 1,500 names at rate 1. Those now wait for its next round, and all were put back. `a_restore_that_is_over_the_rate_…` tests only the rule, since the fault shows by chance.
 
 **692.** `Settle` was tried again only after silence. If the last writes had used up the rate, or the librarian was busy, a whole import ended in doubt. Both readers now try again after those refusals too, within the same 12 s.
 

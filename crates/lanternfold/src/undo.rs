@@ -180,10 +180,11 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
         let restore =
             async |(entry, name): &(_, Name)| (name.clone(), writer.admin().restore(name.clone(), *entry).await);
         let mut outcomes = futures::stream::iter(wave).map(restore).buffer_unordered(RESTORED_AT_ONCE);
+        let restored_before = restored.len();
         fruitless += 1;
         while let Some((name, outcome)) = outcomes.next().await {
             match outcome {
-                Err(Error::Refused(Cause::Changed)) => continue,
+                Err(error) if waits_for_the_next_round(&error, restored.len() > restored_before) => continue,
                 Ok(receipt) => _ = restored.insert(name, receipt.snapshot),
                 Err(error) => {
                     progress.suspend(|| eprintln!("lanternfold: {}: {error}", name.as_str()));
@@ -210,6 +211,14 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
     let why = format!("{who} has written again meanwhile; revoke them, and run this again");
     ensure!(!is_busy, Failure(Code::Other, why));
     exit::summary(&codes, names)
+}
+
+/// A restore can lose every try for the admin's rate to the others of its round.
+fn waits_for_the_next_round(error: &Error, were_others_restored: bool) -> bool {
+    matches!(
+        (error, were_others_restored),
+        (Error::Refused(Cause::Changed), _) | (Error::Refused(Cause::Throttled), true)
+    )
 }
 
 /// What undoing the `unwanted` entries still takes, in order.
@@ -423,5 +432,12 @@ mod tests {
             let wave_of = |name: &str| wave(&(Some(1), Name::new(name).unwrap()));
             assert!(wave_of(pdf) < wave_of(&format!("{pdf}.txt")), "{pdf}");
         }
+    }
+
+    /// Bug 691.
+    #[test]
+    fn a_restore_that_is_over_the_rate_is_repeated_only_while_others_succeed() {
+        let throttled = Error::Refused(Cause::Throttled);
+        assert!(waits_for_the_next_round(&throttled, true) && !waits_for_the_next_round(&throttled, false));
     }
 }
