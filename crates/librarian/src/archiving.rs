@@ -19,6 +19,7 @@ use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
+use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -33,7 +34,11 @@ use crate::stripes::Sources;
 const VOLUMES_IN_A_COMMIT: usize = 4;
 /// Keeps its manifest short.
 const DROPPED_IN_A_COMMIT: usize = 1024;
-const CACHE_BYTES: usize = 64 << 20;
+/// Commits read back only the last volumes of each shelf, which come to about two full ones, and the end of the log. The
+/// rest lie still until a restore or a purge, so a larger cache would only fill up with them.
+const FULL_VOLUMES_CACHED: usize = 8;
+const LEAST_CACHE_BYTES: usize = 8 << 20;
+const MOST_CACHE_BYTES: usize = 64 << 20;
 
 pub struct Archivist {
     pub calendar: Calendar,
@@ -71,8 +76,9 @@ struct Draft<'a> {
 }
 
 impl Archivist {
-    pub fn new(calendar: Calendar) -> Self {
-        Self { calendar, anchor: None, cache: Mutex::new(Recent::new(CACHE_BYTES)) }
+    pub fn new(calendar: Calendar, scheme: &Scheme) -> Self {
+        let bytes = (FULL_VOLUMES_CACHED * Shelving::full_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
+        Self { calendar, anchor: None, cache: Mutex::new(Recent::new(bytes)) }
     }
 
     /// Takes in a commit, which has dropped the pieces with these roots.
@@ -296,5 +302,29 @@ impl Draft<'_> {
         let splice = Splice { shelf, at: positions.start as u32, replaces: positions.len() as u32, with, added };
         self.archive.splice(&splice);
         self.archived.changes.splices.push(splice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_scheme::Settings;
+
+    use super::*;
+
+    /// Bug 451. Versions are kept for days, so no commit drops the volumes that a stream of replacements leaves behind.
+    #[test]
+    fn volumes_that_lie_still_do_not_pile_up_in_memory() {
+        for (slot_bytes, most_bytes) in [(16 << 10, 8 << 20), (256 << 10, 24 << 20)] {
+            let scheme = Settings { slot_bytes, ..Settings::default() }.try_into().unwrap();
+            let (archivist, full) = (Archivist::new(Box::new(|| 0), &scheme), Shelving::full_bytes(&scheme));
+            let item = Item { entry: 1, bytes: vec![0; full].into() };
+            let roots = Vec::from_iter((0..1000_u32).map(|nth| Digest::of(&nth.to_le_bytes())));
+            for &root in &roots {
+                archivist.remember(&Coded { bytes: full as u32, roots: [root].into() }, vec![item.clone()]);
+            }
+            let kept = roots.iter().filter(|root| archivist.cache.lock().get(root).is_some()).count();
+            assert!(kept * full <= most_bytes, "{kept} volumes of {full} bytes");
+            assert!(kept > 4, "there is no room for the ends of both shelves");
+        }
     }
 }

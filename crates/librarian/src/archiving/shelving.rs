@@ -26,8 +26,11 @@ pub struct Shelving {
 
 impl Shelving {
     pub fn new(scheme: &Scheme, keeping: Keeping, now_ms: u64) -> Self {
-        let full_bytes = scheme.seats * scheme.slot_bytes.max(1024) / 2;
-        Self { full_bytes, keep_ms: keeping.seconds.saturating_mul(1000), now_ms }
+        Self { full_bytes: Self::full_bytes(scheme), keep_ms: keeping.seconds.saturating_mul(1000), now_ms }
+    }
+
+    pub fn full_bytes(scheme: &Scheme) -> usize {
+        scheme.seats * scheme.slot_bytes.max(1024) / 2
     }
 
     /// How many of the first volumes of versions have expired.
