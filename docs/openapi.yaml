@@ -189,8 +189,9 @@ paths:
       summary: Bring the local catalog up to date now
       description: |
         The room also does so on a timer, about every five minutes, and after each of its own writes. `/v1/search` never
-        answers from an older snapshot than a retrieval has used, than one of the room's writes, or than the device had seen
-        when the room started. Each reply says which it is.
+        answers from an older snapshot than a retrieval has used, than one of the room's writes, or than the page or another
+        program with the same state folder had seen when the search began. For that the room refreshes within 5 s, and the
+        search waits up to 10 s. Each reply says which snapshot it is from.
       responses:
         "200": { $ref: "#/components/responses/Overview" }
         default: { $ref: "#/components/responses/Problem" }

@@ -17,8 +17,8 @@ The documents of the buckets that are still dropped are counted in `unsearched`,
 "What cites a case says how many documents it could not search", in `research.test.js`, was seen to fail in Chromium without that.
 
 **What is open.** A bucket from which a name has gone, and which has changed in any other way too, is dropped. So is one of a large library with three new names or more.
-The roll's six bytes cannot give two names that are gone, so this takes another format, or the device's listing as it was at the index's snapshot, which neither reader keeps. We tried neither.
+The roll's XOR cannot give two names that are gone, so this takes another format, or the device's listing as it was at the index's snapshot, which neither reader keeps. We tried neither.
 Refusing such searches would end all searching after a few hundred deletions, until an indexer runs. `known_bug_522_deletions_hide_no_other_document` is expected to fail.
 
 **An attempt that failed.** In a model of the roll with random keys, we also undid one deletion with one addition, where just one name fits. With 10,000 of each among 100,000 documents that brought back 11,900 of the 40,600 that deletions hid,
-but gave 1.4 documents another's number, on average over five runs, and 93 among a million. A wrong name is worse than a counted gap, so we left it out. The rule for one deletion had the same weakness. Since [bug 600](bug-600-a-search-names-the-wrong-document.md) it is not applied after hundreds of deletions and uploads, which hides more.
+but gave 1.4 documents another's number, on average over five runs, and 93 among a million. A wrong name is worse than a counted gap, so we left it out. The rule for one deletion had the same weakness. Since [bug 600](bug-600-a-search-names-the-wrong-document.md) the roll has longer keys and a check of each. We have not tried this again with those.

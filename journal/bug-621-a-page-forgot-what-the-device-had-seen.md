@@ -1,6 +1,6 @@
 # Bug 621: under `lanternfold open`, the page went back behind what the device had seen
 
-**Fixed,** but for a page that stays open. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.
 At the next `lanternfold open`, the page showed the replaced document as verified.
@@ -10,9 +10,6 @@ And its own calls passed through the command unread, so what it had seen since t
 
 **The fix.** `config.json` gives the page the device's newest head, as of each load, and the page's reader starts from that as from a head of its own.
 The command stores the head of each pin, retrieval and proof of a write that it passes on, before the page gets the reply. None of them depends on a name, and the command never learns how decoding went.
-
-**What we did not do.** A page that is open is not told of heads that other programs on the device see later. It would have to ask on the thread that draws, and what it then sent could show how long a document took.
-So after a rollback it can show an older version than the command has read, unless it had seen that snapshot too. The last test of [`rollback.test.ts`](../web/reader/test/rollback.test.ts) shows that, and is expected to fail.
 
 **Tests.** The three of [`going-back.test.js`](../testing/browser/going-back.test.js) in which the page does not go back failed without the fix.
 
@@ -29,5 +26,21 @@ The command now stores one thing at a time, in the background, and a reply waits
 **The command did not learn the rosters that the page learned.** After a librarian was replaced, and until its own refresh, it dropped that one's heads and could not pass the page's uploads on to it.
 It now takes up each roster that it passes on, with the usual checks, and the page waits up to 0.5 s for that.
 
-**Cost, and what is left.** While the folder is held, or its disk takes over 1 s, the page sees heads that are not stored yet. If the command ends then, or the folder stays held, a page that is loaded later is not held to them.
+**Cost.** While the folder is held, or its disk takes over 1 s, the page sees heads that are not synced yet, so a power cut can lose them.
 A pin that comes before the roster of its signer is not stored either, though the next pin or retrieval is.
+
+## A page that stays open
+
+**How it showed.** The command read a correction, the library went back, and a page that had been open all along showed the replaced version. Nor was any page told of a fork that the command had found, until the command's next refresh.
+And a head that the page saw while the folder was held was lost if the command ended first.
+
+**The fix.** Each of the command's responses has a header with what the device has seen as the call arrives: its newest head, the term of its newest manifest, and any snapshot that a longer history has left out.
+The page raises its own head to that one with each pin, and holds every manifest that it takes to all three, much as two tabs do with one store. It makes no new request, and nothing in the header depends on a name.
+It passes over a void head, and over the other two unless it and the command have heeded the same revocations.
+The command also writes each new head of the page to the file `shown`, without waiting for the folder. Whoever next has the folder makes it the device's head.
+
+**What we did not do.** The command could refuse retrievals from behind its head. But a long document's later slots are rightly behind it, and the page would not know what to catch up to.
+
+**Tests.** The last two of [`rollback.test.ts`](../web/reader/test/rollback.test.ts), and "nor behind what it has read while the state folder was held" in `going-back.test.js`, failed without the fix.
+
+**Cost.** Five small files are read for each call of the page. An opening starts again, with a second scan, if the device has seen a commit whose news has not reached the page, which takes about half a second.

@@ -1,6 +1,6 @@
 # Bug 622: the API searched a list from before what the device had read or written
 
-**Fixed,** but for what the page or another program sees while the room runs. Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** After `put` and `get`, a room that had just started with the same state answered `v1/search` without that document, 10 times of 10.
 And after an upload through the API whose refresh failed, the list lacked it for up to five minutes. Each reply did name its snapshot.
@@ -12,9 +12,19 @@ and the room tries again every 5 s. No name that is read has a part in this.
 
 **Tests.** The second of [`going-back.test.js`](../testing/browser/going-back.test.js) and `a_list_that_lacks_the_rooms_own_write_is_withheld_until_a_refresh_succeeds` failed without the fix.
 
-**Still open.** A tester saw `v1/search` answer from snapshot 3 after the page of the same `lanternfold open` had read at 4 and written at 5. That lasts until the next refresh, or retrieval through the API.
-Holding the list to the page's heads too would refuse searches after every commit that an open page sees, and make the command refresh every 5 s beside steady writes. We have not tried that.
-A test in `going-back.test.js` shows the fault, and is expected to fail.
-
 **Cost.** If the stored list is older than the device's head, as it can be after `get` or `put`, searches are refused until the first refresh ends, and so for as long as the library is out of reach.
 `ls` and `search` do the same.
+
+## What others see while the room runs
+
+**How it showed.** A tester saw `v1/search` answer from snapshot 3 after the page of the same `lanternfold open` had read at 4 and written at 5. That lasted until the next refresh, up to five minutes.
+
+**The fix.** A search reads the device's newest head as it begins, and waits until the list is there. It still sends nothing: the room's clock looks at that head every 5 s, and refreshes if the list is behind,
+whether or not anyone searches. Later heads do not put the search off, so steady writes cannot starve it. It answers `no_catalog` after 10 s, or at once if the last refresh failed.
+
+**What we did not do.** Refreshing at the search would spare the wait, but show the relay when someone searched.
+
+**Tests.** "The API does not search a list from before what the page has read", in `going-back.test.js`, failed without the fix. `the_api_searches_no_list_from_before_what_another_program_on_the_device_has_written` tries another program,
+and `a_list_that_lacks_what_another_program_has_seen_is_withheld_and_the_clock_alone_refreshes_it` an outage.
+
+**Cost.** Such a search waits up to 5 s and a refresh. The command refreshes and asks for the status once in each 5 s in which the page or another program has seen a new commit, which does not depend on what they read.

@@ -19,7 +19,7 @@ const goBack = () => library.restart((home) => (rmSync(home, { recursive: true }
 afterEach(() => rmSync(join(library.dir, "command-line"), { recursive: true, force: true }));
 const correct = () => library.put("ruling.txt", "The corrected version.");
 
-/** A room that has made the refresh of its start, and makes no other. */
+/** A room that has made the refresh of its start. */
 async function refreshedRoom(state) {
   const room = await library.room("writer", { state });
   await until(async () => (await fetch(`${room.address}v1/search`)).ok);
@@ -108,6 +108,26 @@ test("nor behind what it has written", async () => {
   await goBackAndBeRefused("writing");
 });
 
+test("nor behind what it has read while the state folder was held", async (t) => {
+  const room = await refreshedRoom("held to the end");
+  t.after(room.stop);
+  const page = await enter(room.address);
+  await settled(page);
+  const [folder] = readdirSync(join(library.dir, "held to the end"));
+  const holder = spawn("flock", [join(library.dir, "held to the end", folder), "sh", "-c", "echo held; cat"]);
+  try {
+    await once(holder.stdout, "data");
+    await correct();
+    await open(page, "ruling");
+    await sees(page, ".sheet", "corrected");
+    await page.close();
+    await room.stop();
+  } finally {
+    holder.stdin.end();
+  }
+  await goBackAndBeRefused("held to the end");
+});
+
 test("the page reads and writes while another process holds the state folder", async (t) => {
   const room = await refreshedRoom("held");
   t.after(room.stop);
@@ -127,7 +147,7 @@ test("the page reads and writes while another process holds the state folder", a
   }
 });
 
-test("the API does not search a list from before what the page has read", { todo: "bug 622" }, async (t) => {
+test("the API does not search a list from before what the page has read", async (t) => {
   const room = await refreshedRoom("searching");
   t.after(room.stop);
   const search = async () => (await fetch(`${room.address}v1/search`)).json();
@@ -138,6 +158,7 @@ test("the API does not search a list from before what the page has read", { todo
   await sees(page, ".sheet", "third");
   await page.close();
   assert.notEqual((await search()).snapshot, before);
+  await until(async () => (await search()).snapshot > before);
 });
 
 // The last, since it leaves no librarian.

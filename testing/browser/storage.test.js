@@ -94,5 +94,8 @@ test("a library that is rolled back is refused in every tab, also one that never
   // At each start of `open` the page has new storage, but the command remembers.
   const opened = await enter((await library.room("reader", { state: "remembering" })).address);
   await sees(opened, "#banner", "failed verification");
-  await refusesUnasked(opened);
+  // The page is told what that has seen, so it takes no catalog, and without one it opens nothing.
+  await sees(opened, "#arrival", "two snapshots numbered");
+  assert.deepEqual(await texts(opened, "#count"), ["The catalog has not arrived."]);
+  assert.deepEqual(await texts(opened, "#seal, .sheet, [role=option]"), []);
 });

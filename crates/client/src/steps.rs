@@ -4,7 +4,7 @@ use lanternfold_protocol::catalog::{BlockNumber, Head, TextIndex};
 use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::search::SearchRequest;
-use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
+use crate::{About, Blocks, Client, Delivery, Error, Seen, TextDelivery, Traffic, Wanted};
 
 /// For a program that takes the client's steps itself. The command does, so that its own work on documents does not show
 /// either: it [fetches](Self::fetch) them all, [disconnects](Self::disconnect), and only then [opens](Delivery::open) them.
@@ -85,10 +85,27 @@ impl<'a> Steps<'a> {
 
     /// The newest head that the device has seen, for another reader on it to start from. It reads the state folder.
     pub fn newest_head(self) -> Option<Head> {
-        let stored = self.0.network.state.as_ref().and_then(|state| state.head());
+        let stored = self.0.network.state.iter().flat_map(|state| [state.shown(), state.head()]).flatten();
         let members = self.0.members();
-        let heads = stored.into_iter().chain(self.0.newest.seen());
+        let heads = stored.chain(self.0.newest.seen());
         heads.filter(|head| !head.is_void(&members.roster)).max_by_key(Head::number)
+    }
+
+    /// That head, and what else the state folder knows that every later history must include.
+    pub fn seen(self) -> Option<Seen> {
+        Some(self.0.network.state.as_ref()?.seen_with(self.newest_head()?))
+    }
+
+    /// Holds the device to a head that another reader on it is about to see, if it is valid and the newest. It waits for
+    /// nobody, and only [`Self::note_head`] makes it outlast a power cut. Sends nothing.
+    pub fn note_shown(self, head: Head) {
+        let members = self.0.members();
+        if let Some(state) = &self.0.network.state
+            && self.newest_head().is_none_or(|newest| newest.number() < head.number())
+            && head.verify(&members.library, &members.roster).is_ok()
+        {
+            state.note_shown(head, &members.roster);
+        }
     }
 
     /// Stores a head that another reader on this device has seen, if it is valid and the newest. Sends nothing.

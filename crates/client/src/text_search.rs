@@ -138,7 +138,7 @@ impl TextDelivery {
 
         // Step 6: rank the documents that they name.
         let documents: Vec<Listed> = self.listing.iter().collect();
-        let numbering = Numbering::new(header, &blocks[0], documents.iter().map(|document| document.name));
+        let numbering = Numbering::new(header, &blocks, documents.iter().map(|document| document.name));
         let mut found = plan.rank(header, &blocks, &numbering);
         if let About::Citing(name) = &self.about {
             found.retain(|found| documents[found.position as usize].name != name.as_str());

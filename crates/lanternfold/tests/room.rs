@@ -27,6 +27,8 @@ struct Recorder {
     listing: Mutex<Option<Arc<Listing>>>,
     /// Of the index.
     snapshot: Mutex<u64>,
+    /// By any program on the device.
+    seen: Mutex<Option<u64>>,
     refuses_refreshes: Mutex<bool>,
     calls: mpsc::UnboundedSender<&'static str>,
     /// Each call of `get_all` waits for a permit between its two records.
@@ -55,7 +57,7 @@ impl Library for Recorder {
         self.has_catalog.then(|| *self.snapshot.lock().unwrap())
     }
     fn newest_seen(&self) -> Option<u64> {
-        None
+        *self.seen.lock().unwrap()
     }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))
@@ -153,6 +155,7 @@ impl Visit {
             has_catalog,
             listing: Mutex::default(),
             snapshot: Mutex::default(),
+            seen: Mutex::default(),
             refuses_refreshes: Mutex::default(),
             calls: sender,
             answers: Semaphore::new(answers),
@@ -412,6 +415,19 @@ async fn a_list_that_lacks_the_rooms_own_write_is_withheld_until_a_refresh_succe
 
     *visit.library.refuses_refreshes.lock().unwrap() = false;
     assert_eq!(visit.ask("POST", "refresh", "").await.status, 200);
+    assert_eq!(visit.ask("GET", "search", "").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_list_that_lacks_what_another_program_has_seen_is_withheld_and_the_clock_alone_refreshes_it() {
+    let mut visit = Visit::start(true, 0).await;
+    *visit.library.refuses_refreshes.lock().unwrap() = true;
+    *visit.library.seen.lock().unwrap() = Some(1);
+    visit.expect(&["refresh", "status"]).await;
+    assert_eq!(visit.ask("GET", "search", "").await.json()["error"], "no_catalog");
+
+    // As when a thief's snapshots are disowned.
+    *visit.library.seen.lock().unwrap() = Some(0);
     assert_eq!(visit.ask("GET", "search", "").await.status, 200);
 }
 

@@ -13,7 +13,7 @@ use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::library::{Library, Status};
 use crate::problem::{Kind, Problem};
@@ -23,6 +23,8 @@ use crate::search_index::{Indexed, SearchIndex};
 const CATALOG_RETRY: Duration = Duration::from_secs(5);
 /// So that the page does not go on reporting an outage long after its end.
 const OUTAGE_RETRY: Duration = Duration::from_secs(30);
+/// How often a search that waits for the clock's refresh looks for it.
+const LOOKING: Duration = Duration::from_millis(50);
 const NO_CATALOG: &str = "The catalog has not arrived yet. Try again shortly.";
 
 pub struct Backend {
@@ -88,7 +90,7 @@ impl Backend {
         while tick < end {
             tick = end.min(tick + CATALOG_RETRY);
             sleep_until(tick).await;
-            let least = self.least_snapshot();
+            let least = self.least_snapshot().max(self.library.newest_seen());
             self.library.level_listing().await;
             if self.library.listing().map(|listing| listing.snapshot()) < least {
                 return;
@@ -118,17 +120,34 @@ impl Backend {
     }
 
     pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<Page, Problem> {
-        let least = self.least_snapshot();
-        let is_fresh = || self.search_index.indexed().map(|indexed| indexed.snapshot) >= least;
-        if !is_fresh() {
-            self.update().await;
-        }
-        if !is_fresh() {
+        let (least, seen) = (self.least_snapshot(), self.library.newest_seen());
+        if !self.has_reached(least).await || !self.wait_to_reach(seen).await {
             let why = "The catalog has not caught up with what this device has read or written yet. Try again shortly.";
             return Err(Problem::new(Kind::NoCatalog, why));
         }
         let results = spawn_blocking(move || self.search_index.search(&query)).await?;
         results.ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))
+    }
+
+    async fn has_reached(self: &Arc<Self>, snapshot: Option<u64>) -> bool {
+        let is_fresh = || self.search_index.indexed().map(|indexed| indexed.snapshot) >= snapshot;
+        if !is_fresh() {
+            self.library.level_listing().await;
+            self.update().await;
+        }
+        is_fresh()
+    }
+
+    /// For what the page or another program has seen. A search sends nothing, so it waits for the clock, unless that is in vain.
+    async fn wait_to_reach(self: &Arc<Self>, snapshot: Option<u64>) -> bool {
+        let end = Instant::now() + 2 * CATALOG_RETRY;
+        while !self.has_reached(snapshot).await {
+            if self.refresh_problem.lock().is_some() || Instant::now() >= end {
+                return false;
+            }
+            sleep(LOOKING).await;
+        }
+        true
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {

@@ -140,7 +140,14 @@ async fn call(
     };
     match read.await {
         Ok((request, callee)) => {
-            respond::stream(forwarder.pass_on(callee.clone(), request), move || callee.is_alive(), (), Arc::default())
+            // Other programs on the device may have seen more since the page was loaded. This way it need not ask.
+            let seen = forwarder.client.steps().seen().map(|seen| hex::encode(encode(&seen)));
+            let reply = forwarder.pass_on(callee.clone(), request);
+            let mut response = respond::stream(reply, move || callee.is_alive(), (), Arc::default());
+            if let Some(seen) = seen {
+                response.headers_mut().insert("lanternfold-seen", seen.parse().expect("it is hexadecimal"));
+            }
+            response
         }
         Err(rejection) => upload.reject(rejection).await,
     }
@@ -166,6 +173,7 @@ impl Forwarder {
                 self.store(WATCH_PAUSE / 2, async move { client.steps().note_roster(roster).await }).await;
             }
         } else if let Some(head) = self.head_seen(request, &reply) {
+            client.steps().note_shown(head);
             self.store(WATCH_PAUSE, async move { client.steps().note_head(head).await }).await;
         }
         Ok(reply)

@@ -139,7 +139,7 @@ fn main() {
         let plan = SearchPlan::new(&header, &Question::typed(question));
         let choosing = began.elapsed();
         let fetched = plan.blocks.iter().map(|address| &blocks[address.block as usize]).collect_vec();
-        let numbering = Numbering::new(&header, fetched[0], names.iter().map(String::as_str));
+        let numbering = Numbering::new(&header, &fetched, names.iter().map(String::as_str));
         let found = plan.rank(&header, &fetched, &numbering);
         let first = first_ten(found.iter().map(|found| (found.position as usize, found.score)));
         (first, fetched, [choosing, began.elapsed() - choosing].map(|time| time.as_secs_f64() * 1e3))

@@ -43,7 +43,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for typed in std::io::stdin().lines() {
         let plan = SearchPlan::new(&index.header, &Question::typed(&typed?));
         let blocks: Vec<_> = plan.blocks.iter().map(|address| &index.blocks[address.block as usize]).collect();
-        let numbering = Numbering::new(&index.header, blocks[0], names.iter().copied());
+        let numbering = Numbering::new(&index.header, &blocks, names.iter().copied());
         let mut found = plan.rank(&index.header, &blocks, &numbering);
         found.sort_by(|one, other| other.score.total_cmp(&one.score));
         println!("{}", json!(found.iter().map(|found| names[found.position as usize]).collect::<Vec<_>>()));

@@ -46,9 +46,13 @@ impl Term {
 
 const FNV_BASIS: u32 = 0x811c_9dc5;
 
+/// The bits of a name's key after its first 32. A browser's numbers have room for no more.
+pub const TAG_BITS: u32 = 20;
+
 /// What stands for a document's name in the [`crate::Roll`] and the header.
-pub fn name_key(name: &str) -> u32 {
-    hash(FNV_BASIS, name.bytes())
+pub fn name_key(name: &str) -> u64 {
+    let tag = hash(!FNV_BASIS, name.bytes().rev()) >> (32 - TAG_BITS);
+    u64::from(hash(FNV_BASIS, name.bytes())) << TAG_BITS | u64::from(tag)
 }
 
 /// The stems of two uncommon words, and of any common ones between them.

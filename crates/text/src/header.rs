@@ -16,14 +16,14 @@ pub struct Header {
     pub with_words: u32,
     /// How many of them lack text.
     pub without_text: u32,
-    /// The number of buckets in the roll, which is the last block of the main part.
+    /// The number of buckets in the roll, which is the last two blocks of the main part.
     pub buckets: u32,
     /// The main part, and then perhaps the recent one.
     pub parts: Vec<Part>,
     /// The name keys of the main part's documents that have since been replaced or deleted, ascending.
-    pub outdated: Vec<u32>,
+    pub outdated: Vec<u64>,
     /// The keys of the recent part's documents, ascending, which is how it numbers them.
-    pub recent: Vec<u32>,
+    pub recent: Vec<u64>,
 }
 
 /// A run of blocks: first those with lists, and then those with pairs.
@@ -38,7 +38,9 @@ pub struct Part {
 
 /// The header is damaged, or from another version of the indexer.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the index of the text is in a format that this program cannot read")]
+#[error(
+    "the index of the text is in a format that this program cannot read; the indexer and this program must be of one version"
+)]
 pub struct UnknownFormat;
 
 impl Header {

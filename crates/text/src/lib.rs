@@ -32,7 +32,10 @@ pub use roll::Numbering;
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
+
+/// The roll takes the last of a main part's blocks, and the first of every search's.
+pub const ROLL_BLOCKS: usize = 2;
 
 /// Every search fetches this many blocks, whatever was typed.
 pub const BLOCKS_PER_SEARCH: usize = 16;

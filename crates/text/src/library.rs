@@ -51,7 +51,7 @@ pub struct Main {
 }
 
 /// By name key. The header knows documents by key alone, so the few that share one change together.
-type Versions = BTreeMap<u32, BTreeSet<u64>>;
+type Versions = BTreeMap<u64, BTreeSet<u64>>;
 
 impl<'a> Library<'a> {
     /// The documents may be in any order.
@@ -78,9 +78,9 @@ impl<'a> Library<'a> {
         load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<(Built, Main), E> {
         let (roll, mut documents) = (Roll::new(layout.block_bytes), self.documents.iter().collect_vec());
-        let roll_block = roll.call(&mut documents, |document| document.case.name);
+        let roll_blocks = roll.call(&mut documents, |document| document.case.name);
         let (part, mut blocks) = self.part(layout, &documents, load)?;
-        blocks.push(roll_block);
+        blocks.extend(roll_blocks);
         let main = Main { part, buckets: roll.buckets(), versions: self.versions() };
         Ok((Built { header: self.header(&main), blocks }, main))
     }

@@ -4,13 +4,13 @@ use std::hint::black_box;
 
 use itertools::Itertools;
 
-use crate::BLOCKS_PER_SEARCH;
 use crate::hashes::Term;
 use crate::header::Header;
 use crate::lists::{self, List};
 use crate::pairs;
 use crate::question::{Kind, MOST_NEEDS, Need, Question};
 use crate::roll::Numbering;
+use crate::{BLOCKS_PER_SEARCH, ROLL_BLOCKS};
 
 /// Where a block lies.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Address {
 
 /// The blocks of one search. Which they are is as secret as the words.
 pub struct SearchPlan {
-    /// No more than [`BLOCKS_PER_SEARCH`]. The first is the roll.
+    /// No more than [`BLOCKS_PER_SEARCH`]. The first two are the roll.
     pub blocks: Vec<Address>,
     /// The typed words for which no block was left, apart from common ones such as `the`.
     pub left_out: Vec<String>,
@@ -79,8 +79,9 @@ impl SearchPlan {
         let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
         let mut addresses = black_box(kinds.take(MOST_NEEDS).map(addresses_of).collect_vec()).into_iter();
 
-        let roll = Address { part: 0, block: header.parts[0].blocks() };
-        let mut plan = Self { blocks: vec![roll], left_out: Vec::new(), needs: Vec::new() };
+        let roll =
+            (0..ROLL_BLOCKS as u32).map(|at| Address { part: 0, block: header.parts[0].blocks().saturating_add(at) });
+        let mut plan = Self { blocks: roll.collect(), left_out: Vec::new(), needs: Vec::new() };
         for need in &question.needs {
             match addresses.next().and_then(|addresses| plan.make_room(&addresses)) {
                 Some(blocks) => plan.needs.push((need.clone(), blocks)),

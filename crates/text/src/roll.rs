@@ -1,19 +1,19 @@
 //! Lists name documents by number, and a table from numbers to names would be larger than all that a search may receive.
-//! So a device works the numbers out from its own listing, and one block, the *roll*, lets it check them.
+//! So a device works the numbers out from its own listing, and two blocks, the *roll*, let it check them.
 //!
 //! Names are put into buckets by their keys, and numbered by bucket and then by key. The roll has each bucket's count
-//! and the XOR of its keys. That shows whether the bucket has changed since, and which names came, or which one went.
+//! and the XOR of its prints. That shows whether the bucket has changed since, and which names came, or which one went.
 //! The documents of a bucket with other changes are not found until the indexer has caught up, and are counted.
 //!
-//! Where two went and one came, the XOR seems to give one that went about once in 2,500 times. So once a bucket shows
-//! that this has happened to it, no other is believed to have lost just one.
+//! A *print* is a key and a hash of that key. So where two went and one came, the XOR does not pass for one that went.
 
 use itertools::Itertools;
 
-use crate::hashes::name_key;
+use crate::ROLL_BLOCKS;
+use crate::hashes::{TAG_BITS, mix, name_key};
 use crate::header::Header;
 
-/// Two for the count, and four for the XOR.
+/// In each block. The first has the count in two bytes and the XOR's first four, and the second its other six.
 const BUCKET_BYTES: usize = 6;
 /// A prime, so that the XOR of several keys of one bucket seldom belongs to that bucket too.
 pub(crate) const MOST_BUCKETS: u32 = 10_909;
@@ -28,7 +28,7 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// One that fills a block.
+    /// One that fills its blocks.
     pub fn new(block_bytes: usize) -> Self {
         let most = MOST_BUCKETS.min((block_bytes / BUCKET_BYTES) as u32);
         let is_prime = |number: &u32| (2..=number.isqrt()).all(|factor| !number.is_multiple_of(factor));
@@ -40,42 +40,62 @@ impl Roll {
         self.buckets
     }
 
-    /// Puts documents in the order of their numbers, and returns the block.
-    pub fn call<T>(&self, documents: &mut Vec<T>, name: impl Fn(&T) -> &str) -> Vec<u8> {
+    /// Puts documents in the order of their numbers, and returns the blocks.
+    pub fn call<T>(&self, documents: &mut Vec<T>, name: impl Fn(&T) -> &str) -> [Vec<u8>; ROLL_BLOCKS] {
         documents.sort_unstable_by(|one, other| name(one).cmp(name(other)));
         documents.sort_by_cached_key(|document| place(name_key(name(document)), self.buckets));
-        let mut buckets = vec![(0_u16, 0_u32); self.buckets as usize];
+        let mut buckets = vec![(0_u16, 0_u128); self.buckets as usize];
         // Only names that were made to share a bucket can overfill it. The rest of them go without a number.
         documents.retain(|document| {
             let key = name_key(name(document));
-            let (count, xor) = &mut buckets[(key % self.buckets) as usize];
-            count.checked_add(1).map(|more| (*count, *xor) = (more, *xor ^ key)).is_some()
+            let (count, xor) = &mut buckets[bucket_of(key, self.buckets) as usize];
+            count.checked_add(1).map(|more| (*count, *xor) = (more, *xor ^ print(key))).is_some()
         });
-        buckets.iter().flat_map(|(count, xor)| count.to_le_bytes().into_iter().chain(xor.to_le_bytes())).collect()
+        let entries = buckets.iter().map(|&(count, xor)| (xor << 16 | u128::from(count)).to_le_bytes());
+        std::array::from_fn(|block| {
+            entries.clone().flat_map(|entry| entry.as_chunks::<BUCKET_BYTES>().0[block]).collect()
+        })
     }
 }
 
-fn place(key: u32, buckets: u32) -> (u32, u32) {
-    (key % buckets, key)
+fn bucket_of(key: u64, buckets: u32) -> u32 {
+    (key >> TAG_BITS) as u32 % buckets
+}
+
+fn place(key: u64, buckets: u32) -> (u32, u64) {
+    (bucket_of(key, buckets), key)
+}
+
+/// From its lowest bits up: a key's first 32 bits, its other 20, and 28 of a hash of both.
+fn print(key: u64) -> u128 {
+    let (first, tag) = ((key >> TAG_BITS) as u32, key as u32 % (1 << TAG_BITS));
+    u128::from(first) | u128::from(tag) << 32 | u128::from(mix(first ^ mix(tag)) >> 4) << (32 + TAG_BITS)
+}
+
+/// The key that has this print, if any has.
+fn key_of(wanted: u128) -> Option<u64> {
+    let key = u64::from(wanted as u32) << TAG_BITS | ((wanted >> 32) as u64 % (1 << TAG_BITS));
+    (print(key) == wanted).then_some(key)
 }
 
 /// For each part of an index and each of its numbers, the position in the device's listing of the document that has it.
 pub struct Numbering(pub(crate) [Vec<Option<u32>>; 2], usize);
 
 /// A name's key, and its position in the listing unless the main part's account of it is outdated.
-type Member = (u32, Option<u32>);
+type Member = (u64, Option<u32>);
 
 impl Numbering {
-    /// `names` are those of the listing, in its order. Nothing here depends on what was typed.
-    pub fn new<'a>(header: &Header, roll: &[u8], names: impl Iterator<Item = &'a str>) -> Self {
+    /// `blocks` begin with the roll, and `names` are those of the listing, in its order. Nothing here depends on what was typed.
+    pub fn new<'a>(header: &Header, blocks: &[impl AsRef<[u8]>], names: impl Iterator<Item = &'a str>) -> Self {
         let listed = names.zip(0..).map(|(name, at)| (name_key(name), Some(at)));
-        let has = |keys: &[u32], key: &u32| keys.binary_search(key).is_ok();
+        let has = |keys: &[u64], key: &u64| keys.binary_search(key).is_ok();
         let (mut recent, mut main): (Vec<Member>, Vec<Member>) = listed.partition(|(key, _)| has(&header.recent, key));
         let most = 2 * main.len() + MOST_VANISHED;
         main.retain(|(key, _)| !has(&header.outdated, key));
         main.extend(header.outdated.iter().map(|&key| (key, None)));
         main.sort_by_cached_key(|&(key, _)| place(key, header.buckets));
         recent.sort_unstable();
+        let roll = std::array::from_fn(|at| blocks.get(at).map_or(&[][..], AsRef::as_ref));
         let (of_main, unnumbered) = of_main(&main, roll, header.buckets, most);
         Self([of_main, of_recent(&recent, &header.recent)], unnumbered)
     }
@@ -86,19 +106,16 @@ impl Numbering {
     }
 }
 
-fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> (Vec<Option<u32>>, usize) {
+fn of_main(mut members: &[Member], roll: [&[u8]; ROLL_BLOCKS], buckets: u32, most: usize) -> (Vec<Option<u32>>, usize) {
     let (mut numbers, mut unnumbered) = (Vec::with_capacity(members.len()), 0);
-    let mut all = Vec::new();
-    for (bucket, &[low, high, xor @ ..]) in (0..buckets).zip(roll.as_chunks::<BUCKET_BYTES>().0) {
-        let (here, rest) = members.split_at(members.partition_point(|(key, _)| key % buckets == bucket));
-        all.push((bucket, here, usize::from(u16::from_le_bytes([low, high])), u32::from_le_bytes(xor)));
-        members = rest;
-    }
-    let are_losses_single =
-        all.iter().all(|&(bucket, here, count, xor)| here.len() + 1 != count || odd(here, xor) % buckets == bucket);
-    for (_, here, count, xor) in all {
+    let [first, second] = roll.map(|block| block.as_chunks::<BUCKET_BYTES>().0);
+    for (bucket, (first, second)) in (0..buckets).zip(first.iter().zip(second)) {
+        let here;
+        (here, members) = members.split_at(members.partition_point(|&(key, _)| bucket_of(key, buckets) == bucket));
+        let entry = first.iter().chain(second).rev().fold(0, |entry, &byte| entry << 8 | u128::from(byte));
+        let (count, xor) = (usize::from(entry as u16), entry >> 16);
         let end = most.min(numbers.len() + count);
-        let as_indexed = as_indexed(here, count, xor, are_losses_single);
+        let as_indexed = as_indexed(here, count, xor, |key| bucket_of(key, buckets) == bucket);
         if as_indexed.is_none() && count > 1 {
             unnumbered += count.min(here.iter().filter(|(_, at)| at.is_some()).count());
         }
@@ -108,14 +125,10 @@ fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> (V
     (numbers, unnumbered)
 }
 
-/// The XOR of the keys that have come or gone.
-fn odd(now: &[Member], xor: u32) -> u32 {
-    now.iter().fold(xor, |xor, (key, _)| xor ^ key)
-}
-
 /// What a bucket held when the roll was made, if that can be told from what it holds now.
-fn as_indexed(now: &[Member], count: usize, xor: u32, are_losses_single: bool) -> Option<Vec<Member>> {
-    let odd = odd(now, xor);
+fn as_indexed(now: &[Member], count: usize, xor: u128, belongs: impl Fn(u64) -> bool) -> Option<Vec<Member>> {
+    // The XOR of the prints that have come or gone.
+    let odd = now.iter().fold(xor, |xor, &(key, _)| xor ^ print(key));
     let mut then = now.to_vec();
     if now.len() == count && odd == 0 {
         // Nothing has changed.
@@ -125,35 +138,36 @@ fn as_indexed(now: &[Member], count: usize, xor: u32, are_losses_single: bool) -
         for at in only_set(now, now.len() - count, odd)?.into_iter().rev() {
             then.remove(at);
         }
-    } else if now.len() + 1 == count && are_losses_single && now.iter().all(|&(key, _)| key != odd) {
-        then.insert(now.partition_point(|&(key, _)| key < odd), (odd, None));
+    } else if now.len() + 1 == count {
+        let gone = key_of(odd).filter(|&gone| belongs(gone) && now.iter().all(|&(key, _)| key != gone))?;
+        then.insert(now.partition_point(|&(key, _)| key < gone), (gone, None));
     } else {
         return None;
     }
     Some(then)
 }
 
-/// The places of so many members whose keys have this XOR, if there are few enough sets to try and just one fits.
-fn only_set(members: &[Member], size: usize, xor: u32) -> Option<Vec<usize>> {
-    fn search(members: &[Member], size: usize, xor: u32, set: &mut Vec<usize>, fit: &mut Vec<Vec<usize>>) {
+/// The places of so many members whose prints have this XOR, if there are few enough sets to try and just one fits.
+fn only_set(members: &[Member], size: usize, xor: u128) -> Option<Vec<usize>> {
+    fn search(prints: &[u128], size: usize, xor: u128, set: &mut Vec<usize>, fit: &mut Vec<Vec<usize>>) {
         if set.len() == size {
             return fit.extend((xor == 0).then(|| set.clone()));
         }
-        for at in set.last().map_or(0, |last| last + 1)..=members.len() + set.len() - size {
+        for at in set.last().map_or(0, |last| last + 1)..=prints.len() + set.len() - size {
             set.push(at);
-            search(members, size, xor ^ members[at].0, set, fit);
+            search(prints, size, xor ^ prints[at], set, fit);
             set.pop();
         }
     }
     let is_few = |sets: &usize| *sets <= TRIES_A_NAME * members.len();
     (0..size).try_fold(1, |sets, at| Some(sets * (members.len() - at) / (at + 1)).filter(is_few))?;
-    let mut fit = Vec::new();
-    search(members, size, xor, &mut Vec::new(), &mut fit);
+    let (prints, mut fit) = (members.iter().map(|&(key, _)| print(key)).collect_vec(), Vec::new());
+    search(&prints, size, xor, &mut Vec::new(), &mut fit);
     fit.into_iter().exactly_one().ok()
 }
 
 /// Names that share a key are told apart by their order, so only while none of them has come or gone.
-fn of_recent(members: &[Member], keys: &[u32]) -> Vec<Option<u32>> {
+fn of_recent(members: &[Member], keys: &[u64]) -> Vec<Option<u32>> {
     let mut numbers = Vec::with_capacity(keys.len());
     for (count, wanted) in keys.iter().dedup_with_count() {
         let from = &members[members.partition_point(|(key, _)| key < wanted)..];
@@ -167,31 +181,23 @@ fn of_recent(members: &[Member], keys: &[u32]) -> Vec<Option<u32>> {
 mod tests {
     use super::*;
 
-    /// Of 100,000 indexed documents a tenth go, and as many others come.
-    #[test]
-    fn no_document_gets_the_number_of_another() {
-        let roll = Roll::new(1 << 16);
-        for library in 0..40 {
-            let names = Vec::from_iter((0..110_000).map(|number| format!("{library}/{number}")));
-            let (mut indexed, listed) = (names[..100_000].to_vec(), &names[10_000..]);
-            let block = roll.call(&mut indexed, String::as_str);
-            let mut members = Vec::from_iter(listed.iter().zip(0..).map(|(name, at)| (name_key(name), Some(at))));
-            members.sort_by_key(|&(key, _)| place(key, roll.buckets));
-            for (at, then) in of_main(&members, &block, roll.buckets, usize::MAX).0.into_iter().zip(&indexed) {
-                let now = at.map_or(then, |at| &listed[at as usize]);
-                assert!(name_key(now) == name_key(then), "{now} got the number of {then}");
-            }
-        }
-    }
-
     /// How many of the `listed` names get their numbers, and how many are said to have none.
     fn numbered(indexed: &[String], listed: &[String]) -> (usize, usize) {
         let (roll, mut indexed) = (Roll::new(1 << 16), indexed.to_vec());
-        let block = roll.call(&mut indexed, String::as_str);
+        let blocks = roll.call(&mut indexed, String::as_str);
         let header = Header { buckets: roll.buckets, ..Header::default() };
-        let Numbering([main, _], unnumbered) = Numbering::new(&header, &block, listed.iter().map(String::as_str));
+        let Numbering([main, _], unnumbered) = Numbering::new(&header, &blocks, listed.iter().map(String::as_str));
         let pairs = main.iter().zip(&indexed).filter_map(|(at, then)| Some((&listed[(*at)? as usize], then)));
         (pairs.inspect(|(now, then)| assert!(now == then, "{now} got the number of {then}")).count(), unnumbered)
+    }
+
+    /// Of 100,000 indexed documents a tenth go, and as many others come.
+    #[test]
+    fn no_document_gets_the_number_of_another() {
+        for library in 0..40 {
+            let names = Vec::from_iter((0..110_000).map(|number| format!("{library}/{number}")));
+            numbered(&names[..100_000], &names[10_000..]);
+        }
     }
 
     #[test]
@@ -201,13 +207,20 @@ mod tests {
             assert_eq!(numbered(&names[..100_000], &names[gone..100_000 + new]), (100_000 - gone, 0));
         }
         // The TypeScript reader must give the same.
-        assert_eq!(numbered(&names[..100_000], &names[10_000..]), (34_858, 59_717));
+        assert_eq!(numbered(&names[..100_000], &names[10_000..]), (48_502, 46_073));
     }
 
-    /// These two names have one key.
     #[test]
-    #[should_panic(expected = "got the number of")]
-    fn known_bug_600_a_new_name_does_not_get_the_number_of_a_deleted_one_with_its_key() {
-        numbered(&["costarring".into()], &["liquid".into()]);
+    fn a_new_name_does_not_get_the_number_of_a_deleted_one_whose_key_begins_alike() {
+        assert_eq!(numbered(&["costarring".into()], &["liquid".into()]), (0, 0));
+        assert_eq!(name_key("costarring") >> TAG_BITS, name_key("liquid") >> TAG_BITS);
+        let header = Header { buckets: 1, recent: vec![name_key("costarring")], ..Header::default() };
+        assert_eq!(Numbering::new(&header, &[[0; 0]; 0], ["liquid"].into_iter()).0[1], [None]);
+    }
+
+    /// The first 32 bits of these keys, and their XOR, belong to one bucket.
+    #[test]
+    fn two_names_that_went_and_one_that_came_are_not_taken_for_one_that_went() {
+        assert_eq!(numbered(&["case 421".into(), "case 18817".into()], &["case 24236".into()]), (0, 1));
     }
 }

@@ -29,6 +29,12 @@ struct Index {
     main: Main,
 }
 
+impl Index {
+    fn roll(&self) -> &[Vec<u8>] {
+        &self.parts[0][self.header.parts[0].blocks() as usize..]
+    }
+}
+
 impl Shelf {
     fn put(&mut self, name: &str, text: &str) {
         self.0.insert(name.into(), (Case::default(), text.into()));
@@ -75,7 +81,7 @@ impl Shelf {
         };
         let blocks: Vec<_> = plan.blocks.iter().map(|at| block(at.part, at.block)).collect();
         let names: Vec<&str> = self.0.keys().map(String::as_str).collect();
-        let numbering = Numbering::new(&index.header, &blocks[0], names.iter().copied());
+        let numbering = Numbering::new(&index.header, &blocks, names.iter().copied());
         let found = plan.rank(&index.header, &blocks, &numbering).into_iter();
         let mut found: Vec<_> = found.map(|it| (names[it.position as usize], it.score, it.identity)).collect();
         found.sort_by(|one, other| other.2.cmp(&one.2).then(other.1.total_cmp(&one.1)).then(one.0.cmp(other.0)));
@@ -405,7 +411,7 @@ fn an_import_hides_no_document_that_was_indexed() {
 /// How many of the 600 that are left are found after 100 have gone, and how many are said not to have been searched.
 fn after_deletions() -> (usize, usize) {
     let (index, later) = (numbered(0..700).index(Layout { block_bytes: 4096, ..LAYOUT }), numbered(100..800));
-    let numbering = Numbering::new(&index.header, index.parts[0].last().unwrap(), later.0.keys().map(String::as_str));
+    let numbering = Numbering::new(&index.header, index.roll(), later.0.keys().map(String::as_str));
     (later.search(&index, "law").len(), numbering.unnumbered())
 }
 
@@ -491,7 +497,7 @@ fn the_shared_cases_hold() {
     let mut later = shelf.clone();
     (0..30).for_each(|number| later.put(&format!("import {number}"), ""));
     (10..15).for_each(|number| _ = later.0.remove(&format!("filler {number}")));
-    let roll = index.parts[0].last().unwrap();
+    let roll = index.roll();
     cases["later"] = json!({
         "listing": later.0.keys().cloned().collect::<Vec<_>>().join(","),
         "unsearched": Numbering::new(&index.header, roll, later.0.keys().map(String::as_str)).unnumbered(),

@@ -11,12 +11,12 @@ import { best, rank } from "../src/text/rank.ts";
 
 const sample = JSON.parse(readFileSync(process.argv[2], "utf8"));
 const [header, blocks] = [parseHeader(fromHex(sample.header)), sample.blocks.map(fromHex)];
-const keys = Uint32Array.from(sample.names, (name: string) => keyOf(utf8(name)));
+const keys = Float64Array.from(sample.names, (name: string) => keyOf(utf8(name)));
 for (let round = 0; round < 3; round++) {
   const began = performance.now();
   const made = plan(header, { text: sample.text });
   const chosen = performance.now();
-  const found = rank(header, made, blocks, numbering(header, blocks[0], keys));
+  const found = rank(header, made, blocks, numbering(header, blocks, keys));
   best(found, 1000);
   const [choosingMs, rankingMs] = [chosen - began, performance.now() - chosen].map((ms) => Number(ms.toFixed(1)));
   console.log(JSON.stringify({ round, documents: keys.length, found: found.length, choosingMs, rankingMs }));

@@ -1,12 +1,13 @@
 // A library that has gone back to its backup, and devices of both readers that know of what it has lost.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { loadConfig, openReader, Session } from "../src/node/index.ts";
+import { after, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { loadConfig, openReader, type Reader, Session } from "../src/node/index.ts";
 import { Pin } from "../src/protocol/messages.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -171,8 +172,8 @@ test("provisional writes that the library has lost are not settled, and those th
   );
 });
 
-// This reader does not follow the library, like a page in Safari, or one that has missed the news.
-test("a page that is open does not go back behind what the command has read since", { todo: "bug 621" }, async (t) => {
+/** It does not follow the library, like a page in Safari, or one that has missed the news. */
+async function pageUnderOpen(t: TestContext) {
   await goBack();
   forgetTheCommandsState();
   const as = ["--profile", join(library.home, "writer.toml"), "--state", join(library.dir, "command")];
@@ -183,13 +184,46 @@ test("a page that is open does not go back behind what the command has read sinc
   t.after(() => (room.kill("SIGKILL"), exited));
   const [said] = await Promise.race([once(room.stdout, "data"), exited]);
   const config = await loadConfig(new URL("config.json", String(said).split("\n")[0]));
-  const page = await openReader({ config, session: (await Session.resume(config))!, deadlineMs: 60_000 });
-  t.after(() => page.close());
-  const before = await page.refresh();
+  const load = async () => {
+    const page = await openReader({ config, session: (await Session.resume(config))!, deadlineMs: 60_000 });
+    t.after(() => page.close());
+    return page;
+  };
+  const page = await load();
+  return { page, load, room, before: await page.refresh() };
+}
 
+test("a page that is open does not go back behind what the command has read since", async (t) => {
+  const { page, before } = await pageUnderOpen(t);
   await library.put("ruling", noise(10));
   await library.command("get", "ruling");
   await goBack();
   const read = await page.get("ruling").catch(() => undefined);
   assert.ok(!read || read.snapshot > before, "the page went back");
 });
+
+test("nor does it, or one that is loaded later, take a longer history that leaves that out", async (t) => {
+  const { page, load, room } = await pageUnderOpen(t);
+  await library.put("ruling", noise(10));
+  await library.command("get", "ruling");
+  // It would show the lost snapshot to the servers, which would then take no writes. It is between turns at the folder.
+  const [folder] = readdirSync(join(library.dir, "command"));
+  execFileSync("flock", [join(library.dir, "command", folder), "sh", "-c", `kill -STOP ${room.pid}; sleep 0.2`]);
+  await goBack();
+  const other = await device("after the rollback");
+  for (const name of ["one", "two", "three"]) await other.put(name, noise(10));
+  // The device's newest head is now one of that history.
+  await assert.rejects(library.command("get", "ruling"), /two (different )?snapshots/);
+  room.kill("SIGCONT");
+  for (const reader of [page, await load()]) await assert.rejects(readOnceConnected(reader), /two snapshots/);
+});
+
+/** The command has to find that its connections are gone. */
+async function readOnceConnected(page: Reader) {
+  for (let tries = 1; ; tries++) {
+    const outcome = await page.get("ruling").catch((error) => error);
+    if (!(outcome instanceof Error)) return outcome;
+    if (tries === 20 || !REFUSED.kind.test((outcome as any).kind)) throw outcome;
+    await sleep(1000);
+  }
+}

@@ -25,11 +25,11 @@ test("words, stems and citations are those of the indexer", () => {
 test("a search takes the same blocks as in Rust, and ranks alike", () => {
   const header = parseHeader(fromHex(cases.index.header));
   const names: string[] = cases.listing.split(",");
-  const keys = Uint32Array.from(names, (name) => keyOf(utf8(name)));
+  const keys = Float64Array.from(names, (name) => keyOf(utf8(name)));
   for (const { answer, ...subject } of cases.searches) {
     const made = plan(header, subject);
     const blocks = made.blocks.map(({ generation, block }) => fromHex(cases.index.parts[generation][block]));
-    const found = rank(header, made, blocks, numbering(header, blocks[0], keys));
+    const found = rank(header, made, blocks, numbering(header, blocks, keys));
     const first = best(found, 5).map(
       ({ position, score, identity }) =>
         `${names[position]} ${score.toFixed(4)}${identity === INFERRED ? " inferred" : ""}`,
@@ -49,8 +49,8 @@ test("a search takes the same blocks as in Rust, and ranks alike", () => {
 test("after an import and some deletions it finds the same documents as Rust, and counts the others alike", () => {
   const header = parseHeader(fromHex(cases.index.header));
   const names: string[] = cases.later.listing.split(",");
-  const keys = Uint32Array.from(names, (name) => keyOf(utf8(name)));
-  const numbered = numbering(header, fromHex(cases.index.parts[0].at(-1)), keys);
+  const keys = Float64Array.from(names, (name) => keyOf(utf8(name)));
+  const numbered = numbering(header, cases.index.parts[0].slice(-2).map(fromHex), keys);
   const found = Array.from({ length: 250 }, (_, number) => {
     const made = plan(header, { text: String(number) });
     const blocks = made.blocks.map(({ generation, block }) => fromHex(cases.index.parts[generation][block]));

@@ -118,6 +118,19 @@ fn the_list_of_the_api_is_at_once_as_fresh_as_a_document_that_it_has_returned() 
 }
 
 #[test]
+fn the_api_searches_no_list_from_before_what_another_program_on_the_device_has_written() {
+    let user = User::with_library(0);
+    let (_room, ask) = open_room(&user);
+    assert_eq!(ask("POST", "refresh", "")["catalog"]["documents"], 0);
+    user.write("ruling", "affirmed");
+    user.run(&["put", "ruling"]).succeeds();
+    // Only on a very slow machine does the first search end before the refresh.
+    let mut replies = (0..12).map(|_| ask("GET", "search", ""));
+    let found = replies.find(|reply| reply["error"] != "no_catalog").expect("the list catches up");
+    assert_eq!(found["total"], 1, "the list is older than the upload");
+}
+
+#[test]
 fn of_uploads_through_the_api_that_may_not_replace_only_one_takes_a_name() {
     let user = User::with_library(0);
     let (_room, ask) = open_room(&user);

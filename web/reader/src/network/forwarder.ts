@@ -25,6 +25,16 @@ export function fetchFromHolderOf(secret: string): Fetch {
   };
 }
 
+/** A `fetch` that hands over what each response says that the device has seen, before the reply is read. */
+export function heeding(send: Fetch, onSeen: (seen: Bytes) => void): Fetch {
+  return async (url, init) => {
+    const response = await send(url, init);
+    const seen = response.headers.get("lanternfold-seen");
+    if (seen) onSeen(fromHex(seen));
+    return response;
+  };
+}
+
 /** Gives a request that only the room can read, and the header that tells it how. */
 export type Seal = (request: Bytes) => Promise<{ request: Bytes; headers: Record<string, string> }>;
 

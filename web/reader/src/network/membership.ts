@@ -8,7 +8,7 @@ import { decode, encode, uint } from "../protocol/postcard.ts";
 import { mayFollow, type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
-import { fetchFromHolderOf, sealWith } from "./forwarder.ts";
+import { fetchFromHolderOf, heeding, sealWith } from "./forwarder.ts";
 import { type CallOptions, Front, type Traffic } from "./front.ts";
 import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
@@ -30,6 +30,8 @@ export class Membership {
   roster!: Roster;
   relays: Front[] = [];
   librarians: Front[] = [];
+  /** Under `lanternfold open`, is told with each response what the device has seen. */
+  onSeen?: (seen: Bytes) => void;
   readonly traffic: Traffic = { received: 0 };
   readonly quiet: Quiet;
   readonly #config: Config;
@@ -137,7 +139,7 @@ export class Membership {
 
   #newFront(node: Bytes, url: string): Front {
     const { viaSecret, viaKey } = this.#config;
-    const send = viaSecret ? fetchFromHolderOf(viaSecret) : undefined;
+    const send = viaSecret ? heeding(fetchFromHolderOf(viaSecret), (seen) => this.onSeen?.(seen)) : undefined;
     const seal = viaKey ? sealWith(viaKey) : undefined;
     return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet, { send, seal });
   }

@@ -41,6 +41,10 @@ const WithoutAuthor = struct({ number: uint, term: Term });
 /** As devices stored it before it had its author. */
 const EarlierNote = struct({ seen: WithoutAuthor, copy: WithoutAuthor });
 
+/** What other programs on the device have seen, as `lanternfold open` tells it. */
+export const Seen = struct({ head: Head, since: uint, term: option(Sighting), contradicted: option(SnapshotId) });
+export type Seen = Of<typeof Seen>;
+
 const isSameTerm = (one: Term, other: Term) => one.first === other.first && one.author === other.author;
 const agree = (one: Sighting, other?: Sighting) =>
   one.number === other?.number && isSameTerm(one.term, other.term) && one.author === other.author;
@@ -83,6 +87,7 @@ export class NewestHead {
   /** What that was when a manifest's terms last left it out. */
   #contradicted?: Sighting;
   #carrying?: Promise<void>;
+  #told?: Seen;
 
   constructor(store: Store) {
     this.#store = store;
@@ -105,6 +110,18 @@ export class NewestHead {
     };
     // A store that fails does so again at the first pin, which reports it.
     if (since > 0) this.#carrying = carry().catch(() => {});
+  }
+
+  /** From now on every history must include what other programs on the device have `seen`. */
+  tell(seen: Seen) {
+    this.#remember(seen.head.id);
+    if (seen.head.id.number >= (this.#told?.head.id.number ?? 0)) this.#told = seen;
+  }
+
+  /** Their newest head, if that has yet to be raised. */
+  get owed(): Head | undefined {
+    const [told, own] = [this.#told?.head, this.#head?.id];
+    return told && (!own || (told.id.number >= own.number && !isSame(told.id, own))) ? told : undefined;
   }
 
   /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
@@ -143,7 +160,8 @@ export class NewestHead {
     const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
     const isLeftOut = (seen: SnapshotId) => history.some((id) => id.number === seen.number && !isSame(id, seen));
     const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED, SnapshotId), this.#replaced()]);
-    const leftOut = [contradicted, ...replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
+    const known = [contradicted, this.#told?.contradicted, ...replaced, ...this.#found];
+    const leftOut = known.find((seen) => seen && isLeftOut(seen));
     if (leftOut) {
       await this.#write(CONTRADICTED, SnapshotId, leftOut);
       await this.#checkTerms(manifests.at(-1)!).catch(() => {});
@@ -175,6 +193,7 @@ export class NewestHead {
       throw forked(stored.number);
     }
     if (own) throw forked(own.number);
+    if (this.#told?.term && leavesOut(manifest, this.#told.term)) throw forked(this.#told.term.number);
     return stored;
   }
 

@@ -3,6 +3,7 @@
 import { utf8 } from "../protocol/bytes.ts";
 
 const FNV_BASIS = 0x811c9dc5;
+const FNV_PRIME = 0x01000193;
 
 /** A stem, the documents that hold a citation, the case that it stands for, those that cite a name, or the scans. */
 export type TermKind = "" | "#" | "=" | ">" | "!";
@@ -10,16 +11,29 @@ export type TermKind = "" | "#" | "=" | ">" | "!";
 /** 48 bits, for something that has a list of documents. */
 export function termOf(kind: TermKind, text: string): number {
   const bytes = utf8(kind + text);
-  return keyOf(bytes) * 2 ** 16 + (keyOf(bytes.toReversed(), 0, bytes.length, ~FNV_BASIS) >>> 16);
+  return hash(bytes) * 2 ** 16 + (hashBackwards(bytes) >>> 16);
 }
 
 /** The stems of two uncommon words, and of any common ones between them. */
-export const pairOf = (stems: string[]): number => keyOf(utf8(`${stems.join(" ")} `));
+export const pairOf = (stems: string[]): number => hash(utf8(`${stems.join(" ")} `));
 
-/** FNV-1a, mixed. Of a name's bytes, it is the name's key. */
-export function keyOf(bytes: Uint8Array, start = 0, end = bytes.length, basis = FNV_BASIS): number {
-  let hash = basis | 0;
-  for (let at = start; at < end; at++) hash = Math.imul(hash ^ bytes[at], 0x01000193);
+/** The bits of a name's key after its first 32. */
+export const TAG_BITS = 20;
+
+/** Of a name's bytes. */
+export const keyOf = (bytes: Uint8Array, start = 0, end = bytes.length): number =>
+  hash(bytes, start, end) * 2 ** TAG_BITS + (hashBackwards(bytes, start, end) >>> (32 - TAG_BITS));
+
+/** FNV-1a, mixed. */
+function hash(bytes: Uint8Array, start = 0, end = bytes.length): number {
+  let hash = FNV_BASIS | 0;
+  for (let at = start; at < end; at++) hash = Math.imul(hash ^ bytes[at], FNV_PRIME);
+  return mix(hash);
+}
+
+function hashBackwards(bytes: Uint8Array, start = 0, end = bytes.length): number {
+  let hash = ~FNV_BASIS;
+  for (let at = end - 1; at >= start; at--) hash = Math.imul(hash ^ bytes[at], FNV_PRIME);
   return mix(hash);
 }
 

@@ -4,7 +4,7 @@ import { ReaderError } from "../error.ts";
 import { type Bytes, check } from "../protocol/bytes.ts";
 import { decode, fixed, list, type Of, struct, u8, uint } from "../protocol/postcard.ts";
 
-const FORMAT = 3;
+const FORMAT = 4;
 const MOST_BUCKETS = 10_909;
 
 const Part = struct({ documents: uint, steps: list(uint), pairBlocks: uint });
@@ -33,7 +33,8 @@ export function parseHeader(bytes: Bytes): Header {
     check(parts.every(({ pairBlocks }) => pairBlocks > 0) && (parts[1]?.documents ?? 0) === recent.length);
     return header;
   } catch {
-    throw new ReaderError("unavailable", "the index of the text is in a format that this program cannot read");
+    const why = "the index of the text is in a format that this program cannot read";
+    throw new ReaderError("unavailable", `${why}; the indexer and this program must be of one version`);
   }
 }
 
@@ -48,4 +49,5 @@ export function blockOfTerm({ steps }: Part, term: number): number {
 export const blockOfPair = ({ steps, pairBlocks }: Part, pair: number): number =>
   steps.length + 1 + Math.floor((pair * pairBlocks) / 2 ** 32);
 
+/** The first of its two. */
 export const blockOfRoll = ({ parts: [main] }: Header): number => main.steps.length + 1 + main.pairBlocks;

@@ -26,7 +26,7 @@ export interface Need {
 
 /** It is as secret as the words. */
 export interface SearchPlan {
-  /** The first is the roll. */
+  /** The first two are the roll. */
   blocks: BlockNumber[];
   /** Each need that is met, and for each part of the index which of the blocks meets it. */
   needs: (Need & { places: number[] })[];
@@ -46,7 +46,8 @@ export function plan(header: Header, subject: Subject): SearchPlan {
   // The same work for any number of words.
   const wanted = Array.from({ length: MOST_NEEDS }, (_, at) => blocksOf(needs[at] ?? { kind: "word", hash: at }));
 
-  const made: SearchPlan = { blocks: [{ generation: 0, block: blockOfRoll(header) }], needs: [], leftOut: [] };
+  const roll = [0, 1].map((at) => ({ generation: 0, block: blockOfRoll(header) + at }));
+  const made: SearchPlan = { blocks: roll, needs: [], leftOut: [] };
   const placeOf = ({ generation, block }: BlockNumber) =>
     made.blocks.findIndex((own) => own.generation === generation && own.block === block);
   needs.forEach((need, at) => {

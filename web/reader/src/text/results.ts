@@ -29,7 +29,7 @@ export interface TextDelivery {
 export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
   if (!delivery.fetched) return { total: 0, documents: [], withoutText: 0, unsearched: 0, leftOut: [] };
   const [{ header, plan, blocks }, { subject }, { keys, at }] = [delivery.fetched, delivery, inOrder(listing)];
-  const numbered = numbering(header, blocks[0], keys);
+  const numbered = numbering(header, blocks, keys);
   let found = rank(header, plan, blocks, numbered);
   if ("citing" in subject) found = found.filter(({ position }) => at(position).name !== subject.citing);
   if (filter) found = found.filter(({ position }) => filter(at(position)));
@@ -50,12 +50,12 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: (lis
 }
 
 /** The listing's documents in name order, without an object for each. */
-function inOrder({ table, changes }: Listing): { keys: Uint32Array; at: (position: number) => Listed } {
+function inOrder({ table, changes }: Listing): { keys: Float64Array; at: (position: number) => Listed } {
   const changed = Array.from(changes, ([name, listed]) => ({ name, listed, bytes: utf8(name) }));
   changed.sort((one, other) => compareBytes(one.bytes, other.bytes));
   const most = table.size + changed.length;
   // A row of the table, or the complement of a position in `changed`.
-  const [keys, sources, ofTable] = [new Uint32Array(most), new Int32Array(most), keysOf(table)];
+  const [keys, sources, ofTable] = [new Float64Array(most), new Int32Array(most), keysOf(table)];
   let [row, size] = [0, 0];
   const add = (key: number, source: number) => {
     keys[size] = key;
@@ -72,14 +72,14 @@ function inOrder({ table, changes }: Listing): { keys: Uint32Array; at: (positio
   return { keys: keys.subarray(0, size), at };
 }
 
-const tableKeys = new WeakMap<Table, Uint32Array>();
+const tableKeys = new WeakMap<Table, Float64Array>();
 
-function keysOf(table: Table): Uint32Array {
+function keysOf(table: Table): Float64Array {
   const { text, bounds, size } = table;
   if (!tableKeys.has(table))
     tableKeys.set(
       table,
-      new Uint32Array(size).map((_, row) => keyOf(text, bounds[2 * row], bounds[2 * row + 1])),
+      new Float64Array(size).map((_, row) => keyOf(text, bounds[2 * row], bounds[2 * row + 1])),
     );
   return tableKeys.get(table)!;
 }
