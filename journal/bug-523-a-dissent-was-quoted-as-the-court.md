@@ -34,6 +34,9 @@ A lost remark on a dissent is the worse error, so that rule is gone. The rule fo
 That is spelled as a case's own is, so the rule now names nobody, and gives "perhaps a separate opinion; see the page’s head". The cost is that a real dissent gets no more than that there, and the court's words may get it too.
 "A dissent is marked after its docket number, whatever the caption" and "No judge is named under what may be a citation that runs on…" were seen to fail without this.
 
-**What is open.** Courts share no form of head, and each of four attempts to know more forms misread others. `HOLT, Circuit Judge, dissenting` gives no remark.
-And if a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one.
-So is a body's `No. 11-1 (Holt, J., dissenting)` that ends one of the first lines. Three tests named "known bug 523" in `reading.test.ts` are expected to fail.
+**Other forms.** Courts share no form of head, and each of four attempts to know more forms misread others. So a head of no known form now gets "perhaps a separate opinion" if it speaks of dissenting or concurring,
+as `HOLT, Circuit Judge, dissenting` does. That names nobody, and takes no remark away. "A head of any other form…" was seen to fail without it. The cost is that a court's words may get the doubt too.
+
+**What is open.** A page whose head says nothing of it gives no remark, since the page does not show whose it is.
+If a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one.
+So is a body's `No. 11-1 (Holt, J., dissenting)` that ends one of the first lines. Two tests named "known bug 523" in `reading.test.ts` are expected to fail.

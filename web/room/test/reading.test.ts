@@ -319,8 +319,22 @@ test("a very long line does not hold up a quotation", () => {
   assert.ok(process.cpuUsage(before).user < 1e6);
 });
 
-test("known bug 523, expected to fail: a dissent is marked under a head of another form", () => {
-  assert.throws(() => assert.ok(under("ALDER v. REYES\nHOLT, Circuit Judge, dissenting:")), assert.AssertionError);
+test("A head of any other form that speaks of a dissent or a concurrence is cause for doubt", () => {
+  for (const head of [
+    "HOLT, Circuit Judge, dissenting:",
+    "JUSTICE HOLT, with whom JUSTICE LIU joins, concurring.",
+    "DISSENT",
+    "Holt, P.J., Concurrence",
+  ]) {
+    assert.match(under(`ALDER v. REYES\n${head}`) ?? "", /^perhaps a separate opinion/, head);
+  }
+  for (const start of [
+    "Opinion of the Court\nThe dissent errs.",
+    "Fenn, 9 F.3d 1 (Holt, Circuit Judge, dissenting).",
+  ]) {
+    assert.equal(under(`ALDER v. REYES\n${start}`), undefined, start);
+  }
+  assert.equal(under("ALDER v. REYES\nThe dissent errs, and a concurring judge said so."), undefined);
 });
 
 test("known bug 523, expected to fail: a docket number that the body cites is not taken for the page's own", () => {
