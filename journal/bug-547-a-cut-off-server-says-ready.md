@@ -13,7 +13,10 @@ It goes on answering, so only what is reported changes.
 A peer that has denied a call and served none since no longer counts. `/ready` also said only "0 pieces to go", and now says why if no piece is missing.
 
 **Not taken.** Asking for 21 of its cell. The first servers of a replica that is rebuilt one at a time would never be ready, though their siblings keep them current.
-So 7 or more that are cut off together, or two siblings, still call themselves ready. `doctor` shows that.
+So 7 or more of a cell that are cut off together still call themselves ready. No write is acknowledged meanwhile, so they miss none.
+
+**What is left.** A server that is cut off calls itself ready for 20 s, which is what its gossip needs to get past half a cell that is silent. Two siblings that are cut off together do so for as long as it lasts.
+Each would have to say whom it hears, which its status has no field for. `doctor` shows both, and no read is stale. Two tests `known_bug_547_…` are expected to fail.
 
 **Tests.** In `regressions.rs`, `a_server_that_is_cut_off_does_not_call_itself_ready` was expected to fail. It and `of_a_cell_of_40_…` fail without the fix. The second also shows that 21 stay ready beside 19 silent ones,
 and `a_server_that_hears_only_from_another_replica_stays_ready` that a sibling is enough. `a_server_that_was_replaced_while_…` fails without the second fix.

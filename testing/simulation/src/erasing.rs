@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use lanternfold_protocol::catalog::Shelf;
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::catalog::{Head, Shelf};
+use lanternfold_protocol::messages::OfferHead;
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::File;
 use tokio::time::sleep;
 
 use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
-use crate::late_heads::{first_piece, holders, tell};
+use crate::late_heads::{first_piece, holders, status, tell, write_until_swapped};
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -62,9 +64,36 @@ fn disks_do_not_grow_for_ever_after_a_volume_was_lost() {
     });
 }
 
+/// More than may be down come back with a head that the others lack, and its librarian is gone.
 #[test]
-#[should_panic(expected = "answered from before the deletion")]
-fn known_bug_546_a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
+fn reads_go_on_when_servers_restart_with_a_head_that_has_not_spread() {
+    tell(12, Shape { replicas: 1, librarians: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let reader = load.person(Role::Reader).client;
+        reader.get(&load.name(1)).await.unwrap();
+        let (librarian, before) = (write_until_swapped(load).await, status(&servers[0]).head);
+        let (ahead, rest) = servers.split_at(3);
+        rest.iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        let head = Head::sign_for(&library.key(), library.truth.lock().newest().id(), 1, &librarian.key);
+        let network = library.network_of(Role::Reader).1;
+        for server in ahead {
+            Peer::new(server.node(), network.clone()).call(OfferHead(head)).await.unwrap();
+        }
+        assert!(before != Some(head) && rest.iter().all(|server| status(server).head == before));
+        ahead.iter().chain([&librarian]).for_each(|machine| inject(library, machine, MachineFault::Kill));
+        servers.iter().for_each(|server| restore(library, server));
+        while !ahead.iter().all(|it| it.state.lock().server.as_ref().is_some_and(|it| it.status().applied > 0)) {
+            sleep(SECOND / 100).await;
+        }
+        for _ in 0..20 {
+            reader.get(&load.name(1)).await.unwrap();
+            sleep(SECOND / 10).await;
+        }
+    });
+}
+
+#[test]
+fn a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
     use lanternfold_protocol::messages::{Ask, Request};
 
     crate::attacks::holds_once(Shape::small(), async |load| {
@@ -72,7 +101,7 @@ fn known_bug_546_a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
         let servers = &library.cells()[0];
         writer.put(load.name(0), vec![7]).await.unwrap();
         sleep(SECOND).await;
-        let head = crate::late_heads::status(&servers[0]).head.unwrap();
+        let head = status(&servers[0]).head.unwrap();
         writer.delete(load.name(0)).await.unwrap();
         servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
         sleep(20 * SECOND).await;
@@ -87,6 +116,6 @@ fn known_bug_546_a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
                 honest.handle(request).await
             });
         }
-        _ = load.person(Role::Reader).client.get(&load.name(0)).await;
+        assert_eq!(load.person(Role::Reader).client.get(&load.name(0)).await.unwrap().bytes, None);
     });
 }

@@ -88,7 +88,7 @@ fn lose_the_newest_piece(load: &Load, machines: &[Arc<Machine>]) {
 }
 
 /// Has the librarian win a swap for a write, and pause before it hears so.
-async fn write_until_swapped(load: &Load) -> Arc<Machine> {
+pub async fn write_until_swapped(load: &Load) -> Arc<Machine> {
     let (librarian, writer) = (load.library.machine("librarian-0"), load.person(Role::Writer).client);
     librarian.state.lock().trap = Some((Step::AfterSwap, 1));
     tokio::select! {

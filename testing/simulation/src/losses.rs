@@ -92,6 +92,57 @@ fn a_replaced_disk_does_not_pass_for_whole_before_it_has_its_pieces() {
     });
 }
 
+fn checkpoint_files(server: &Machine) -> Vec<String> {
+    server.drive.files().into_keys().filter(|name| matches!(File::parse(name), Some(File::Blob(..)))).collect()
+}
+
+/// As `/ready` decides it.
+fn passes_for_whole(server: &Machine) -> bool {
+    let status = server.state.lock().server.as_ref().map(|server| server.status());
+    status.is_some_and(|status| status.state == State::Ready && !status.lacks_volumes())
+}
+
+#[test]
+fn a_replaced_disk_does_not_pass_for_whole_before_it_has_the_checkpoint() {
+    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        sleep(5 * SECOND).await;
+        let files = checkpoint_files(server);
+        inject(library, server, MachineFault::Kill);
+        server.drive.replace(Default::default());
+        restore(library, server);
+        while !passes_for_whole(server) {
+            sleep(SECOND / 100).await;
+        }
+        assert_eq!(checkpoint_files(server), files, "it says that it is whole");
+    });
+}
+
+/// The servers start without that part, since they need only the list of stripes.
+#[test]
+fn servers_that_all_lack_a_part_of_the_checkpoint_do_not_pass_for_whole() {
+    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        sleep(5 * SECOND).await;
+        let sound = Vec::from_iter(servers.iter().map(|server| server.drive.files()));
+        for lost in checkpoint_files(&servers[0]) {
+            for (server, mut files) in servers.iter().zip(sound.clone()) {
+                inject(library, server, MachineFault::Kill);
+                files.remove(&lost);
+                server.drive.replace(files);
+            }
+            servers.iter().for_each(|server| restore(library, server));
+            sleep(10 * SECOND).await;
+            assert!(!servers.iter().any(|server| passes_for_whole(server)), "one says that it is whole");
+            inject(library, &servers[0], MachineFault::Kill);
+            servers[0].drive.replace(sound[0].clone());
+            restore(library, &servers[0]);
+            sleep(10 * SECOND).await;
+            assert!(servers.iter().all(|server| passes_for_whole(server)), "one copy mends them all");
+        }
+    });
+}
+
 /// As after a copy to a new machine that ran out of room.
 #[test]
 fn a_server_that_starts_on_damaged_volumes_mends_them_before_it_passes_for_whole() {

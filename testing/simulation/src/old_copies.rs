@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::{Client, Doubt, Error, Options};
-use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Manifest, TERMS_KEPT};
-use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Stage, State};
-use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Pin, Stage, State};
+use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
+use lanternfold_protocol::{Peer, Refusal};
 use lanternfold_server::store::File;
 use tokio::time::sleep;
 
@@ -675,21 +675,102 @@ fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
     });
 }
 
-/// `publish` is interrupted after one call, and the rest get the roster from their peers, as old copies would.
+/// Adds a cell that nobody reaches. All servers are offered the draft, as by `publish`, and so many then the roster.
+async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
+    let (library, servers) = (&load.library, &load.library.cells()[0]);
+    load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+    roster.cells.push(library.new_cell(1, 0, 2));
+    let added = library.machines_of(&roster.cells[1].servers);
+    added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
+    let draft = Signed::new(&Roster { is_draft: true, ..roster.clone() }, &library.root());
+    let network = library.network_of(Role::Admin).1;
+    for server in servers {
+        let reply = Peer::new(server.node(), network.clone()).call(OfferRoster(draft.clone())).await;
+        assert!(matches!(reply, Err(Refusal::Invalid(_))) && status(server).roster == 1);
+    }
+    offer_as_the_tenant(load, roster, &servers[..told]).await;
+}
+
+/// `publish` is interrupted after one server has the roster, and the rest get it from their peers, as old copies would.
 #[test]
-#[should_panic(expected = "a cell that is current refuses reads")]
-fn known_bug_512_a_cell_goes_on_answering_when_adding_a_replica_that_it_cannot_reach_is_interrupted() {
-    tell(1, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+fn a_cell_goes_on_answering_when_adding_a_replica_that_it_cannot_reach_is_interrupted() {
+    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        add_a_replica_out_of_reach(load, 1).await;
+        for _ in 0..60 {
+            let read = load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
+            assert!(read.is_ok(), "a cell that is current refuses reads");
+            sleep(SECOND / 2).await;
+        }
+        assert!(load.library.cells()[0].iter().all(|server| status(server).roster == 2));
+    });
+}
+
+/// A new device whose profile has the newest roster.
+fn informed_device(load: &Load, direct: bool) -> Client {
+    let (library, (profile, network)) = (&load.library, load.library.network_of(Role::Reader));
+    let roster = Signed::new(&*library.roster(), &library.root());
+    library.open(&Profile { roster, ..profile }, Options { direct, ..Options::default() }, network)
+}
+
+/// One of the servers cannot store the roster, and so never knows of the new cell.
+#[test]
+fn devices_that_know_of_a_replica_are_served_while_it_is_being_added() {
+    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
         let (library, servers) = (&load.library, &load.library.cells()[0]);
-        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.cells.push(library.new_cell(1, 0, 2));
-        let added = library.machines_of(&roster.cells[1].servers);
-        added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
-        offer_as_the_tenant(load, roster, &servers[..1]).await;
-        sleep(30 * SECOND).await;
-        let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
-        assert!(read.is_ok(), "a cell that is current refuses reads");
+        add_a_replica_out_of_reach(load, 0).await;
+        inject(library, &servers[0], MachineFault::Disk(Ailment::Full));
+        let read = async |direct| {
+            let device = informed_device(load, direct);
+            for _ in 0..10 {
+                assert_eq!(device.get(&load.name(0)).await.unwrap().bytes.as_deref(), Some(&[7][..]));
+            }
+        };
+        let publish = async {
+            sleep(SECOND / 2).await;
+            let (signed, network) =
+                (Signed::new(&*library.roster(), &library.root()), library.network_of(Role::Admin).1);
+            for server in &servers[1..] {
+                Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+            }
+        };
+        tokio::join!(biased; read(false), read(true), publish);
+    });
+}
+
+/// The relay is from a backup too.
+#[test]
+fn a_cell_from_before_its_replica_was_added_misleads_no_device_that_knows_of_that() {
+    for direct in [false, true] {
+        tell(2, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+            let (library, relay) = (&load.library, load.library.machine("relay-0"));
+            let copy = relay.state.lock().roster.clone();
+            start_alone_from_before_a_replica(load).await;
+            relay.state.lock().roster = copy;
+            restore(library, &relay);
+            sleep(2 * SECOND).await;
+            let read = informed_device(load, direct).get(&load.name(0)).await;
+            assert!(read.is_err(), "a reader got replaced bytes");
+            library.nodes().iter().for_each(|node| restore(library, node));
+            sleep(30 * SECOND).await;
+            let read = informed_device(load, direct).get(&load.name(0)).await;
+            assert_eq!(read.unwrap().bytes.as_deref(), Some(&[7][..]));
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_knows_of_a_replica_passes_on_no_pin_from_before_that_even_as_it_starts() {
+    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        start_alone_from_before_a_replica(load).await;
+        let peer = Peer::new(relay.node(), library.network_of(Role::Reader).1);
+        restore(library, &relay);
+        for nonce in 0..20 {
+            let round = peer.call(Pin { nonce: [nonce; 16], keys: Vec::new() }).await;
+            assert!(round.is_err(), "a relay pinned the old copies");
+            sleep(SECOND / 100).await;
+        }
     });
 }
 

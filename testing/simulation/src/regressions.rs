@@ -703,6 +703,31 @@ fn a_server_that_is_cut_off_does_not_call_itself_ready() {
     });
 }
 
+/// Cuts off the first server of each of `replicas` cells together, writes, and looks at them after `wait`.
+fn are_not_ready_when_cut_off(replicas: usize, wait: Duration) {
+    crate::attacks::holds_once(Shape { replicas, ..Shape::small() }, async move |load| {
+        let (library, cells) = (&load.library, load.library.cells());
+        sleep(2 * SECOND).await;
+        cells.iter().for_each(|cell| inject(library, &cell[0], MachineFault::Island));
+        load.person(Role::Writer).client.put(load.name(0), vec![1]).await.unwrap();
+        sleep(wait).await;
+        let is_ready = cells.iter().any(|cell| crate::late_heads::status(&cell[0]).state == State::Ready);
+        assert!(!is_ready, "it is behind, and calls itself ready");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is behind, and calls itself ready")]
+fn known_bug_547_a_server_that_is_cut_off_soon_stops_calling_itself_ready() {
+    are_not_ready_when_cut_off(1, 5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "it is behind, and calls itself ready")]
+fn known_bug_547_two_siblings_that_are_cut_off_together_do_not_call_themselves_ready() {
+    are_not_ready_when_cut_off(2, 60 * SECOND);
+}
+
 #[test]
 fn a_server_that_was_replaced_while_it_was_cut_off_does_not_call_itself_ready() {
     crate::attacks::holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {

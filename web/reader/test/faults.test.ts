@@ -1,10 +1,16 @@
 // Servers that are down, and relays that are dead, slow or hostile. A reader gets the right bytes or a clear error.
 
 import assert from "node:assert/strict";
+import { createPrivateKey, randomBytes, sign } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Listing, type Reader } from "../src/node/index.ts";
-import { GetBlob, GetManifests, GetOutline, Pin, Retrieve } from "../src/protocol/messages.ts";
+import { Listing, loadProfile, type Reader } from "../src/node/index.ts";
+import { fromBase64 } from "../src/protocol/bytes.ts";
+import { GetBlob, GetManifests, GetOutline, Pin, Retrieve, Signed, statement } from "../src/protocol/messages.ts";
+import { decode, encode } from "../src/protocol/postcard.ts";
+import { Roster } from "../src/protocol/roster.ts";
 import { assertFound, noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
@@ -102,6 +108,26 @@ for (const [conduct, adopt] of Object.entries(conducts)) {
     assert.ok(met || conduct === "refuses connections", "the relay never had the chance");
   });
 }
+
+test("a reader that knows of a replica takes no pin from servers that do not, as they may be old copies", async () => {
+  const { config } = await loadProfile(join(library.home, "reader.toml"));
+  const first = decode(Roster, decode(Signed, fromBase64(config.roster)).encoded);
+  const [, seed] = /signing = "(\w+)"/.exec(readFileSync(join(library.home, "tenant.toml"), "utf8"))!;
+  const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
+  const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
+  const knowing = async (cells: typeof first.cells) => {
+    const encoded = encode(Roster, { ...first, version: 2, cells });
+    const signature = new Uint8Array(sign(null, statement("lanternfold roster 3", encoded), key));
+    const roster = Buffer.from(encode(Signed, { encoded, signature })).toString("base64");
+    return library.reader("reader", { config: { ...config, roster } });
+  };
+  await reads((await knowing(first.cells)).reader);
+
+  const servers = first.cells[0].servers.map((server) => ({ ...server, key: new Uint8Array(randomBytes(32)) }));
+  const { reader, relays } = await knowing([...first.cells, { id: 1, slice: 0, since: 2, servers }]);
+  await assert.rejects(reader.get("ruling"));
+  assert.ok(relays.every(({ seen }) => seen.every(({ kind }) => kind !== "Retrieve")));
+});
 
 test("a reader finds the one relay of three that is alive, and then asks it first", async () => {
   const { reader, relays } = await library.reader();

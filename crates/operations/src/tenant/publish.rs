@@ -136,6 +136,28 @@ impl Tenant {
         departures.begin(old, |key| !is_filed || statuses.contains_key(key));
         departures.check(gone, |key| statuses.contains_key(key), "nothing was published")?;
 
+        // An admin's offer spares a server the wait for the cells that it adds, and a reader's does not.
+        let added = newest_in_added_cells(&new, &statuses);
+        let is_current = |node: &&Node| {
+            let has = |id: &SnapshotId| statuses.get(&node.key).is_some_and(|status| is_at(status, *id));
+            added.iter().all(has)
+        };
+        let servers = new.cells.iter().flat_map(|cell| &cell.servers);
+        let (current, others): (Vec<_>, Vec<_>) = servers.partition(is_current);
+        // So does its offer of the draft, which no server takes. That goes first, since the roster spreads from any one.
+        if new.cells.iter().any(|cell| cell_of(old, cell.id).is_none()) {
+            let draft = Signed::new(&Roster { is_draft: true, ..new.clone() }, self.key());
+            let forewarn = async |peer: &Peer| match peer.call(OfferRoster(draft.clone())).await {
+                Ok(_) | Err(Refusal::Invalid(_)) => Ok(()),
+                Err(refusal) => Err(refusal),
+            };
+            let running = current.iter().copied().filter(|node| statuses.contains_key(&node.key));
+            let warned = ask(&network, running, forewarn).await;
+            if !is_filed && !gone && have_ours.is_empty() {
+                check_forewarned(old, &new, |key| warned.contains_key(key))?;
+            }
+        }
+
         departures.save()?;
         self.file(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
@@ -157,11 +179,6 @@ impl Tenant {
         let strangers = departures.end(|key| gone || told.contains(key) || put_out.contains_key(key))?;
         self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
-        let servers = new.cells.iter().flat_map(|cell| &cell.servers);
-        // An admin's offer spares a server the wait for the cells that it adds, and a reader's does not.
-        let added = newest_in_added_cells(&new, &statuses);
-        let is_current = |node: &&Node| statuses.get(&node.key).map_or(0, |status| status.applied) >= added;
-        let (current, others): (Vec<_>, Vec<_>) = servers.partition(is_current);
         tokio::join!(ask(&network, current.into_iter(), offer), ask(as_reader, others.into_iter(), offer));
         ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
 
@@ -253,17 +270,36 @@ pub(super) async fn ask_strangers<'a, T>(
     replies.into_inner().expect("nothing panics under it")
 }
 
-/// The newest snapshot in the cells that `new` adds. That is 0 at first, but the command may be repeated much later, when
-/// an older cell has come back from copies.
-fn newest_in_added_cells(new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> u64 {
+/// The newest snapshot of each cell that `new` adds. They have none at first, but the command may be repeated much later,
+/// when an older cell has come back from copies. If too few of one reply, it is a snapshot that nobody has.
+fn newest_in_added_cells(new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> Vec<SnapshotId> {
+    let unknown = SnapshotId { number: u64::MAX, ..SnapshotId::default() };
     let newest_in = |cell: &Cell| {
         let heard = cell.servers.iter().filter_map(|node| statuses.get(&node.key));
-        let mut numbers = Vec::from_iter(heard.map(|status| status.head.map_or(0, |head| head.number())));
-        numbers.sort();
-        let are_enough = numbers.len() >= new.scheme.pin_quorum();
-        numbers.into_iter().nth_back(new.scheme.colluders).filter(|_| are_enough).unwrap_or(u64::MAX)
+        let mut ids = Vec::from_iter(heard.map(|status| status.head.map(|head| head.id).unwrap_or_default()));
+        ids.sort();
+        let are_enough = ids.len() >= new.scheme.pin_quorum();
+        ids.into_iter().nth_back(new.scheme.colluders).filter(|_| are_enough).unwrap_or(unknown)
     };
-    new.cells.iter().filter(|cell| cell.since == new.version).map(newest_in).max().unwrap_or(0)
+    new.cells.iter().filter(|cell| cell.since == new.version).map(newest_in).filter(|id| id.number > 0).collect()
+}
+
+/// A higher number would not do: old copies may have gone on to commits of their own.
+fn is_at(status: &Status, id: SnapshotId) -> bool {
+    status.applied >= id.number && status.head.is_some_and(|head| head.id == id)
+}
+
+/// A cell in which too few know that the tenant is adding another would answer nobody until it had reached that one.
+fn check_forewarned(old: &Roster, new: &Roster, is_warned: impl Fn(&PublicKey) -> bool) -> Result<()> {
+    for Cell { id, servers, .. } in new.cells.iter().filter(|cell| cell_of(old, cell.id).is_some()) {
+        let (warned, needed) = (servers.iter().filter(|node| is_warned(&node.key)).count(), new.scheme.pin_quorum());
+        let why = format!(
+            "nothing was published: only {warned} servers of cell {id} could be told that a cell is being added, and \
+             {needed} must be; run `lanternfold tenant publish` when more are up"
+        );
+        ensure!(warned >= needed, crate::unavailable(why));
+    }
+    Ok(())
 }
 
 /// An old copy of this folder would file one roster after another, until its versions had overtaken the real ones. A few

@@ -40,6 +40,10 @@ struct Nodes {
     fading: Arc<BTreeSet<PublicKey>>,
     /// Those that were offered one.
     told: Arc<Mutex<BTreeSet<PublicKey>>>,
+    /// With this they tell drafts, and refuse them.
+    library: Option<PublicKey>,
+    /// Each offer so far, and whether it was of a draft.
+    offers: Arc<Mutex<Vec<(PublicKey, bool)>>>,
     /// The one that a link leads to.
     key: Option<PublicKey>,
     offered: Arc<Mutex<Option<Signed<Roster>>>>,
@@ -65,6 +69,8 @@ impl Nodes {
             denying: Arc::default(),
             fading: Arc::default(),
             told: Arc::default(),
+            library: None,
+            offers: Arc::default(),
             key: None,
             offered: Arc::default(),
             holding: Arc::default(),
@@ -125,6 +131,11 @@ impl Link for Nodes {
             }
             Request::OfferRoster(_) if is_among(&self.fading) => Err(Refusal::Unreachable),
             Request::OfferRoster(OfferRoster(roster)) => {
+                let is_draft = self.library.is_some_and(|library| roster.open(&library).unwrap().is_draft);
+                self.offers.lock().extend(self.key.map(|key| (key, is_draft)));
+                if is_draft {
+                    return Err(Refusal::Invalid("a draft".into()));
+                }
                 *self.offered.lock() = Some(roster);
                 self.told.lock().extend(self.key);
                 OfferRoster::reply(Ok(u64::MAX))
@@ -725,12 +736,7 @@ async fn no_snapshot_from_before_a_cell_was_added_is_endorsed_while_that_cell_na
 /// of cell 0. Returns how many of cell 0 were offered it by an admin, which spares them the wait for cell 1.
 async fn spared_the_wait(ahead: usize, current: usize) -> usize {
     let dir = tempfile::tempdir().unwrap();
-    let tenant = test_tenant(dir.path());
-    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
-    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
-    let mut both = Roster { version: 3, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
-    both.cells[1].since = 3;
-    tenant.release(&Roster { version: 2, cells: both.cells[..1].to_vec(), ..both.clone() }).unwrap();
+    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
     tenant.release(&both).unwrap();
 
     let (first, added) = (&both.cells[0].servers, &both.cells[1].servers);
@@ -748,5 +754,60 @@ async fn spared_the_wait(ahead: usize, current: usize) -> usize {
 async fn publishing_again_vouches_only_for_servers_that_have_what_the_added_cell_has() {
     for (ahead, current, spared) in [(0, 0, 40), (4, 0, 40), (40, 40, 40), (40, 0, 0), (5, 3, 3)] {
         assert_eq!(spared_the_wait(ahead, current).await, spared, "{ahead} ahead, and {current} current");
+    }
+}
+
+/// Has published roster 2, and signed the next, which adds cell 1.
+fn tenant_that_adds_a_cell(dir: &std::path::Path) -> (Tenant, Roster) {
+    let tenant = test_tenant(dir);
+    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let mut both = Roster { version: 3, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    both.cells[1].since = 3;
+    tenant.release(&Roster { version: 2, cells: both.cells[..1].to_vec(), ..both.clone() }).unwrap();
+    tenant.draft(&both).unwrap();
+    (tenant, both)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_further_on_in_another_history_is_not_vouched_for() {
+    for number in [1, 2] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_that_adds_a_cell(dir.path());
+        tenant.release(&both).unwrap();
+        let (first, key) = (&both.cells[0].servers, SigningKey::generate());
+        let head = Head::sign(&key.public(), &Manifest::new(Commit { number, ..Commit::default() }), &key);
+        let admin = Nodes {
+            ahead: keys_of(&both.cells[1].servers),
+            showing: Arc::new(first.iter().map(|node| (node.key, head)).collect()),
+            ..Nodes::committing_at(Instant::now())
+        };
+        let as_reader: Arc<dyn Network> = Arc::new(Nodes { told: Arc::default(), ..admin.clone() });
+        tenant.publish_through(Arc::new(admin.clone()), &as_reader, false).await.unwrap();
+        assert!(first.iter().all(|node| !admin.told.lock().contains(&node.key)), "at snapshot {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_server_gets_a_roster_that_adds_a_cell_before_all_are_spared_the_wait() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
+    let nodes = Nodes { library: Some(tenant.library()), ..Nodes::committing_at(Instant::now()) };
+    tenant.publish_over(Arc::new(nodes.clone()), false).await.unwrap();
+    let offers = nodes.offers.lock();
+    let drafts = Vec::from_iter(offers.iter().take_while(|(_, is_draft)| *is_draft).map(|(key, _)| key));
+    assert!(both.cells[0].servers.iter().all(|node| drafts.contains(&&node.key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cell_is_added_unless_enough_servers_to_make_a_pin_are_spared_the_wait() {
+    for (reached, is_published) in [(20, false), (21, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_that_adds_a_cell(dir.path());
+        let fading = keys_of(&both.cells[0].servers[reached..]);
+        let nodes = Nodes { library: Some(tenant.library()), fading, ..Nodes::committing_at(Instant::now()) };
+        _ = tenant.publish_over(Arc::new(nodes.clone()), false).await;
+        assert_eq!(nodes.offered.lock().is_some(), is_published);
+        assert_eq!(tenant.in_force().unwrap().1.version == 3, is_published);
     }
 }
