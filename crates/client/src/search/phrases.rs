@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use super::typed::{MAX_REFERENCES, MAX_TERMS, Term, Typed};
 use super::typos::{self, Extent};
-use super::words::{self, Vocabulary, WordId, is_number};
+use super::words::{self, Vocabulary, WordId, is_number, marker};
 
 /// A term shorter than this, mistyped, would resemble the beginning of too many words.
 const SHORTEST_MISTYPED_BEGINNING: usize = 5;
@@ -66,6 +66,14 @@ pub fn of(Typed { terms, references }: &Typed, vocabulary: &Vocabulary) -> Vec<P
             } else if left != "v" && right != "v" {
                 add(&mut [left, right].into_iter(), 1 << first, Grade::Equivalent);
             }
+        }
+        // The index takes any words between two numbers of a citation for a reporter, also those that `Typed` does not.
+        if is_number(text)
+            && let Some(page) = (first + 1..terms.len()).find(|&at| is_number(&terms[at].text))
+            && page > first + 1
+        {
+            let reporter = marker::reporter(&terms[first + 1..page].iter().map(|term| &*term.text).collect::<String>());
+            add(&mut [&**text, &reporter, &terms[page].text].into_iter(), (2 << page) - (1 << first), Grade::Exact);
         }
         // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
         let (mut joined, mut parts) = (String::new(), 0);

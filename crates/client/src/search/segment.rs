@@ -162,6 +162,10 @@ impl Texts {
 
     /// As its volume, its reporter's marker and its page. What does not have that shape is kept as plain words.
     fn push_citation(&mut self, citation: &str) {
+        if let Some((new, old)) = words::without_old_reporter(citation) {
+            self.push_citation(&new);
+            return self.push_citation(&old);
+        }
         let (start, mut reporter, mut numbers) = (self.words.len(), String::new(), 0);
         words::split(citation, |word, _| match (numbers, is_number(word)) {
             (0 | 1, true) => {

@@ -46,6 +46,23 @@ pub fn is_number(word: &str) -> bool {
     word.ends_with(|last: char| last.is_ascii_digit())
 }
 
+/// Takes the first citation of the form `5 U.S. (1 Cranch) 137` apart: the text with `5 U.S. 137`, and `1 Cranch 137`.
+pub fn without_old_reporter(text: &str) -> Option<(String, String)> {
+    let is_digit = |one: char| one.is_ascii_digit();
+    text.match_indices('(').find_map(|(at, _)| {
+        let (before, (inside, after)) = (&text[..at], text[at + 1..].split_once(')')?);
+        let ((volume, reporter), after) = (inside.split_once(char::is_whitespace)?, after.trim_start());
+        let page = after.split(|one| !is_digit(one)).next()?;
+        let fits = before.trim_end().ends_with(|last: char| last == '.' || last.is_ascii_alphabetic())
+            && !volume.is_empty()
+            && volume.chars().all(is_digit)
+            && reporter.starts_with(|first: char| first.is_ascii_alphabetic())
+            && !reporter.contains(|one| is_digit(one) || one == '(')
+            && !page.is_empty();
+        fits.then(|| (format!("{before} {after}"), format!("{inside} {page}")))
+    })
+}
+
 /// Words that no text has, which the index puts between a document's own.
 pub mod marker {
     /// Ends a field, so that no phrase runs on into the next.

@@ -1,7 +1,7 @@
 /** Cuts every row of a listing into word numbers. At 400,000 names this is the slowest step of a first visit. */
 
 import type { Table } from "@lanternfold/reader";
-import { Vocabulary, type Words, doubled, marker, toAscii } from "./words.ts";
+import { Vocabulary, type Words, doubled, marker, toAscii, withoutOldReporter } from "./words.ts";
 
 export type Rows = Pick<Table, "size" | "text" | "bounds" | "court" | "courts" | "name" | "isText" | "at" | "position">;
 
@@ -120,7 +120,7 @@ function fieldEnd(text: Uint8Array, at: number, end: number): number {
   return at;
 }
 
-const QUESTION_MARK = 0x3f;
+const [OPENING, QUESTION_MARK] = [0x28, 0x3f];
 /** The markers are the first words of every vocabulary. */
 const [END, DOCKET, YEAR] = [0, 1, 2];
 export const FIRST_WORD = 3;
@@ -166,6 +166,13 @@ class Texts {
 
   /** As its volume, its reporter's marker and its page. What does not have that shape is kept as plain words. */
   pushCitation(bytes: Uint8Array, start: number, end: number) {
+    let open = start;
+    while (open < end && bytes[open] !== OPENING) open++;
+    const both = open < end && withoutOldReporter(decoder.decode(bytes.subarray(start, end)));
+    if (both) {
+      for (const one of both.map((one) => encoder.encode(one))) this.pushCitation(one, 0, one.length);
+      return;
+    }
     let volume = this.#length;
     this.pushText(bytes, start, end);
     const first = volume;

@@ -2,7 +2,7 @@
 
 import abbreviations from "../../../../crates/client/src/search/abbreviations.txt";
 import { MAX_REFERENCES, MAX_TERMS, type Term, type Typed } from "./typed.ts";
-import { type Vocabulary, isNumber, letters } from "./words.ts";
+import { type Vocabulary, isNumber, letters, marker } from "./words.ts";
 
 /** A term shorter than this, mistyped, would resemble the beginning of too many words. */
 const SHORTEST_MISTYPED_BEGINNING = 5;
@@ -48,6 +48,12 @@ export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary):
       const halves = [text.slice(0, middle), text.slice(middle)];
       if (isNumber(text)) add(halves, 1 << first, Grade.oneSlip);
       else if (!halves.includes("v")) add(halves, 1 << first, Grade.equivalent);
+    }
+    // The index takes any words between two numbers of a citation for a reporter, also those that `understand` does not.
+    const page = terms.findIndex((term, at) => at > first && isNumber(term.text));
+    if (isNumber(text) && page > first + 1) {
+      const between = terms.slice(first + 1, page).map((term) => term.text);
+      add([text, marker.reporter(between.join("")), terms[page].text], (2 << page) - (1 << first), Grade.exact);
     }
     // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
     let [joined, parts] = ["", 0];

@@ -17,6 +17,17 @@ export const marker = {
       .replace(/^lawed/, "led"),
 };
 
+/** Takes the first citation of the form `5 U.S. (1 Cranch) 137` apart: the text with `5 U.S. 137`, and `1 Cranch 137`. */
+export function withoutOldReporter(text: string): [string, string] | undefined {
+  const found = /([A-Za-z.]\s*)\((\d+\s[A-Za-z][^\d()]*)\)\s*(\d+)/.exec(text);
+  if (!found) return;
+  const [whole, before, inside, page] = found;
+  return [
+    `${text.slice(0, found.index)}${before} ${page}${text.slice(found.index + whole.length)}`,
+    `${inside} ${page}`,
+  ];
+}
+
 /** Where the command's transliteration differs from this package's in a way that changes words. */
 const SPELLED: Record<string, string> = { "§": "SS", "—": "--", "\u00ad": "" };
 const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
