@@ -38,6 +38,9 @@ pub enum Error {
     /// The system would not start the client's threads.
     #[error("cannot start a thread: {0}")]
     Threads(io::Error),
+    /// The process that reads a PDF for an upload could not run to its end, through no fault of the PDF.
+    #[error("the process that reads PDFs failed ({0}), so nothing was written; try again")]
+    Unread(io::Error),
 }
 
 /// What was wrong with the caller's request.

@@ -37,13 +37,13 @@ impl Client {
         details: Details,
         heading: Option<Heading>,
         earlier: EarlierDetails,
-        text: impl Future<Output = Option<String>>,
+        text: impl Future<Output = std::io::Result<Option<String>>>,
     ) -> Result<Receipt, Error> {
         let clears_details = earlier == EarlierDetails::Clear;
         let mut upload = Upload { details, clears_details, heading, ..self.pack(document).await? };
         let limits = self.limits();
         if upload.document.is_long()
-            && let Some(text) = text.await
+            && let Some(text) = text.await.map_err(Error::Unread)?
         {
             upload = offload(move || upload.with_text(limits, text.into())).await;
         }

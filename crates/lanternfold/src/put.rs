@@ -231,16 +231,16 @@ impl Upload<'_> {
             Some(guessed) => (details.with_guessed(guessed), None, EarlierDetails::Clear),
             None => {
                 let earlier = if self.clears_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
-                (details, details::heading(&document, pdfs).await, earlier)
+                (details, details::heading(&document, pdfs).await.map_err(Error::Unread)?, earlier)
             }
         };
         let (exported, is_long) = (self.exported_text(client.limits()), Cell::new(false));
         let text = async || {
             is_long.set(true);
             match &exported {
-                Ok(Some(text)) => Some(text.clone()),
+                Ok(Some(text)) => Ok(Some(text.clone())),
                 // It had none, perhaps because that was purged.
-                Ok(None) if self.row.is_some_and(|row| row.is_text_settled) => None,
+                Ok(None) if self.row.is_some_and(|row| row.is_text_settled) => Ok(None),
                 Ok(None) | Err(_) => pdfs.text(document.clone()).await,
             }
         };

@@ -141,7 +141,7 @@ impl Library for Client {
         seen: Option<u64>,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Error> {
-        let heading = details::heading(&bytes, pdfs).await;
+        let heading = details::heading(&bytes, pdfs).await.map_err(Error::Unread)?;
         let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen));
         writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
     }

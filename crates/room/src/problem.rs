@@ -65,7 +65,7 @@ impl From<Error> for Problem {
             Error::UnknownOutcome(_) => Self::new(Kind::UnknownOutcome, error),
             Error::Long { .. } => Self::new(Kind::Long, error),
             Error::Superseded => Self::new(Kind::Refused, error),
-            Error::State(..) | Error::Threads(_) => Self::new(Kind::Internal, error),
+            Error::State(..) | Error::Threads(_) | Error::Unread(_) => Self::new(Kind::Internal, error),
         }
     }
 }

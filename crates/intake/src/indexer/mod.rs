@@ -88,7 +88,7 @@ pub struct Report {
     pub without_text: Vec<String>,
 }
 
-/// Why an update failed. Readers still have the index that they had.
+/// Why an update failed. But for [`Self::Unread`], readers still have the index that they had.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The library could not be read or written.
@@ -100,6 +100,9 @@ pub enum Error {
     /// This document's file in the cache is missing or damaged. The next update reads the document again.
     #[error("the indexer's cache has lost {0:?}; try again")]
     Lost(String),
+    /// The index was brought up to date without the text of this PDF, and perhaps of others. The next update reads them again.
+    #[error("the process that reads PDFs failed ({1}), so the index lacks the text of {0:?}; try again")]
+    Unread(String, Arc<io::Error>),
     /// Only test libraries have such slots.
     #[error("this library's slots are too small for an index")]
     SmallSlots,
@@ -185,6 +188,12 @@ impl Indexer {
                 self.known.remove(name);
             }
         })?;
+        // Only once all others have had their turn, and are published: a PDF that fails every time must hold up none.
+        let unread = self.known.extract_if(|_, known| is_complete && known.reading.failure.is_some());
+        if let Some(error) = unread.filter_map(|(name, it)| Some(Error::Unread(name, it.reading.failure?))).last() {
+            self.done = None;
+            return Err(error);
+        }
         self.done = is_complete.then(|| catalog.snapshot());
         Ok(Some(self.report(catalog.snapshot(), blocks)))
     }

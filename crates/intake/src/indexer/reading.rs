@@ -18,9 +18,11 @@ pub struct Reading {
     pub content: Digest,
     pub extent: Extent,
     pub is_pdf: bool,
+    /// Why the sandbox gave no verdict. The document has no text until it is read again.
+    pub failure: Option<Arc<io::Error>>,
 }
 
-/// `earlier` is what the same name held before. A PDF that could not be read is tried again only after a restart.
+/// `earlier` is what the same name held before. A PDF that was found unreadable is tried again only after a restart.
 pub async fn read(
     document: Vec<u8>,
     earlier: Option<Reading>,
@@ -34,9 +36,19 @@ pub async fn read(
         return Ok(earlier);
     }
     if let Some(text) = offload(move || own_cache.get(content)).await {
-        return Ok(Reading { content, extent: text.extent().clone(), is_pdf });
+        return Ok(Reading { content, extent: text.extent().clone(), is_pdf, failure: None });
     }
-    let pdf = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await;
+    let pdf = match pdfs.inspect(document.clone(), pdf::MAX_PAGES).await {
+        Ok(pdf) => pdf,
+        Err(error) => {
+            return Ok(Reading {
+                content,
+                extent: Text::new("").extent().clone(),
+                is_pdf,
+                failure: Some(error.into()),
+            });
+        }
+    };
     offload(move || {
         let text = match pdf {
             Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_pictures, document.len()),
@@ -47,7 +59,7 @@ pub async fn read(
         if text.extent().words > 0 {
             cache.put(content, &text)?;
         }
-        Ok(Reading { content, extent: text.extent().clone(), is_pdf })
+        Ok(Reading { content, extent: text.extent().clone(), is_pdf, failure: None })
     })
     .await
 }

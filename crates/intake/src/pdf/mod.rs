@@ -8,19 +8,26 @@ mod text;
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hayro::hayro_syntax::Pdf;
-use rustix::process::{Resource, Rlimit};
+use rustix::process::{Resource, Rlimit, Signal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::sync::Semaphore;
 
 pub use self::inspection::Inspection;
 
-const TIME_LIMIT: Duration = Duration::from_secs(20);
+/// The processor time that one PDF may take.
+const TIME_LIMIT_SECONDS: u64 = 20;
+/// A process that has neither ended nor used up its time after so long is being kept from running.
+const PATIENCE_SECONDS: u32 = 300;
+/// How a document can end the process: by its limits on time, memory, stack and output, or by a fault in the parser.
+const OWN_SIGNALS: [Signal; 8] =
+    [Signal::XCPU, Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::PIPE, Signal::ILL, Signal::TRAP, Signal::FPE];
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 const OUTPUT_LIMIT_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_PAGES: usize = 2000;
@@ -33,27 +40,29 @@ pub struct Sandbox {
 
 impl Sandbox {
     /// `command` is a program and its arguments that calls [`run_job`]. No more than `at_once` run at a time.
+    /// With an empty command, no PDF is readable.
     pub fn new(command: Vec<OsString>, at_once: usize) -> Self {
         Self { command, turns: Semaphore::new(at_once) }
     }
 
     /// The metadata of a PDF, and the text of up to `most_pages` from its start.
     /// `None` if the document is no PDF, or is damaged, locked, or beyond the limits on time and memory.
-    pub async fn inspect(&self, document: Bytes, most_pages: usize) -> Option<Inspection> {
+    /// An error says nothing of the document: the process could not be started, or was killed or kept from running.
+    pub async fn inspect(&self, document: Bytes, most_pages: usize) -> io::Result<Option<Inspection>> {
         if !may_be(&document) {
-            return None;
+            return Ok(None);
         }
-        serde_json::from_slice(&self.run(most_pages, document).await.ok()?).ok()
+        Ok(self.run(most_pages, document).await?.and_then(|output| serde_json::from_slice(&output).ok()))
     }
 
-    /// The whole text of a PDF, if it has any and can be read.
-    pub async fn text(&self, document: Bytes) -> Option<String> {
-        self.inspect(document, MAX_PAGES).await?.text()
+    /// The whole text of a PDF, if it has any and can be read. It fails as [`Self::inspect`] does.
+    pub async fn text(&self, document: Bytes) -> io::Result<Option<String>> {
+        Ok(self.inspect(document, MAX_PAGES).await?.and_then(|pdf| pdf.text()))
     }
 
-    async fn run(&self, most_pages: usize, pdf: Bytes) -> io::Result<Vec<u8>> {
+    async fn run(&self, most_pages: usize, pdf: Bytes) -> io::Result<Option<Vec<u8>>> {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
-        let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::NotFound)?;
+        let Some((program, arguments)) = self.command.split_first() else { return Ok(None) };
         let mut child = Command::new(program)
             .args(arguments)
             .env_clear()
@@ -64,13 +73,25 @@ impl Sandbox {
             .spawn()?;
         let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both were piped");
         let exchange = async {
-            stdin.write_all(&[format!("{most_pages}\n").as_bytes(), &pdf].concat()).await?;
+            // If the process ends before it has read all, how it ended says why.
+            _ = stdin.write_all(&[format!("{most_pages}\n").as_bytes(), &pdf].concat()).await;
             drop(stdin);
             let mut output = Vec::new();
             stdout.take(OUTPUT_LIMIT_BYTES).read_to_end(&mut output).await?;
-            if child.wait().await?.success() { Ok(output) } else { Err(io::ErrorKind::InvalidData.into()) }
+            let status = child.wait().await?;
+            if status.signal().is_some_and(|signal| !OWN_SIGNALS.iter().any(|own| own.as_raw() == signal)) {
+                return Err(io::Error::other(format!("it ended with {status}")));
+            }
+            Ok(status.success().then_some(output))
         };
-        tokio::time::timeout(TIME_LIMIT, exchange).await?
+        let mut exchange = std::pin::pin!(exchange);
+        // Second by second, so that a pause of this process counts as one, however long it is.
+        for _ in 0..PATIENCE_SECONDS {
+            if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(1), &mut exchange).await {
+                return outcome;
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
     }
 }
 
@@ -85,11 +106,13 @@ pub fn run_job() -> io::Result<()> {
     let limits = [
         (Resource::Core, 0),
         (Resource::Data, MEMORY_LIMIT_BYTES),
-        (Resource::Cpu, TIME_LIMIT.as_secs()),
+        (Resource::Cpu, TIME_LIMIT_SECONDS),
         (Resource::Nofile, 0),
     ];
     for (resource, limit) in limits {
-        let _ = rustix::process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) });
+        // At the maximum of time comes SIGKILL, which could be anybody's. SIGXCPU must come first.
+        let maximum = limit + u64::from(resource == Resource::Cpu);
+        let _ = rustix::process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(maximum) });
     }
     let (mut most_pages, mut pdf) = (String::new(), Vec::new());
     io::stdin().read_line(&mut most_pages)?;

@@ -46,11 +46,11 @@ fn edited() -> Vec<Vec<u8>> {
 async fn an_edited_pdf_is_read_or_called_unreadable_and_the_sandbox_goes_on() {
     let sandbox = lanternfold_intake::pdf::Sandbox::new(vec![PROGRAM.into(), "inspect-pdf".into()], 2);
     let inspect = |pdf: Vec<u8>| sandbox.inspect(pdf.into(), 2);
-    let read: Vec<_> = futures::stream::iter(edited()).map(inspect).buffered(2).collect().await;
+    let read: Vec<_> = futures::stream::iter(edited()).map(inspect).buffered(2).map(Result::unwrap).collect().await;
     let (count, all) = (read.iter().flatten().count(), read.len());
     println!("{count} of {all} were read");
     assert!((all / 2..all).contains(&count), "the edits must reach both the reading and its failure");
-    assert!(sandbox.text(SEED.into()).await.unwrap().starts_with("We reverse.\n"));
+    assert!(sandbox.text(SEED.into()).await.unwrap().unwrap().starts_with("We reverse.\n"));
 }
 
 #[tokio::test]
@@ -59,9 +59,41 @@ async fn inspecting_gives_a_pdfs_metadata_and_text_and_nothing_of_a_damaged_one(
     let info =
         "7 0 obj << /Title (Lafler v. Cooper) /CreationDate (D:20120321100000Z) >> endobj trailer << /Info 7 0 R";
     let pdf = SEED.replace("trailer <<", info);
-    let inspection = sandbox.inspect(pdf.clone().into(), 2).await.unwrap();
+    let inspection = sandbox.inspect(pdf.clone().into(), 2).await.unwrap().unwrap();
     assert_eq!(inspection.title.as_deref(), Some("Lafler v. Cooper"));
     assert!(inspection.text().unwrap().starts_with("We reverse.\n"));
-    assert_eq!(sandbox.inspect(pdf.into(), 0).await.unwrap().text(), None);
-    assert_eq!(sandbox.inspect("%PDF-1.7 and no more".into(), 2).await, None);
+    assert_eq!(sandbox.inspect(pdf.into(), 0).await.unwrap().unwrap().text(), None);
+    assert_eq!(sandbox.inspect("%PDF-1.7 and no more".into(), 2).await.unwrap(), None);
+}
+
+/// The real reader, after some commands of a shell.
+fn sandbox_after(commands: &str) -> lanternfold_intake::pdf::Sandbox {
+    let command = ["/bin/sh", "-c", &format!("{commands}; exec \"$0\" inspect-pdf"), PROGRAM];
+    lanternfold_intake::pdf::Sandbox::new(command.map(Into::into).into(), 1)
+}
+
+#[tokio::test]
+async fn a_reader_that_is_killed_or_cannot_start_gives_no_verdict_on_the_pdf() {
+    assert!(sandbox_after("kill -KILL $$").text(SEED.into()).await.is_err());
+    let missing = lanternfold_intake::pdf::Sandbox::new(vec!["/no/such/program".into()], 1);
+    assert!(missing.text(SEED.into()).await.is_err());
+    for own in ["ulimit -c 0; kill -ABRT $$", "ulimit -c 0; ulimit -S -t 1; while :; do :; done", "exit 1"] {
+        assert_eq!(sandbox_after(own).text(SEED.into()).await.unwrap(), None, "{own}");
+    }
+}
+
+#[tokio::test]
+async fn a_pdf_is_read_although_an_hour_passes_in_one_pause() {
+    let folder = tempfile::tempdir().unwrap();
+    let resumed = folder.path().join("resumed");
+    let sandbox = sandbox_after(&format!("until [ -e '{}' ]; do sleep 0.1; done", resumed.display()));
+    let mut text = std::pin::pin!(sandbox.text(SEED.into()));
+    assert!(futures::poll!(&mut text).is_pending());
+    tokio::time::pause();
+    tokio::time::advance(std::time::Duration::from_secs(3600)).await;
+    tokio::time::resume();
+    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    assert!(futures::poll!(&mut text).is_pending());
+    std::fs::write(resumed, "").unwrap();
+    assert!(text.await.unwrap().unwrap().starts_with("We reverse.\n"));
 }

@@ -82,7 +82,7 @@ fn a_text_that_cannot_be_made_anew_comes_back_with_its_document_or_is_named() {
     let (user, names) = (long::with_long_documents(), ["../scan", "scan"]);
     user.as_a_program(async |client| {
         for name in names {
-            let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Some(format!("Read from {name}")) });
+            let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Ok(Some(format!("Read from {name}"))) });
             let (name, details) = (name.parse().unwrap(), Details::default());
             client.put_with(name, scan, details, None, EarlierDetails::Keep, text).await.unwrap();
         }
@@ -121,7 +121,7 @@ fn a_text_whose_document_is_short_here_or_was_lost_is_named_and_can_be_stored_al
 fn a_text_whose_name_a_document_has_taken_comes_back_or_is_named() {
     let user = long::with_long_documents();
     user.as_a_program(async |client| {
-        let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Some("Reversed.".into()) });
+        let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Ok(Some("Reversed.".into())) });
         let (name, details) = ("scan".parse().unwrap(), Details::default());
         client.put_with(name, scan, details, None, EarlierDetails::Keep, text).await.unwrap();
     });

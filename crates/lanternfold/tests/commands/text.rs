@@ -216,6 +216,42 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pdf_whose_reader_is_killed_holds_up_no_other_document_and_is_indexed_at_the_next_update() {
+    let small = Small::start().await;
+    let (sound, pdf) = (
+        small.user.path("sound"),
+        "%PDF-1.7
+        1 0 obj << /Type /Catalog /Pages 2 0 R >> endobj 2 0 obj << /Type /Pages /Count 1 /Kids [ 3 0 R ] >> endobj
+        3 0 obj << /Type /Page /Parent 2 0 R /MediaBox [ 0 0 612 792 ] /Contents 4 0 R
+          /Resources << /Font << /F << /Subtype /Type1 /BaseFont /Helvetica >> >> >> >> endobj
+        4 0 obj << /Length 39 >> stream\nBT /F 12 Tf 72 700 Td (Reversed.) Tj ET\nendstream endobj
+        trailer << /Root 1 0 R >>",
+    );
+    let script = "[ -e \"$1\" ] || kill -KILL $$; exec \"$0\" inspect-pdf";
+    let command = vec![
+        "/bin/sh".into(),
+        "-c".into(),
+        script.into(),
+        env!("CARGO_BIN_EXE_lanternfold").into(),
+        sound.clone().into(),
+    ];
+    let pdfs = Arc::new(Sandbox::new(command, 1));
+    small.put("a.pdf".into(), pdf).await;
+    small.put("new".into(), "eviction").await;
+
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let (header_bytes, ignores) = (TextIndex::MOST_HEADER_BYTES, Box::new(|_: &lanternfold_client::Listed| false));
+    let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes, ignores };
+    let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
+    let failed = indexer.update(Goal::Following).await.err();
+    assert!(matches!(failed, Some(lanternfold_intake::indexer::Error::Unread(name, _)) if name == "a.pdf"));
+    assert_eq!(small.found("eviction reversed").await, ["new"]);
+    std::fs::write(sound, "").unwrap();
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(small.found("reversed").await, ["a.pdf"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_the_old_index() {
     let small = Small::start().await;
     let index = ["index", "--profile", &small.admin()];
