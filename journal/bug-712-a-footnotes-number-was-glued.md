@@ -8,4 +8,6 @@
 
 **Tests.** `a_phrase_is_found_from_the_first_word_of_a_footnote` and `a_raised_mark_does_not_become_a_part_of_the_number_before_it` were seen to fail without the fix.
 
-**Cost.** `"Section A"` also finds a `Section` whose `12A` begins the next line. A text that was stored before stays as it is until its PDF is uploaded again.
+**A fault of the fix.** Another tester showed that it took the digits out of all other readings too, so that `"sued 3M Company"` was missed on pleading paper. It is now a reading beside them. Two more cases of the first test were seen to fail without that.
+
+**Cost.** Such a text is gone through up to four more times. `"Section A"` also finds a `Section` whose `12A` begins the next line. A text that was stored before stays as it is until its PDF is uploaded again.

@@ -185,17 +185,7 @@ pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
             has_marks = true;
         }
     }
-    // A footnote's own number may touch its first word.
-    let mut begins_line = true;
-    for word in &mut words {
-        let letters = word.text.trim_start_matches(|character: char| character.is_ascii_digit());
-        let digits = word.text.len() - letters.len();
-        if begins_line && (1..=3).contains(&digits) && word.capital_at == Some(digits) {
-            word.text.drain(..digits);
-            has_marks = true;
-        }
-        begins_line = word.ends_line();
-    }
+    let unglued = unglued(&words).into_iter().flat_map(|words| each_way(words, true));
     // One after punctuation may as well be meant, as in `Art.3`, so the text is read with those and without.
     let numbers = line_numbers(&words);
     let marks = (1..words.len()).filter(|&at| words[at - 1].may_be_marked_by(&words[at], words.get(at + 1)));
@@ -208,7 +198,20 @@ pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
     let unmarked = choices.next().map(|left_out| without(&words, &left_out));
     let all = words.clone();
     let others = choices.map(move |left_out| mended(without(&all, &left_out)));
-    each_way(words, has_marks).chain(unmarked.into_iter().flat_map(|words| each_way(words, true))).chain(others)
+    let unmarked = unmarked.into_iter().flat_map(|words| each_way(words, true));
+    each_way(words, has_marks).chain(unmarked).chain(others).chain(unglued)
+}
+
+/// Without the numbers of footnotes that touch their first words, if any may. A line may as well begin with `3M`.
+fn unglued(words: &[Word]) -> Option<Vec<Word>> {
+    let mut unglued = None;
+    for at in (0..words.len()).filter(|&at| at == 0 || words[at - 1].ends_line()) {
+        let digits = words[at].text.bytes().take_while(u8::is_ascii_digit).count();
+        if (1..=3).contains(&digits) && words[at].capital_at == Some(digits) {
+            unglued.get_or_insert_with(|| words.to_vec())[at].text.drain(..digits);
+        }
+    }
+    unglued
 }
 
 /// The places that are `left_out` are in order.

@@ -271,6 +271,8 @@ fn a_phrase_is_found_from_the_first_word_of_a_footnote() {
         ("The court agreed.\n13Paternoster found otherwise.", "Paternoster found"),
         ("The court agreed.\n2In Frye we held so.", "in Frye"),
         ("Look at Rule\n10b before suing.", "Rule 10b"),
+        ("1\nHe fell ill and sued\n2\n3M Company at once.\n3\nIt paid.", "sued 3M Company"),
+        ("The Chapter\n93A claims² fail.", "Chapter 93A claims"),
     ];
     assert_eq!(missed(&cases), [""; 0]);
 }
