@@ -14,6 +14,7 @@ test("the stored list does not fall behind the one in memory, however long its l
   const [first, ...later] = (await openChain(id, known.manifests.map(fromHex).reverse())).reverse();
   const files = new Map<string, Bytes>();
   const store: Store = {
+    held: () => Promise.reject(),
     raise: () => Promise.reject(),
     get: async (key) => files.get(key),
     put: async (key, bytes) => void files.set(key, bytes),
