@@ -12,4 +12,7 @@ It deletes none, since another copy of the folder may name them. The guide's `mv
 
 **Test.** `replacing_the_recovery_keys_can_be_interrupted_and_repeated` failed without the fix. With it the safes' keys also worked after real kills, just before the roster was filed and just after.
 
+**A fault of the fix.** Another tester killed the command just after it had filed its roster, and finished with `tenant publish`. The only valid keys stayed `.pending`, which the guide called worthless.
+`publish` now names valid keys in the usual folder too, and warns of others. The guide says to delete neither set. The same test has both cases, and was seen to fail without this.
+
 **Cost.** The old keys must be destroyed by hand.

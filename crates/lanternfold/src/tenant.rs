@@ -209,6 +209,15 @@ impl TenantArgs {
             Action::Publish { gone, accept_losses } => {
                 let tenant = tenant()?.accepting_losses(accept_losses);
                 publish(&tenant, gone)?;
+                let folder = usual_recovery_folder(&self.dir);
+                match tenant.confirm_recovery_keys(&folder) {
+                    Ok(false) => {}
+                    Ok(true) => eprintln!(
+                        "warning: this roster does not name the pending keys in {}. Keep the keys that you have.",
+                        folder.display()
+                    ),
+                    Err(error) => eprintln!("warning: {error:#}"),
+                }
                 require!(!tenant.has_set_a_draft_aside()?, "{SET_ASIDE}");
                 Ok(())
             }

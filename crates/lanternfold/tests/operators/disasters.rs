@@ -60,6 +60,8 @@ fn replacing_the_recovery_keys_can_be_interrupted_and_repeated() {
     let printed = shell.run(&pasted);
     shell.run("diff -r old-1 safe-1; diff -r old-2 safe-2");
     assert!(printed.contains("Keep the keys that you have"), "{printed}");
+    let printed = shell.run("lanternfold tenant publish 2>&1");
+    assert!(printed.contains("Keep the keys that you have"), "{printed}");
 
     // As if it had ended just after it filed the roster.
     shell.run(&format!(
@@ -68,6 +70,10 @@ fn replacing_the_recovery_keys_can_be_interrupted_and_repeated() {
     shell.run(&pasted);
     shell
         .run("cmp old-1/key.toml safe-1/key.toml.~1~; lanternfold tenant replace-root safe-2/key.toml safe-3/key.toml");
+
+    // The same, but finished with `publish`.
+    shell.run(&format!("{replace}; for n in 1 2 3; do mv tenant-recovery/$n.toml{{,.pending}}; done"));
+    shell.run("lanternfold tenant publish; lanternfold tenant replace-root tenant-recovery/{1,2}.toml");
 }
 
 #[test]

@@ -116,9 +116,9 @@ impl RecoveryPlan {
     }
 
     /// Gives the pending keys that are among the `valid` ones their names. Returns whether there are others.
-    pub(super) fn confirm(&self, valid: &Recovery) -> Result<bool> {
+    pub(super) fn confirm(folder: &Path, valid: &Recovery) -> Result<bool> {
         let mut has_others = false;
-        for file in if self.folder.is_dir() { super::files_in(&self.folder)? } else { Vec::new() } {
+        for file in if folder.is_dir() { super::files_in(folder)? } else { Vec::new() } {
             if !file.as_os_str().as_encoded_bytes().ends_with(PENDING.as_bytes()) {
                 continue;
             }

@@ -58,6 +58,13 @@ pub(super) struct Unknown {
 }
 
 impl Tenant {
+    /// Gives their names to the recovery keys that an interrupted command left in `folder`, if the last published roster
+    /// names them. Returns whether there are others.
+    pub fn confirm_recovery_keys(&self, folder: &Path) -> Result<bool> {
+        let charters = self.last_published()?.1.charters;
+        charters.last().map_or(Ok(false), |last| RecoveryPlan::confirm(folder, &last.recovery))
+    }
+
     /// Opens a folder with a new root key, which the `recovery` keys appoint. The old one need not be there. Nothing new
     /// is written yet. Also returns the new recovery keys, if the `plan` asks for some.
     fn with_new_root(dir: &Path, recovery: &[PathBuf], plan: Option<&RecoveryPlan>) -> Result<(Self, Vec<SigningKey>)> {
@@ -88,7 +95,7 @@ impl Tenant {
         // An earlier run may have been interrupted before it filed its roster, or just after.
         if let Some((plan, last)) = plan.zip(old.last()) {
             require!(
-                !plan.confirm(&last.recovery)?,
+                !RecoveryPlan::confirm(&plan.folder, &last.recovery)?,
                 "{} holds keys that an interrupted command made, and that this folder's roster does not name. Keep \
                  the keys that you have, and repeat this command with a new folder",
                 plan.folder.display()
@@ -207,7 +214,10 @@ impl Tenant {
         departures::add_strangers(dir, strangers)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
-        new_recovery.zip(tenant.charters.last()).map(|(plan, charter)| plan.confirm(&charter.recovery)).transpose()?;
+        new_recovery
+            .zip(tenant.charters.last())
+            .map(|(plan, charter)| RecoveryPlan::confirm(&plan.folder, &charter.recovery))
+            .transpose()?;
         Ok((tenant, Replaced { kept, dropped, undone, retained }))
     }
 
