@@ -143,6 +143,64 @@ fn six_servers_down_and_all_other_keys_lost_cost_one_more_try() {
     }
 }
 
+/// Five servers are down, and the others restart in turn. As a page does, the reader reaches the relay alone, 600 ms away.
+fn read_on_a_long_line_while_servers_restart_every(period: Duration) {
+    holds_once(real_code(100, 1), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let reader = reader(load, false).client;
+        reader.get(&load.name(0)).await.unwrap();
+        servers.iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
+        servers[..5].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        let outdated = Arc::new(Mutex::new(0));
+        let counter = outdated.clone();
+        library.machine("relay-0").misbehave(move |honest, request| {
+            let counter = counter.clone();
+            async move {
+                sleep(SECOND * 3 / 10).await;
+                let reply = honest.handle(request).await;
+                sleep(SECOND * 3 / 10).await;
+                reply.inspect_err(|why| *counter.lock() += u32::from(*why == Refusal::UnknownKey))
+            }
+        });
+        let restarts = async {
+            for server in servers[5..].iter().cycle() {
+                inject(library, server, MachineFault::Kill);
+                restore(library, server);
+                inject(library, server, MachineFault::CutFrom(&[Role::Reader]));
+                sleep(period).await;
+                while server.state.lock().server.as_ref().is_none_or(|it| it.status().state != State::Ready) {
+                    sleep(SECOND / 100).await;
+                }
+            }
+        };
+        let reads = async {
+            for _ in 0..4 {
+                sleep(SECOND).await;
+                let read = reader.get(&load.name(0)).await.map(drop);
+                let outdated = std::mem::take(&mut *outdated.lock());
+                assert!(read.is_ok() || outdated < 2, "keys changed faster than a read could learn them");
+                read.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = reads => {}
+            () = restarts => unreachable!(),
+        }
+    });
+}
+
+#[test]
+fn a_reader_on_a_long_line_is_refused_nothing_while_a_server_restarts_each_second() {
+    read_on_a_long_line_while_servers_restart_every(SECOND);
+}
+
+#[test]
+#[should_panic(expected = "keys changed faster than a read could learn them")]
+fn known_bug_715_a_reader_on_a_long_line_is_refused_nothing_while_servers_restart_in_quick_turn() {
+    read_on_a_long_line_while_servers_restart_every(SECOND / 8);
+}
+
 /// A jump forward erases every key at once, so for a moment a server has none to offer.
 #[test]
 fn six_servers_down_and_a_jump_of_the_others_clocks_cost_less_than_a_second() {

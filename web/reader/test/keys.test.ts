@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS } from "../src/limits.ts";
 import { hex } from "../src/protocol/bytes.ts";
 import { Pin, Prepare } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
@@ -107,4 +108,34 @@ test("nothing is sealed for a share whose key is withheld, even if the platform 
   );
   const [library, seed, query] = [32, 16, 100].map((length) => new Uint8Array(length).fill(1));
   assert.equal((await seal(library, 0, new Uint8Array(32), seed, query)).length, 0);
+});
+
+/** Has the relay say of so many sets that their keys have changed, each after the time that a long line would take. */
+function refuseKeys(relay: Tap, sets: number) {
+  relay.conduct.Retrieve = async (it) => {
+    if (relay.count("Retrieve") >= sets) delete relay.conduct.Retrieve;
+    if (relay.count("Retrieve") === 2) await sleep(ATTEMPT_LATE_MS);
+    it.refuse({ kind: "unknown-key" });
+  };
+}
+
+test("keys that change twice in a read on a long line do not end it while no other relay has taken over", async () => {
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 30_000 });
+  refuseKeys(relays[0], 2);
+  relays[1].conduct.Pin = (it) => it.refuse({ kind: "broken" });
+  assert.equal((await reader.get("brief")).outcome, "found");
+  assert.equal(relays[0].count("Retrieve"), 3);
+});
+
+test("a relay that always says that the keys have changed is left for another", async () => {
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 30_000 });
+  refuseKeys(relays[0], Infinity);
+  assert.equal((await reader.get("brief")).outcome, "found");
+});
+
+test("a read is refused if the only relay always says that the keys have changed", async () => {
+  const { reader, relays } = await library.reader("reader", { deadlineMs: CLIENT_DEADLINE_MS });
+  refuseKeys(relays[0], Infinity);
+  relays[1].conduct.Pin = (it) => it.refuse({ kind: "broken" });
+  await assert.rejects(reader.get("brief"), /keys have changed|in time/);
 });

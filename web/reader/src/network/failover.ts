@@ -76,6 +76,11 @@ export class Attempt extends Progress {
     return this.#plan.attempts.some(({ dissenter }) => dissenter);
   }
 
+  /** Whether no other attempt has pinned and is still running. */
+  get isAlone(): boolean {
+    return this.#plan.attempts.every((attempt) => attempt === this || !attempt.hasPinned);
+  }
+
   /** The first attempt to pin carries the operation, and the others stand back unless it is late or they have dissented. */
   notePinned() {
     this.#plan.knowsRoster = true;
@@ -211,7 +216,10 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
       // History has no such refusals. They would start the attempt afresh, which during a download is never late.
       const isOutdated = reason?.kind === "expired" || reason?.kind === "unknown-key";
       if (!reason || (isOutdated && attempt.phase !== "downloading")) {
-        if (tries > 0 && attempt.elapsed > ATTEMPT_LATE_MS) refusal = reason ?? { kind: "broken" };
+        // While servers restart, honest relays say this too. With no other to leave it to, it is tried while there is time.
+        const hasTimeForAnother = now() - started < began + attempt.timeLeftMs - now();
+        const goesOn = reason?.kind === "unknown-key" && attempt.isAlone && hasTimeForAnother;
+        if (tries > 0 && attempt.elapsed > ATTEMPT_LATE_MS && !goesOn) refusal = reason ?? { kind: "broken" };
         else await sleep(10 * tries);
       } else if (reason.kind === "throttled" && tries < 4) {
         await sleep(150);
