@@ -30,13 +30,13 @@ def other_formats(record, folder):
     """A server's folder, the register and a reader's state are made to look as a later release would leave them."""
     library, device = begin(record, folder)
 
-    def stops(who, data, words):
+    def stops(who, data, words, numbers=(3, 4)):
         before = contents(data)
         try:
             ran = subprocess.run(words, capture_output=True, text=True, timeout=10)
         except subprocess.TimeoutExpired:
             ran = subprocess.CompletedProcess(words, 0, stderr="it kept running")
-        both = all(re.search(rf"(format|reads|uses|only) {number}\b", ran.stderr) for number in (3, 4))
+        both = all(re.search(rf"(format|reads|uses|only) {number}\b", ran.stderr) for number in numbers)
         record.claim(f"{who} stops at a newer format, and names both", ran.returncode and both, ran.stderr[-400:])
         record.claim(f"{who} changes nothing in a newer format", before == contents(data))
 
@@ -45,13 +45,13 @@ def other_formats(record, folder):
     originals = contents(server["data"]) | contents(librarian["data"])
     for file, data in originals.items():
         if file.name.startswith("head-"):
-            file.write_bytes(b"\4" + hashlib.sha256(b"\4" + data[33:]).digest() + data[33:])
+            file.write_bytes(b"\5" + hashlib.sha256(b"\5" + data[33:]).digest() + data[33:])
         elif file.name.startswith("piece-"):
-            file.write_bytes(b"\4" + data[1:])
+            file.write_bytes(b"\5" + data[1:])
         elif file.name == "register":
             line = data.rsplit(b" ", 1)[0].replace(b"register-3", b"register-4")
             file.write_bytes(line + b" " + hashlib.sha256(line).hexdigest()[:16].encode() + b"\n")
-    stops("a server", server["data"], server["command"])
+    stops("a server", server["data"], server["command"], (3, 5))
     stops("a librarian", librarian["data"], librarian["command"])
     stops("`recover-register`", librarian["data"], [PROGRAM, "recover-register", librarian["command"][-1]])
     restore(originals)

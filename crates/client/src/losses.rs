@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, scarce_roots};
+use lanternfold_net::gather::{Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, scarce_roots};
 use lanternfold_protocol::catalog::{
     Catalog, Change, Coded, GenerationId, Name, Receipt, Shelf, SnapshotId, Stripe, unpack,
 };
@@ -78,10 +78,28 @@ impl Admin<'_> {
         self.0.ask(|network| spoiled_among(network.members(), stripes, volumes)).await
     }
 
-    /// What earlier stripes still hold of documents that cannot be read at `snapshot`, as far as those can be read now.
+    /// What [giving up](Self::give_up) would find in earlier stripes of documents that cannot be read at `snapshot`.
     pub async fn remnants(self, snapshot: SnapshotId, names: BTreeSet<Name>) -> Result<BTreeMap<Name, Remnant>, Error> {
+        self.salvage(snapshot, names, Doubt::Fails).await
+    }
+
+    /// The newest of each that can be read now, even if a node that is silent may hold a newer one.
+    pub async fn remnants_at_hand(
+        self,
+        snapshot: SnapshotId,
+        names: BTreeSet<Name>,
+    ) -> Result<BTreeMap<Name, Remnant>, Error> {
+        self.salvage(snapshot, names, Doubt::IsPassedOver).await
+    }
+
+    async fn salvage(
+        self,
+        snapshot: SnapshotId,
+        names: BTreeSet<Name>,
+        doubt: Doubt,
+    ) -> Result<BTreeMap<Name, Remnant>, Error> {
         let salvage = |members: Arc<Members>| async move {
-            let found = Past::fetch(&members, snapshot).await?.documents(&members, &names).await;
+            let found = Past::fetch(&members, snapshot, doubt).await?.documents(&members, &names).await;
             let open = |(name, salvaged): (Name, Result<Salvaged, _>)| {
                 let Salvaged { version, is_current } = salvaged.ok()?;
                 let bytes = unpack(members.roster.scheme.slot_bytes, &version.parts).ok()?;

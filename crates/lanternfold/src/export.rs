@@ -107,7 +107,7 @@ impl Export {
         let client = session.reader(true)?;
         let (catalog, failure) = online(async {
             if let Some((from, earlier)) = self.from.as_deref().zip(earlier) {
-                let catalog = with_catalog_bar(&client, client.admin().catalog(None)).await?;
+                let catalog = newest_catalog(&client).await?;
                 copy.take_over(&client, &catalog, from, earlier)?;
                 println!("{} documents are as they were in {}.", copy.saved.len(), from.display());
             }
@@ -150,7 +150,7 @@ impl Copy<'_> {
     async fn fill(&mut self, client: &Client) -> Result<(Catalog, Option<Error>)> {
         let mut rounds = Rounds::default();
         loop {
-            let catalog = with_catalog_bar(client, client.admin().catalog(None)).await?;
+            let catalog = newest_catalog(client).await?;
             self.drop_outdated(client, &catalog)?;
             let wanted = self.missing(&catalog).count();
             let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok((catalog, None)) };
@@ -195,7 +195,7 @@ impl Copy<'_> {
 
     /// Takes what it can from the stripes that the unreadable ones replaced. An earlier version goes into older/.
     async fn salvage(&mut self, client: &Client, catalog: &Catalog, names: BTreeSet<Name>) -> Result<()> {
-        let remnants = client.admin().remnants(catalog.id(), names).await.unwrap_or_default();
+        let remnants = client.admin().remnants_at_hand(catalog.id(), names).await.unwrap_or_default();
         for (name, Remnant { bytes, is_current }) in remnants {
             let (is_text, name) = (catalog.get(&name).is_some_and(|entry| entry.is_text), name.as_str());
             if is_current {
@@ -280,6 +280,15 @@ impl Copy<'_> {
         lanternfold_disk::replace(&List::hash_file(&path), hash.as_bytes())?;
         lanternfold_disk::replace(&path, index.as_bytes())
     }
+}
+
+/// The servers that this device knows may have been retired and switched off since its last export.
+async fn newest_catalog(client: &Client) -> Result<Catalog> {
+    let fetch = || with_catalog_bar(client, client.admin().catalog(None));
+    Ok(match fetch().await {
+        Err(_) if client.admin().find_newer_roster().await? => fetch().await,
+        outcome => outcome,
+    }?)
 }
 
 /// Whether the stripes that writes have changed since `catalog` hold more than half as many documents as were `wanted` of it.

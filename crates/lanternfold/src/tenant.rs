@@ -208,6 +208,9 @@ impl TenantArgs {
             Action::Sign => sign(&tenant()?, &self.dir),
             Action::Publish { gone, accept_losses } => {
                 let tenant = tenant()?.accepting_losses(accept_losses);
+                if tenant.pending_draft()?.is_none() {
+                    eprintln!("warning: {NOTHING_NEW}");
+                }
                 publish(&tenant, gone)?;
                 let folder = usual_recovery_folder(&self.dir);
                 match tenant.confirm_recovery_keys(&folder) {
@@ -302,6 +305,9 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
 
 const SET_ASIDE: &str = "the change that you signed earlier is not in this roster, probably since a revocation or a \
                          new root key took its place; run `lanternfold tenant sign`, and then `publish`";
+
+const NOTHING_NEW: &str = "nothing new has been signed, so the last roster is offered again. A `revoke` that was \
+                           interrupted may have recorded nothing: repeat it";
 
 /// For a roster that goes out by itself, whatever change is being prepared.
 fn publish_alone(tenant: &Tenant) -> Result<()> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
-    Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume, read_stripe,
+    Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume, read_stripe,
 };
 use lanternfold_protocol::catalog::{GenerationId, Name, Person, Seated, TextIndex};
 use lanternfold_protocol::trust::Digest;
@@ -90,7 +90,7 @@ impl Losses {
         losses.names.retain(|name, _| seating.stripes_of(name).any(|number| losses.stripes.contains(&number)));
 
         let unknown = |refusal| Refusal::Unavailable(format!("cannot read the library's history: {refusal}"));
-        let past = Past::fetch(members, catalog.id()).await.map_err(unknown)?;
+        let past = Past::fetch(members, catalog.id(), Doubt::Fails).await.map_err(unknown)?;
         for (name, salvaged) in past.documents(members, &losses.names.keys().cloned().collect()).await {
             losses.names.insert(name, Some(salvaged?));
         }

@@ -36,9 +36,10 @@ impl Versions {
         Self::only(4)
     }
 
-    /// Of a server's files. It reads them all, and writes the newest.
+    /// Of a server's files. It reads them all, and writes the newest. The two differ only in that a program which knows
+    /// just the first may not read the manifests.
     pub fn folder() -> Self {
-        Self::only(3)
+        Self { oldest: 3, newest: 4 }
     }
 
     /// The run of one version.

@@ -3,7 +3,7 @@
 use lanternfold_operations::tenant::Tenant;
 
 use crate::guide::Shell;
-use crate::mistakes::{FEW_SERVERS, small_library};
+use crate::mistakes::{FEW_SERVERS, patient, small_library};
 
 /// Cells `a` and `b` hold a slice each. Cell `c` is to take over from `b`, but its draft says `slice = 0`.
 const TWO_SLICES: &str = r#"
@@ -84,6 +84,34 @@ fn a_revocation_that_was_interrupted_is_finished_by_whatever_is_published_next()
     }
 }
 
+/// The guide's remedy is to repeat the command, since `publish` cannot know of a revocation that was never recorded.
+#[test]
+fn publishing_after_a_revocation_that_recorded_nothing_says_to_repeat_it() {
+    let mut shell = small_library(&[]);
+    shell.run("mv tenant/issued.toml .; ! lanternfold tenant revoke ada; mv issued.toml tenant");
+    shell.prints("lanternfold tenant publish 2>&1", "may have recorded nothing: repeat it");
+    shell.run("lanternfold tenant revoke ada; lanternfold tenant revoke ada");
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "");
+}
+
+#[test]
+fn a_draft_from_an_old_backup_does_not_undo_a_roster_that_was_copied_in() {
+    let mut shell = small_library(&[]);
+    shell.run("lanternfold tenant issue ben -o ben.toml; cp -a tenant backup; lanternfold tenant revoke ada");
+    // Each try raises the draft's version.
+    for _ in 0..2 {
+        shell.refuses("tenant --dir backup revoke ben", 2, "a roster that this folder does not know of");
+    }
+    shell.run("cp tenant/roster backup/published/from-a-node");
+    shell.refuses("tenant --dir backup publish", 2, "and would undo it");
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "");
+
+    shell.run("lanternfold tenant --dir backup sign; lanternfold tenant --dir backup publish");
+    for person in ["ada", "ben"] {
+        shell.refuses(&format!("--profile {person}.toml get iqbal.txt"), 6, "");
+    }
+}
+
 #[test]
 fn a_draft_that_a_revocation_displaced_does_not_pass_for_published() {
     let mut shell = small_library(&[]);
@@ -98,4 +126,22 @@ fn a_draft_that_a_revocation_displaced_does_not_pass_for_published() {
     // No damage to the note of that holds up a revocation.
     shell.run("lanternfold tenant issue ben -o ben.toml; : >tenant/intended; lanternfold tenant revoke ben");
     shell.refuses("--profile ben.toml get iqbal.txt", 6, "");
+}
+
+#[test]
+fn the_recipe_stops_no_server_of_a_cell_whose_retirement_was_not_signed() {
+    let mut shell = small_library(&[]);
+    // It is the only cell, so `sign` refuses.
+    let recipe = patient("Retire a replica");
+    shell.run(&format!("set +e; stop() {{ touch stopped; }}\n{recipe}\nset -e; test ! -e stopped"));
+}
+
+#[test]
+fn a_relay_that_was_away_while_the_library_moved_hears_of_it_from_a_librarian() {
+    let mut shell = small_library(&[]);
+    shell.run("stop relay");
+    for title in ["Add a replica", "Retire a replica"] {
+        shell.run(&patient(title));
+    }
+    shell.run("start relay; lanternfold node wait relay --for 90s");
 }

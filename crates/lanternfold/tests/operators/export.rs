@@ -12,6 +12,8 @@ use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
+use crate::guide::Shell;
+use crate::mistakes::{patient, small_library};
 use crate::{PROGRAM, block_on, start, turn};
 
 fn begin(library: &Path, role: &str, dir: &Path) -> Child {
@@ -73,6 +75,50 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
         assert_eq!(export(&dir, "admin", &outside.join("short")).await, Some(4));
         assert!(!outside.join("short/index.jsonl").exists());
     });
+}
+
+#[test]
+fn an_export_from_copies_without_a_librarian_saves_what_a_stripe_held_two_commits_ago() {
+    let mut shell = small_library(&[]);
+    shell.run(
+        r#"for node in server-*; do lanternfold node wait $node; done
+        for node in server-{1..8}; do stop $node; cp -a $node/data $node/copy; start $node; lanternfold node wait $node; done
+        # Each write now waits for the one server of which no copy was made.
+        stop server-8
+        for turn in 1 2 3; do echo $turn >new; lanternfold --profile clerk.toml put new; done
+        for node in librarian relay server-{0..7}; do stop $node; done
+        for node in server-{1..8}; do rm -r $node/data; mv $node/copy $node/data; done
+        for node in server-*; do start $node; done
+        # Until the newest head has spread.
+        for _ in $(seq 60); do
+          rm -rf saved new-state; lanternfold --profile registrar.toml --state new-state export saved || true
+          [ -e saved/index.partial.jsonl ] && break; sleep 1
+        done
+        diff -r cases saved/documents"#,
+    );
+}
+
+/// No device knows of the cell that is in service, and the one that they know is off.
+fn library_that_has_moved() -> Shell {
+    let mut shell = small_library(&[]);
+    shell.run("cp registrar.toml old.toml");
+    for title in ["Add a replica", "Retire a replica"] {
+        shell.run(&patient(title));
+    }
+    shell
+}
+
+#[test]
+fn an_export_finds_the_cell_that_replaced_the_one_it_knew() {
+    library_that_has_moved()
+        .run("lanternfold --profile old.toml --state old export saved; diff -r cases saved/documents");
+}
+
+#[test]
+#[should_panic(expected = "it did not follow")]
+fn known_bug_705_a_direct_reader_finds_the_cell_that_replaced_the_one_it_knew() {
+    let read = library_that_has_moved().try_to("lanternfold --profile old.toml --state old get --direct iqbal.txt");
+    assert!(read.is_ok(), "it did not follow");
 }
 
 #[test]

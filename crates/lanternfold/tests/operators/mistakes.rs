@@ -186,6 +186,15 @@ fn repeating_an_upgrade_keeps_the_copies_from_before_it() {
 }
 
 #[test]
+fn an_upgrade_can_be_repeated_after_a_copy_that_was_cut_short_at_its_first_file() {
+    let mut shell = small_library(&[]);
+    let upgrade = patient("Upgrade").replace("for node in server-* relay librarian*", "for node in server-0");
+    let cut_short = r#"cp() { mkdir -p $3; ln $2/head-0 $3/; false; }"#;
+    shell.run(&format!("set +e; {cut_short}\n{upgrade}\nunset -f cp; start server-0; lanternfold node wait server-0"));
+    shell.run(&format!("{upgrade}\nset -e; test -s server-0/copied-for"));
+}
+
+#[test]
 fn no_slip_in_replacing_a_machine_loses_a_document() {
     no_slip_loses_a_document(&[], "Replace a machine");
 }

@@ -68,10 +68,10 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
 
     // The folders are now ones that the old program must leave alone.
     shell.run("stop server-0; cp -a server-0/data before-refusal");
-    shell.refuses("serve server-0", 1, "it is in format 4, and this version of Lanternfold reads only format 3");
+    shell.refuses("serve server-0", 1, "it is in format 5, and this version of Lanternfold reads only format 3-4");
     shell.run("diff -r server-0/data before-refusal; PATH=$NEW:$PATH start server-0; lanternfold node wait server-0");
     let formats = "for piece in server-0/data/piece-*; do od -An -tu1 -N1 $piece || true; done 2>/dev/null | sort -u";
-    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["3", "4"]);
+    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["4", "5"]);
     assert_eq!(shell.run("grep -l 'mending a damaged file' server-*/log || true"), "");
     shell.run("cp -al server-39/data.before kept");
 
@@ -79,7 +79,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     shell.follow("Go back");
     println!("went back in {:?}", started.elapsed());
     assert_eq!(nodes_with(&mut shell, &format!("4     {}", lanternfold_node::BUILD)), 43);
-    assert_eq!(shell.run(formats).trim(), "3");
+    assert_eq!(shell.run(formats).trim(), "4");
     assert_ne!(shell.run("find server-39/data -name 'piece-*' -links 2"), "", "going back fetched everything anew");
 
     load.over.store(true, SeqCst);

@@ -24,7 +24,7 @@ pub use held::{newest_held, newest_held_by_any_cell};
 pub use keys::{fresh_offers, keeps_up, learn_keys};
 pub use loss::{is_lost, scarce_roots};
 pub use outage::{shortfall, until_enough_are_up};
-pub use past::{Past, Salvaged};
+pub use past::{Doubt, Past, Salvaged};
 pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};

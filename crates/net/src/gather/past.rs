@@ -21,6 +21,16 @@ pub struct Past {
     start: Catalog,
     /// Oldest first.
     manifests: Vec<Arc<Manifest>>,
+    doubt: Doubt,
+}
+
+/// What to do about something that cannot be read, and that a silent node may still hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    /// Fail, as one must who will destroy what is not salvaged.
+    Fails,
+    /// Go on to what is older.
+    IsPassedOver,
 }
 
 /// A document as an earlier stripe has it.
@@ -46,19 +56,20 @@ type Read = BTreeMap<Arc<[Digest]>, Result<Option<Vec<Option<Seated>>>, Refusal>
 
 impl Past {
     /// Downloads it.
-    pub async fn fetch(members: &Members, newest: SnapshotId) -> Result<Self, Refusal> {
+    pub async fn fetch(members: &Members, newest: SnapshotId, doubt: Doubt) -> Result<Self, Refusal> {
         let (peers, progress) = (Peers::new(members.servers(), newest.number as usize), Progress::default());
         let of = |Update { checkpoint, manifests, .. }: Update<Catalog>| Self {
             start: checkpoint.expect("who has nothing gets a checkpoint"),
             manifests,
+            doubt,
         };
         let recent = of(history::fetch(&peers, None, newest, &progress).await?);
         if recent.start.snapshot() == 0 {
             return Ok(recent);
         }
         match history::fetch(&peers, None, recent.start.id(), &progress).await.map(of) {
-            Ok(Self { start, manifests }) => Ok(Self { start, manifests: [manifests, recent.manifests].concat() }),
-            Err(Refusal::Missing) => Ok(recent),
+            Ok(older) => Ok(Self { manifests: [older.manifests, recent.manifests].concat(), ..older }),
+            Err(refusal) if refusal == Refusal::Missing || doubt == Doubt::IsPassedOver => Ok(recent),
             Err(refusal) => Err(refusal),
         }
     }
@@ -73,7 +84,7 @@ impl Past {
         let (mut read, mut salvaged) = (Read::new(), BTreeMap::new());
         for (name, places) in self.places(&members.roster.scheme, names) {
             for place in places.into_iter().rev() {
-                if let Some(outcome) = place.read_with_text(members, &mut read).await.transpose() {
+                if let Some(outcome) = place.read_with_text(members, self.doubt, &mut read).await.transpose() {
                     salvaged.insert(name, outcome);
                     break;
                 }
@@ -149,21 +160,30 @@ impl Place {
         if *is_text { NameTag::of_text(name) } else { NameTag::of(name) }
     }
 
-    async fn read_with_text(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
+    async fn read_with_text(
+        mut self,
+        members: &Members,
+        doubt: Doubt,
+        read: &mut Read,
+    ) -> Result<Option<Salvaged>, Refusal> {
         let text = self.text.take().filter(|_| !self.found.is_current);
-        let Some(mut found) = self.read(members, read).await? else { return Ok(None) };
+        let Some(mut found) = self.read(members, doubt, read).await? else { return Ok(None) };
         if let Some(text) = text
-            && let Some(Salvaged { mut version, .. }) = text.read(members, read).await?
+            && let Some(Salvaged { mut version, .. }) = text.read(members, doubt, read).await?
         {
             found.version.text = version.parts.pop().map(|bytes| (version.length, bytes));
         }
         Ok(Some(found))
     }
 
-    async fn read(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
+    async fn read(mut self, members: &Members, doubt: Doubt, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
         for (number, (stripe, seat)) in self.parts.iter().enumerate() {
             if !read.contains_key(&stripe.roots) {
-                read.insert(stripe.roots.clone(), seats_left(members, stripe).await);
+                let seats = match seats_left(members, stripe, doubt).await {
+                    Err(_) if doubt == Doubt::IsPassedOver => Ok(None),
+                    seats => seats,
+                };
+                read.insert(stripe.roots.clone(), seats);
             }
             let key = self.found.version.name.part(number).key();
             let seated = read[&stripe.roots].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
@@ -177,8 +197,8 @@ impl Place {
 }
 
 /// `None` if the stripe is lost, or was coded so wrongly that nothing can be read of it.
-async fn seats_left(members: &Members, stripe: &Stripe) -> Result<Option<Vec<Option<Seated>>>, Refusal> {
-    let Some(slices) = unless_lost(members, &stripe.roots).await? else { return Ok(None) };
+async fn seats_left(members: &Members, stripe: &Stripe, doubt: Doubt) -> Result<Option<Vec<Option<Seated>>>, Refusal> {
+    let Some(slices) = unless_lost(members, &stripe.roots, doubt).await? else { return Ok(None) };
     let (scheme, coded) = (members.roster.scheme, stripe.clone());
     match offload(move || seats_of(&scheme, &coded, &slices)).await {
         Ok(seats) => Ok(Some(seats)),
@@ -188,7 +208,7 @@ async fn seats_left(members: &Members, stripe: &Stripe) -> Result<Option<Vec<Opt
 
 /// The same for a volume.
 async fn items_left(members: &Members, volume: &Coded) -> Result<Option<Vec<Item>>, Refusal> {
-    let Some(slices) = unless_lost(members, &volume.roots).await? else { return Ok(None) };
+    let Some(slices) = unless_lost(members, &volume.roots, Doubt::Fails).await? else { return Ok(None) };
     let (scheme, coded) = (members.roster.scheme, volume.clone());
     match offload(move || items_of(&scheme, &coded, &slices)).await {
         Ok(items) => Ok(Some(items)),
@@ -197,10 +217,14 @@ async fn items_left(members: &Members, volume: &Coded) -> Result<Option<Vec<Item
 }
 
 /// Enough pieces of each slice, or `None` if there are no longer so many.
-async fn unless_lost(members: &Members, roots: &[Digest]) -> Result<Option<Vec<Vec<(usize, Piece)>>>, Refusal> {
+async fn unless_lost(
+    members: &Members,
+    roots: &[Digest],
+    doubt: Doubt,
+) -> Result<Option<Vec<Vec<(usize, Piece)>>>, Refusal> {
     match of_every_slice(members, roots).await {
         Ok(read) => Ok(Some(read)),
-        Err(_) if is_lost(members, roots).await? => Ok(None),
+        Err(_) if doubt == Doubt::Fails && is_lost(members, roots).await? => Ok(None),
         Err(_) => Err(Refusal::Unavailable("an earlier stripe or volume could not be read just now".into())),
     }
 }

@@ -23,10 +23,10 @@ pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
-use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
+use lanternfold_node::settings::{create_folder, read_binary, read_roster, read_toml, write_binary, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Charter, Charters, Digest, PublicKey, Roster, Signed, SigningKey};
 pub use new_root::{Replaced, Theft};
 pub use publish::Published;
 
@@ -39,6 +39,8 @@ const KEYS: &str = "tenant.toml";
 const ROSTER: &str = "roster";
 /// The roster that `sign` made last, unsigned.
 const INTENDED: &str = "intended";
+/// A hash of the draft together with the published roster that it was worked out from.
+const BASIS: &str = "basis";
 /// Every roster that may have reached a running node.
 const PUBLISHED: &str = "published";
 
@@ -194,7 +196,33 @@ impl Tenant {
 
     /// Writes a draft for new nodes to start with. No running node takes it.
     fn draft(&self, roster: &Roster) -> Result<()> {
-        write_binary(&self.dir.join(ROSTER), &Signed::new(&Roster { is_draft: true, ..roster.clone() }, self.key()))
+        let draft = Roster { is_draft: true, ..roster.clone() };
+        write_binary(&self.dir.join(BASIS), &self.basis_of(&draft)?)?;
+        write_binary(&self.dir.join(ROSTER), &Signed::new(&draft, self.key()))
+    }
+
+    fn basis_of(&self, draft: &Roster) -> Result<Digest> {
+        Ok(Digest::of(&encode(&(draft, self.last_published()?.1))))
+    }
+
+    /// The draft of a folder from a backup may have a higher version than a roster that was then copied in, and would undo it.
+    fn require_current_draft(&self) -> Result<()> {
+        let Some(draft) = self.pending_draft()? else { return Ok(()) };
+        require!(
+            read_binary::<Digest>(&self.dir.join(BASIS)).ok() == Some(self.basis_of(&draft)?),
+            "nothing was published: the draft may have been made before roster {} came into {}, and would undo it. \
+             Sign or revoke again. If you sign, check what it shows, since library.toml and the cards may be older too",
+            self.last_published()?.1.version,
+            self.dir.join(PUBLISHED).display()
+        );
+        Ok(())
+    }
+
+    /// The draft, if there is one that was never filed. Without one, [`Self::publish`] has nothing new to put in force.
+    pub fn pending_draft(&self) -> Result<Option<Roster>> {
+        let (signed, file) = (encode(&self.signed()?), read_roster(&self.dir.join(ROSTER), &self.library)?.1);
+        let is_filed = self.published()?.iter().any(|(_, roster)| encode(roster) == signed);
+        Ok((file.is_draft && !is_filed).then_some(file))
     }
 
     /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.

@@ -83,6 +83,7 @@ impl Tenant {
         as_reader: &Arc<dyn Network>,
         gone: bool,
     ) -> Result<Published> {
+        self.require_current_draft()?;
         let (new, published) = (self.signed()?, self.published()?);
         let signed = Signed::new(&new, self.key());
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
