@@ -2,14 +2,14 @@
 
 **Fixed.** Found by a tester, in a review made within the project, apart from the code.
 
-**How it shows.** A server on an empty disk passed `/ready` before it had fetched the checkpoint. If a part that servers do not need was missing from every disk, all passed for good, though no new device could get that part.
+**How it shows.** A server whose checkpoint files were missing or empty passed `/ready` before it had fetched the checkpoint. If a part that servers do not need was missing from every disk, all passed for good, though no new device could get that part.
 
 **Cause.** A server's status counted only pieces and volumes.
 
-**Fix.** The checkpoint counts as one missing piece while the last try to get all of it has failed, and on an empty disk until one has succeeded. Queries do not wait for it.
+**Fix.** The checkpoint counts as one missing piece while the last try to get all of it has failed, and after a start that found some of it missing until one has succeeded. Queries do not wait for it.
 
-**Tests.** In `losses.rs`, `a_replaced_disk_does_not_pass_for_whole_before_it_has_the_checkpoint` and `servers_that_all_lack_a_part_of_the_checkpoint_…` fail without the fix.
+**Tests.** In `losses.rs`, `a_server_does_not_pass_for_whole_before_it_has_the_checkpoint` and `servers_that_all_lack_a_part_of_the_checkpoint_…` fail without the fix.
 
-**Cost.** On an empty disk, `/ready` and `node wait` take about half a second more, and the download.
+**Cost.** After such a start, `/ready` and `node wait` take about half a second more, and the download.
 
-**Limit.** A disk that has a head is given the benefit of the doubt until the first try has ended. Every server has the whole checkpoint, so one copy mends the rest.
+**Limit.** A start reads only the part that servers need. If only others are missing, the server passes until its first try has failed, or mended them, which begins within half a second. Every server has the whole checkpoint, so one copy mends the rest.

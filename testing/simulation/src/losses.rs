@@ -103,18 +103,22 @@ fn passes_for_whole(server: &Machine) -> bool {
 }
 
 #[test]
-fn a_replaced_disk_does_not_pass_for_whole_before_it_has_the_checkpoint() {
+fn a_server_does_not_pass_for_whole_before_it_has_the_checkpoint() {
     holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
         let (library, server) = (&load.library, &load.library.cells()[0][0]);
         sleep(5 * SECOND).await;
         let files = checkpoint_files(server);
-        inject(library, server, MachineFault::Kill);
-        server.drive.replace(Default::default());
-        restore(library, server);
-        while !passes_for_whole(server) {
-            sleep(SECOND / 100).await;
+        let mut without = server.drive.files();
+        without.retain(|name, _| !files.contains(name));
+        for disk in [without, Default::default()] {
+            inject(library, server, MachineFault::Kill);
+            server.drive.replace(disk);
+            restore(library, server);
+            while !passes_for_whole(server) {
+                sleep(SECOND / 100).await;
+            }
+            assert_eq!(checkpoint_files(server), files, "it says that it is whole");
         }
-        assert_eq!(checkpoint_files(server), files, "it says that it is whole");
     });
 }
 
