@@ -37,6 +37,8 @@ That is spelled as a case's own is, so the rule now names nobody, and gives "per
 **Other forms.** Courts share no form of head, and each of four attempts to know more forms misread others. So a head of no known form now gets "perhaps a separate opinion" if it speaks of dissenting or concurring,
 as `HOLT, Circuit Judge, dissenting` does. That names nobody, and takes no remark away. "A head of any other form…" was seen to fail without it. The cost is that a court's words may get the doubt too.
 
-**What is open.** A page whose head says nothing of it gives no remark, since the page does not show whose it is.
+A tester, in a review made within the project, apart from the code, found seven such heads that it missed, such as `Dissenting Opinion`. They were added to that test, seen to fail, and now get the doubt.
+
+**What is open.** A head such as `Minority opinion` gives no remark, and neither does a page without one.
 If a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one.
-So is a body's `No. 11-1 (Holt, J., dissenting)` that ends one of the first lines. Two tests named "known bug 523" in `reading.test.ts` are expected to fail.
+So is a body's `No. 11-1 (Holt, J., dissenting)` that ends one of the first lines. Three tests named "known bug 523" in `reading.test.ts` are expected to fail.

@@ -17,8 +17,9 @@ const OF_THE_COURT = /Opinion of the Court|Per Curiam/;
 const SHUFFLED = /(?:(?<!Memorandum )Opinion(?! by)(?= ?of|.{0,60}Court)|Appendix).{0,60}, (?:C\. ?)?J\./;
 const LABELLED = /(?<!Opinion.*)(?:Concurring|Dissenting|Plurality|Separate) (?:\w+ )?Opinion.{0,60}, (?:C\. ?)?J\./;
 const QUALIFIED = /(?<!Opinion.*)Opinion,? (?:[Cc]oncurring|[Dd]issenting)\b[^.]{0,80} by .{0,60}, (?:C\. ?)?J\./;
-/** Whatever its form, a head of a separate opinion has such a word, after a comma or in capitals, or ending its line. */
-const HINT = /, (?:dissenting|concurring)\b|\b(?:DISSENT|CONCURR)|\b(?:Dissent|Concurrence)$/m;
+/** Most other heads of separate opinions have such a word, with a capital or after a comma or a name in capitals. */
+const HINT = /(?:,|\p{Lu}{2}) (?:dissenting|concurring)\b|\b(?:DISSENT|CONCURR|Dissent|Concurr)/u;
+const HINT_AFTER_JUDGE = /^[^(\n]{0,40}, (?:C\. ?)?JJ?\. \((?:dissenting|concurring)/m;
 /** Some courts put the head itself in parentheses, on a line of its own or at the end of the docket number's. */
 const ENCLOSED_HEAD = /^(|.{0,80}\bNos?\. \d.{0,80} )\(([^()\n]*)\)$/gm;
 /** From a citation's signal, reporter, pin page or year on, a parenthesis belongs to the body. */
@@ -61,7 +62,9 @@ export function whoseWords(whole: string): string | undefined {
   const isSeparate = !isCourts && [SHUFFLED, LABELLED, QUALIFIED].some((form) => form.test(head));
   if (!found && isSeparate) return "separate opinion; see the page’s head";
   const unenclosed = page.replace(PARENTHESIS, ({ length }) => "…".repeat(length)).slice(0, HEAD_CHARACTERS);
-  isInDoubt ||= !isCourts && HINT.test(unenclosed.replace(/^[^(]*\)/, ""));
+  // A citation from the page before may close its parenthesis here, and a cover lists the other opinions after the court's.
+  const own = unenclosed.replace(/^[^(]*?(?:dissenting|concurring)[^():]*\)/, "").replace(/^Opinion by[^]*/m, "");
+  isInDoubt ||= !isCourts && (HINT.test(own) || HINT_AFTER_JUDGE.test(page.slice(0, HEAD_CHARACTERS)));
   if (!found) return isInDoubt ? "perhaps a separate opinion; see the page’s head" : undefined;
   // The body may begin within such a parenthesis.
   const runsOn = head[found.index + found[0].length] === ")";

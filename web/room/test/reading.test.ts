@@ -324,6 +324,13 @@ test("A head of any other form that speaks of a dissent or a concurrence is caus
     "HOLT, Circuit Judge, dissenting:",
     "JUSTICE HOLT, with whom JUSTICE LIU joins, concurring.",
     "DISSENT",
+    "Dissenting Opinion",
+    "Concurring Opinion",
+    "Holt, J., Dissenting",
+    "HOLT, J. (dissenting).",
+    "Dissent by Judge Holt",
+    "JUSTICE HOLT dissenting:",
+    "HOLT, Circuit Judge, dissenting:\nI have two reasons. 1) The lease.",
     "Holt, P.J., Concurrence",
   ]) {
     assert.match(under(`ALDER v. REYES\n${head}`) ?? "", /^perhaps a separate opinion/, head);
@@ -335,6 +342,11 @@ test("A head of any other form that speaks of a dissent or a concurrence is caus
     assert.equal(under(`ALDER v. REYES\n${start}`), undefined, start);
   }
   assert.equal(under("ALDER v. REYES\nThe dissent errs, and a concurring judge said so."), undefined);
+});
+
+test("known bug 523, expected to fail: a dissent is marked under a head of any form", () => {
+  for (const head of ["Minority opinion", "dissent by Holt"])
+    assert.throws(() => assert.ok(under(`ALDER v. REYES\n${head}`)), assert.AssertionError);
 });
 
 test("known bug 523, expected to fail: a docket number that the body cites is not taken for the page's own", () => {
