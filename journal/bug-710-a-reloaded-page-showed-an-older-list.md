@@ -9,5 +9,7 @@ until its first refresh, and so for as long as the library was out of reach. Ret
 
 **Test.** [`copy.test.ts`](../web/reader/test/copy.test.ts) was seen to fail without the fix.
 
+**A relative.** Another tester showed that Node's reader gave 232 of 1,500 stored documents where it could open only 1,024 files, since it read the whole log at once. It now reads 64 entries at a time. The other test in that file was seen to fail without that.
+
 **Cost.** A device stores every manifest for as long as its reader is open, and the next start reads them all once before it replaces them. We did not time that.
 A browser may still refuse or evict what is stored, and the list is then as old as what it kept, under a banner which says that the library cannot be reached.

@@ -8,6 +8,20 @@ import { type Bytes, fromHex } from "../src/protocol/bytes.ts";
 import { Head } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
 
+test("a long log is not read all at once, which could use up the files that a process may open", async () => {
+  let [open, most] = [0, 0];
+  const store = {
+    keys: async () => Array.from({ length: 1500 }, (_, at) => `listing.log.${at}`),
+    get: async () => {
+      most = Math.max(most, ++open);
+      await new Promise(setImmediate);
+      open--;
+    },
+  };
+  await new Copy(store as unknown as Store, "listing").log({ number: 0, manifest: new Uint8Array(32) });
+  assert.ok(most > 0 && most <= 64, `${most} at once`);
+});
+
 test("the stored list does not fall behind the one in memory, however long its log has grown", async () => {
   const known = JSON.parse(readFileSync(new URL("../../../docs/vectors/standard.json", import.meta.url), "utf8"));
   const { id } = decode(Head, fromHex(known.head));

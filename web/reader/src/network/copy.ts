@@ -12,6 +12,8 @@ import { Queue } from "./waiting.ts";
 
 /** Past so many changes, which each start must read, it is quicker to begin from a newer checkpoint. */
 const LONGEST_LOG = 16_384;
+/** Each may be a file, and a process may open only so many. */
+const ENTRIES_AT_ONCE = 64;
 
 const Blobs = list(digest);
 /** The manifests of one update, newest first. */
@@ -51,8 +53,11 @@ export class Copy {
       return (await openChain(newest, page)).reverse();
     };
     const keys = await this.#store.keys(`${this.#part}.log.`).catch(() => []);
-    for (const manifest of (await Promise.all(keys.map((key) => read(key).catch(() => [])))).flat()) {
-      if (isSame(manifest.parentId, manifests.at(-1)?.id ?? id)) manifests.push(manifest);
+    for (let at = 0; at < keys.length; at += ENTRIES_AT_ONCE) {
+      const entries = await Promise.all(keys.slice(at, at + ENTRIES_AT_ONCE).map((key) => read(key).catch(() => [])));
+      for (const manifest of entries.flat()) {
+        if (isSame(manifest.parentId, manifests.at(-1)?.id ?? id)) manifests.push(manifest);
+      }
     }
     this.#changes = countChanges(manifests);
     return manifests;
