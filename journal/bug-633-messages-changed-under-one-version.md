@@ -10,3 +10,5 @@ An upgrade by the guide from `91614a8` stopped all writes and then all reads. Bo
 **Test.** `a_caller_of_version_3_is_told_that_it_must_upgrade`, in `crates/net`, fails if the version is put back to 3. The tests that name a version, and the planted later releases, have each gone up by one.
 
 **Cost.** Whoever runs a build with version 3 must upgrade all nodes, the page and the readers together. The data stays as it is.
+
+**Version 5.** A later fix of [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md) changed the manifests, and that of bug 572 who may send `GetHoldings`. So the number went up again, at the same cost, and `a_caller_of_version_4_…` holds it.

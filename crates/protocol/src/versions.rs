@@ -33,7 +33,7 @@ pub struct Incompatible {
 impl Versions {
     /// Of the frames and messages. A release that adds one keeps the one before, so that operators can take turns.
     pub fn wire() -> Self {
-        Self::only(4)
+        Self::only(5)
     }
 
     /// Of a server's files. It reads them all, and writes the newest. The two differ only in that a program which knows

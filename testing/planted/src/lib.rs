@@ -111,7 +111,7 @@ pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 
-/// No bug: the program acts as a later release might. It adds wire version 5 and folder format 5, which differ from ours.
+/// No bug: the program acts as a later release might. It adds wire version 6 and folder format 5, which differ from ours.
 pub const NEXT_RELEASE: &str = "next-release";
-/// No bug: the program has dropped wire version 4.
+/// No bug: the program has dropped wire version 5.
 pub const RELEASE_AFTER_NEXT: &str = "release-after-next";

@@ -194,5 +194,5 @@ test("every call names the version of its messages, so that a later front does n
   const { reader, relays } = await library.reader();
   await reader.refresh();
   const calls = relays.flatMap(({ seen }) => seen).filter(({ body }) => body.length > 0);
-  assert.deepEqual([...new Set(calls.map(({ incoming }) => incoming.url))], ["/v1/call?wire=4"]);
+  assert.deepEqual([...new Set(calls.map(({ incoming }) => incoming.url))], ["/v1/call?wire=5"]);
 });
