@@ -45,7 +45,7 @@ pub enum Grade {
 }
 
 /// Every phrase of the vocabulary's words that satisfies a part of what was typed.
-pub fn of(Typed { terms, references }: &Typed, vocabulary: &Vocabulary) -> Vec<Phrase> {
+pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabulary) -> Vec<Phrase> {
     let mut phrases = Vec::new();
     let mut add = |words: &mut dyn Iterator<Item = &str>, parts, grade| {
         if let Some([first, rest @ ..]) = words.map(|word| vocabulary.id(word)).collect::<Option<Vec<_>>>().as_deref() {
@@ -56,6 +56,19 @@ pub fn of(Typed { terms, references }: &Typed, vocabulary: &Vocabulary) -> Vec<P
         let part = 1 << (MAX_TERMS + at);
         reference.spellings.iter().for_each(|words| add(&mut words.iter().map(String::as_str), part, Grade::Exact));
         add(&mut [&*reference.kind].into_iter(), part << MAX_REFERENCES, Grade::Exact);
+    }
+    // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
+    for &(at, next) in interrupted {
+        if let Some(reference) = references.get(at)
+            && let [volume, kind, old_volume] = &reference.spellings[0][..]
+            && let Some((old_reporter, page, parts)) = rest_of_citation(terms, next)
+        {
+            let parts = parts | 1 << (MAX_TERMS + at);
+            add(&mut [&**old_volume, &old_reporter].into_iter().chain(page), parts, Grade::Exact);
+            if let Some(page) = page {
+                add(&mut [&**volume, kind, page].into_iter(), parts, Grade::Exact);
+            }
+        }
     }
     for (first, Term { text, .. }) in terms.iter().enumerate() {
         add(&mut [&**text].into_iter(), 1 << first, Grade::Exact);
@@ -69,11 +82,9 @@ pub fn of(Typed { terms, references }: &Typed, vocabulary: &Vocabulary) -> Vec<P
         }
         // The index takes any words between two numbers of a citation for a reporter, also those that `Typed` does not.
         if is_number(text)
-            && let Some(page) = (first + 1..terms.len()).find(|&at| is_number(&terms[at].text))
-            && page > first + 1
+            && let Some((reporter, Some(page), parts)) = rest_of_citation(terms, first + 1)
         {
-            let reporter = marker::reporter(&terms[first + 1..page].iter().map(|term| &*term.text).collect::<String>());
-            add(&mut [&**text, &reporter, &terms[page].text].into_iter(), (2 << page) - (1 << first), Grade::Exact);
+            add(&mut [&**text, &reporter, page].into_iter(), parts | 1 << first, Grade::Exact);
         }
         // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
         let (mut joined, mut parts) = (String::new(), 0);
@@ -110,6 +121,15 @@ pub fn of(Typed { terms, references }: &Typed, vocabulary: &Vocabulary) -> Vec<P
         }
     }
     phrases
+}
+
+/// Reads the terms from `first` on as a reporter's marker and a page. The parts are those, and the pin pages after them.
+fn rest_of_citation(terms: &[Term], first: usize) -> Option<(String, Option<&str>, Parts)> {
+    let rest = || terms.iter().skip(first).map(|term| &*term.text);
+    let reporter: Vec<_> = rest().take_while(|text| !is_number(text)).collect();
+    let pages: Vec<_> = rest().skip(reporter.len()).take_while(|text| is_number(text)).collect();
+    let parts = || ((1 << (reporter.len() + pages.len())) - 1) << first;
+    (!reporter.is_empty()).then(|| (marker::reporter(&reporter.concat()), pages.first().copied(), parts()))
 }
 
 fn loose_grade(Term { text, is_shortened, .. }: &Term, word: &str, slips: u32) -> Option<Grade> {

@@ -167,6 +167,7 @@ impl Texts {
             return self.push_citation(&old);
         }
         let (start, mut reporter, mut numbers) = (self.words.len(), String::new(), 0);
+        let mut after = Vec::new();
         words::split(citation, |word, _| match (numbers, is_number(word)) {
             (0 | 1, true) => {
                 if numbers == 1 {
@@ -176,9 +177,17 @@ impl Texts {
                 numbers += 1;
             }
             (1, false) => reporter += word,
+            (2, _) => after.push(word.to_owned()),
             _ => {}
         });
         if numbers == 2 && !reporter.is_empty() {
+            // A letter at the end is a part of the page, as in "1201(A)" and "110001-U".
+            if let [letter] = &after[..]
+                && letter.len() == 1
+                && !is_number(letter)
+            {
+                self.push(letter);
+            }
             self.push(marker::END);
         } else {
             self.words.truncate(start);

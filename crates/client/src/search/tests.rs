@@ -57,6 +57,27 @@ fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
+/// Bug 721, which is open for these.
+#[test]
+#[should_panic(expected = "4 are not found as they should be")]
+fn known_bug_721_a_citation_of_an_unusual_form_counts_as_any_other() {
+    let cases = [
+        ("Marbury v. Madison", Some("1 Cranch 137"), "1 Cranch 137, 177-78", Some((None, false))),
+        ("Marbury v. Madison", None, "Marbury v. Madison, 5 U.S. (1 Cranch) 137", Some((None, true))),
+        ("Marbury v. Madison, 5 U.S. (1 Cranch) 137", None, "5 U.S. 137", Some((None, false))),
+        ("Marbury v. Madison, 5 U.S. (1 Cranch) 137", None, "5 U.S. 1", None),
+    ];
+    let wrong = cases.iter().filter(|(title, citation, text, marks)| {
+        let citations = citation.iter().map(|&one| one.into()).collect();
+        let fields = Fields { title: Some((*title).into()), citations, ..Fields::default() };
+        let query = SearchRequest { text: (*text).into(), limit: 1, ..SearchRequest::default() };
+        let hits = NameSearch::new(listing([("a.pdf".into(), fields)])).search(&query).documents;
+        hits.first().map(|hit| (hit.near, hit.unconfirmed)) != *marks
+    });
+    let wrong: Vec<_> = wrong.collect();
+    assert!(wrong.is_empty(), "{} are not found as they should be: {wrong:?}", wrong.len());
+}
+
 #[test]
 fn years_that_are_no_years_or_run_backwards_are_refused() {
     for text in ["12", "soon", "2014-2010", "2010-2012-2014"] {

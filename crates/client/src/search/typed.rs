@@ -23,6 +23,8 @@ const WELL_KNOWN_REPORTERS: &str = "#us #sct #led2d #f2d #f3d #f4th";
 pub struct Typed {
     pub terms: Vec<Term>,
     pub references: Vec<Reference>,
+    /// Each citation whose last number opens a parenthesis, as in `5 U.S. (1 Cranch) 137`, and the term after it, by their places.
+    pub interrupted: Vec<(usize, usize)>,
 }
 
 /// A word of a name.
@@ -52,10 +54,7 @@ struct Token {
 
 impl Typed {
     pub fn new(text: &str) -> Self {
-        let mut text: String = text.chars().take(MAX_CHARACTERS).collect();
-        while let Some((shorter, _)) = words::without_old_reporter(&text) {
-            text = shorter;
-        }
+        let text: String = text.chars().take(MAX_CHARACTERS).collect();
         let mut typed = Self::default();
         match around_year(&text) {
             None => typed.add(&tokens(&text), false),
@@ -77,6 +76,9 @@ impl Typed {
         let (mut follows_citation, mut follows_no) = (false, false);
         while let [Token { word, gap }, ..] = rest {
             let length = if let Some((length, citation)) = citation(rest) {
+                if citation.identifies && rest[length - 2].gap.contains('(') {
+                    self.interrupted.push((self.references.len(), self.terms.len()));
+                }
                 self.references.push(citation);
                 follows_citation = true;
                 length
@@ -126,22 +128,12 @@ fn around_year(text: &str) -> Option<(&str, String, &str)> {
 
 /// A volume, a reporter and a page at the start of `tokens`, and how many tokens they take.
 fn citation(tokens: &[Token]) -> Option<(usize, Reference)> {
-    // As in "19 I&N Dec. 211" and "2014 NY Slip Op 51234". Without a page these words are no part of the reporter.
-    citation_with(tokens, "and slip").filter(|(_, it)| it.identifies).or_else(|| citation_with(tokens, ""))
-}
-
-/// The words of `inner` may stand between two others of the reporter.
-fn citation_with(tokens: &[Token], inner: &str) -> Option<(usize, Reference)> {
     let (volume, rest) = tokens.split_first().filter(|(volume, _)| is_number(&volume.word))?;
     let is_piece = |Token { word, gap }: &&Token| {
         let is_short = word.len() <= 3 || word.len() <= 6 && gap.starts_with('.');
         (is_short || is_among(LONG_REPORTER_WORDS, word)) && !is_number(word) && !is_among(NEVER_IN_A_REFERENCE, word)
     };
-    let is_inner = |at: usize| {
-        let is_between = at > 0 && rest.get(at + 1).as_ref().is_some_and(is_piece);
-        is_between && is_among(inner, &rest[at].word) && !rest[at - 1].gap.contains('_')
-    };
-    let (pieces, rest) = rest.split_at((0..rest.len()).take_while(|&at| is_piece(&&rest[at]) || is_inner(at)).count());
+    let (pieces, rest) = rest.split_at(rest.iter().take_while(is_piece).count());
     let (reporter, before_page) = (joined(pieces), &tokens[..=pieces.len()]);
     let kind = marker::reporter(&reporter);
     let page = rest.first().filter(|page| is_number(&page.word) && !before_page[pieces.len()].gap.contains(','));
@@ -156,12 +148,7 @@ fn citation_with(tokens: &[Token], inner: &str) -> Option<(usize, Reference)> {
     // The first is how the index keeps a citation. The others are for a citation within a name or a title.
     let by_letter = reporter.chars().map(String::from).collect();
     let spellings = [vec![kind.clone()], words_of(pieces), vec![reporter], by_letter].map(spelled).into();
-    // The index keeps no letter that is joined to the page, as in "1201(A)" and "110001-U".
-    let has_letter = page.zip(rest.get(1)).is_some_and(|(page, next)| {
-        is_initial(&next.word) && (page.gap == "-" || page.gap.trim() == "(" && next.gap.starts_with(')'))
-    });
-    let length = before_page.len() + usize::from(page.is_some()) + usize::from(has_letter);
-    Some((length, Reference { spellings, kind, identifies: page.is_some() }))
+    Some((before_page.len() + usize::from(page.is_some()), Reference { spellings, kind, identifies: page.is_some() }))
 }
 
 /// Numbers and short words that are joined without spaces, such as `10-209` or `1:19-cv-01234`, or a number after "No.".

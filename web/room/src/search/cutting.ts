@@ -182,10 +182,13 @@ class Texts {
     while (page < this.#length && !vocabulary.isNumber(words[page])) page++;
     if (page >= this.#length || page === volume + 1) return;
     const reporter = this.#reporter(volume + 1, page);
+    // A letter at the end is a part of the page, as in "1201(A)" and "110001-U". The last word is the field's end.
+    const hasLetter = page + 3 === this.#length && /^[a-z]$/.test(vocabulary.word(words[page + 1]));
     words[first] = words[volume];
     words[first + 1] = reporter;
     words[first + 2] = words[page];
-    this.#length = first + 3;
+    if (hasLetter) words[first + 3] = words[page + 1];
+    this.#length = first + (hasLetter ? 4 : 3);
     this.push(END);
   }
 

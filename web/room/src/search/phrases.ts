@@ -30,7 +30,7 @@ export interface Phrase {
   grade: number;
 }
 
-export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary): Phrase[] {
+export function phrasesOf({ terms, references, interrupted }: Typed, vocabulary: Vocabulary): Phrase[] {
   const phrases: Phrase[] = [];
   const add = (words: string[], parts: number, grade: number) => {
     const ids = words.map((word) => vocabulary.id(word));
@@ -41,6 +41,14 @@ export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary):
     for (const words of spellings) add(words, part, Grade.exact);
     add([kind], part << MAX_REFERENCES, Grade.exact);
   });
+  // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
+  for (const [at, next] of interrupted) {
+    const rest = at < references.length && restOfCitation(terms, next);
+    if (!rest) continue;
+    const [[volume, kind, oldVolume], parts] = [references[at].spellings[0], rest.parts | (1 << (MAX_TERMS + at))];
+    add([oldVolume, rest.reporter, ...rest.page], parts, Grade.exact);
+    if (rest.page.length > 0) add([volume, kind, ...rest.page], parts, Grade.exact);
+  }
   terms.forEach(({ text }, first) => {
     add([text], 1 << first, Grade.exact);
     // One term may be two words: "walmart" for Wal-Mart. That "10209" means 10-209 is only a guess.
@@ -50,11 +58,8 @@ export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary):
       else if (!halves.includes("v")) add(halves, 1 << first, Grade.equivalent);
     }
     // The index takes any words between two numbers of a citation for a reporter, also those that `understand` does not.
-    const page = terms.findIndex((term, at) => at > first && isNumber(term.text));
-    if (isNumber(text) && page > first + 1) {
-      const between = terms.slice(first + 1, page).map((term) => term.text);
-      add([text, marker.reporter(between.join("")), terms[page].text], (2 << page) - (1 << first), Grade.exact);
-    }
+    const rest = isNumber(text) && restOfCitation(terms, first + 1);
+    if (rest && rest.page.length > 0) add([text, rest.reporter, ...rest.page], rest.parts | (1 << first), Grade.exact);
     // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
     let [joined, parts] = ["", 0];
     for (let at = first; at < Math.min(terms.length, first + LONGEST_RUN) && !isNumber(terms[at].text); at++) {
@@ -117,4 +122,16 @@ export function countBits(bits: number): number {
   let count = 0;
   for (; bits !== 0; bits &= bits - 1) count++;
   return count;
+}
+
+/** Reads the terms from `first` on as a reporter's marker and a page. The parts are those, and the pin pages after them. */
+function restOfCitation(terms: Term[], first: number) {
+  const texts = terms.map((term) => term.text);
+  let page = first;
+  while (page < texts.length && !isNumber(texts[page])) page++;
+  let end = page;
+  while (end < texts.length && isNumber(texts[end])) end++;
+  if (page === first) return;
+  const reporter = marker.reporter(texts.slice(first, page).join(""));
+  return { reporter, page: texts.slice(page, page + 1), parts: (1 << end) - (1 << first) };
 }

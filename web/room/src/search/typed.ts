@@ -1,6 +1,6 @@
 /** Understands what was typed: which of it is words of a name, and which a citation, a docket number or a year. */
 
-import { type Token, isNumber, marker, tokens, withoutOldReporter } from "./words.ts";
+import { type Token, isNumber, marker, tokens } from "./words.ts";
 
 /** Terms and references beyond these are ignored. By then the others have long singled out a case. */
 export const MAX_TERMS = 16;
@@ -24,6 +24,8 @@ const WELL_KNOWN_REPORTERS = set("#us #sct #led2d #f2d #f3d #f4th");
 export interface Typed {
   terms: Term[];
   references: Reference[];
+  /** Each citation whose last number opens a parenthesis, as in `5 U.S. (1 Cranch) 137`, and the term after it, by their places. */
+  interrupted: [number, number][];
 }
 
 /** A word of a name. */
@@ -46,9 +48,8 @@ export interface Reference {
 }
 
 export function understand(whole: string): Typed {
-  let text = [...whole].slice(0, MAX_CHARACTERS).join("");
-  for (let both; (both = withoutOldReporter(text));) text = both[0];
-  const typed: Typed = { terms: [], references: [] };
+  const text = [...whole].slice(0, MAX_CHARACTERS).join("");
+  const typed: Typed = { terms: [], references: [], interrupted: [] };
   const dated = aroundYear(text);
   add(typed, tokens(dated?.before ?? text), false);
   if (dated) {
@@ -62,16 +63,19 @@ export function understand(whole: string): Typed {
   if (terms.some(isTelling) || references.some(({ kind }) => kind !== marker.YEAR)) {
     for (const term of terms) term.isOptional = !isTelling(term);
   }
-  return { terms, references };
+  return { ...typed, terms, references };
 }
 
-function add({ terms, references }: Typed, rest: Token[], isRemark: boolean) {
+function add({ terms, references, interrupted }: Typed, rest: Token[], isRemark: boolean) {
   let [followsCitation, followsNo] = [false, false];
   while (rest.length > 0) {
     const { word, gap } = rest[0];
     let length = 1;
     let found = citation(rest);
     if (found) {
+      if (found.reference.identifies && rest[found.length - 2].gap.includes("(")) {
+        interrupted.push([references.length, terms.length]);
+      }
       followsCitation = true;
     } else if (followsCitation && ((isNumber(word) && !isYear(word)) || ["at", "n", "nn"].includes(word))) {
       // The page that a citation points at, as in "566 U.S. 156, 162-63", is of no use here.
@@ -107,23 +111,13 @@ type Found = { length: number; reference: Reference } | undefined;
 
 /** A volume, a reporter and a page. */
 function citation(all: Token[]): Found {
-  // As in "19 I&N Dec. 211" and "2014 NY Slip Op 51234". Without a page these words are no part of the reporter.
-  const found = citationWith(all, ["and", "slip"]);
-  return found?.reference.identifies ? found : citationWith(all, []);
-}
-
-/** The words of `inner` may stand between two others of the reporter. */
-function citationWith(all: Token[], inner: string[]): Found {
   const [volume, ...rest] = all;
   if (!isNumber(volume.word)) return;
   const isPiece = ({ word, gap }: Token) => {
     const isShort = word.length <= 3 || (word.length <= 6 && gap.startsWith("."));
     return (isShort || LONG_REPORTER_WORDS.has(word)) && !isNumber(word) && !NEVER_IN_A_REFERENCE.has(word);
   };
-  const isInner = ({ word }: Token, at: number) =>
-    at > 0 && at + 1 < rest.length && isPiece(rest[at + 1]) && inner.includes(word) && !rest[at - 1].gap.includes("_");
-  const count = leading(rest, (token, at) => isPiece(token) || isInner(token, at));
-  const pieces = wordsOf(rest.slice(0, count));
+  const pieces = wordsOf(rest.slice(0, leading(rest, isPiece)));
   const [reporter, after] = [pieces.join(""), rest[pieces.length]];
   const kind = marker.reporter(reporter);
   const page = after && isNumber(after.word) && !all[pieces.length].gap.includes(",") ? [after.word] : [];
@@ -132,14 +126,7 @@ function citationWith(all: Token[], inner: string[]): Found {
   if (pieces.length === 0 || isBroken || (page.length === 0 && !WELL_KNOWN_REPORTERS.has(kind))) return;
   // The first is how the index keeps a citation. The others are for a citation within a name or a title.
   const spellings = [[kind], pieces, [reporter], [...reporter]].map((middle) => [volume.word, ...middle, ...page]);
-  // The index keeps no letter that is joined to the page, as in "1201(A)" and "110001-U".
-  const next = page.length > 0 && rest[count + 1];
-  const hasLetter =
-    next && isInitial(next.word) && (after.gap === "-" || (after.gap.trim() === "(" && next.gap.startsWith(")")));
-  return {
-    length: 1 + count + page.length + (hasLetter ? 1 : 0),
-    reference: { spellings, kind, identifies: page.length > 0 },
-  };
+  return { length: 1 + pieces.length + page.length, reference: { spellings, kind, identifies: page.length > 0 } };
 }
 
 /** Numbers and short words that are joined without spaces, such as `10-209` or `1:19-cv-01234`, or a number after "No.". */
