@@ -16,4 +16,5 @@ fails the update, and reads the PDF again at the next, which for a following one
 **Cost.** On a busy machine a slow PDF may take longer than 20 s. One that the system kills every time, as where it has under 1 GiB to spare, cannot be uploaded there, and makes each `index` fail after it has published the rest.
 In Rust, the text that `Client::put_with` takes is now an `io::Result`. No format or message changes.
 
-**As before,** a long PDF that is damaged, locked or beyond the limits on processor time and memory is stored without a text, and `put` does not say so.
+**As before,** a long PDF that is damaged, locked or beyond the limits on processor time and memory is stored without a text.
+`put` did not say so, and now names it, as it does a scan and a PDF whose text is too long for a slot. It still exits with 0 (`put_names_a_long_pdf_…` in `commands/long.rs`). The local API does not say so.

@@ -94,8 +94,14 @@ impl Put {
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
-                    Ok((Receipt { snapshot, .. }, text)) => {
+                    Ok((Receipt { snapshot, .. }, text, lack)) => {
                         stored += 1;
+                        if let Some(why) = lack {
+                            let path = upload.path.display();
+                            progress.suspend(|| {
+                                eprintln!("lanternfold: {path}: this long PDF is stored without its text: {why}")
+                            });
+                        }
                         match (&upload.text, text) {
                             (Some((path, _)), Ok(())) => {
                                 texts.extend(upload.name.of_text().map(|name| (path.as_path(), name)))
@@ -212,13 +218,14 @@ impl Put {
 
 impl Upload<'_> {
     /// With the receipt comes what became of the text that an export has of it. A document is stored even if that is not.
+    /// Last comes the reason, if none could be made of a long PDF.
     async fn send(
         &self,
         client: &Client,
         pdfs: &Sandbox,
         free_slots: &Semaphore,
         prospects: &Prospects,
-    ) -> Result<(Receipt, Result<()>)> {
+    ) -> Result<(Receipt, Result<()>, Option<&'static str>)> {
         let slot_bytes = client.limits().slot_bytes;
         client.steps().admit(self.bytes).await?;
         // A librarian sets aside memory for a writer by the byte.
@@ -235,13 +242,24 @@ impl Upload<'_> {
             }
         };
         let (exported, is_long) = (self.exported_text(client.limits()), Cell::new(false));
+        let lack = Cell::new(None);
         let text = async || {
             is_long.set(true);
             match &exported {
                 Ok(Some(text)) => Ok(Some(text.clone())),
                 // It had none, perhaps because that was purged.
                 Ok(None) if self.row.is_some_and(|row| row.is_text_settled) => Ok(None),
-                Ok(None) | Err(_) => pdfs.text(document.clone()).await,
+                Ok(None) | Err(_) => pdfs.text(document.clone()).await.inspect(|text| {
+                    lack.set(match text {
+                        None if document.starts_with(b"%PDF-") => {
+                            Some("it is a scan, locked, damaged or too hard to read")
+                        }
+                        Some(text) if text.len() > slot_bytes && !fits(client.limits(), text.as_bytes()) => {
+                            Some("that is too long for one slot")
+                        }
+                        _ => None,
+                    })
+                }),
             }
         };
         // Again, since it may have waited for its turn to be parsed.
@@ -253,7 +271,7 @@ impl Upload<'_> {
             require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
             Ok(())
         });
-        Ok((outcome?, text))
+        Ok((outcome?, text, lack.get()))
     }
 
     /// It may be one that cannot be made anew, such as what its writer read from a scan.
@@ -261,10 +279,14 @@ impl Upload<'_> {
         let Some((path, row)) = &self.text else { return Ok(None) };
         let sha256 = row.sha256.ok_or_else(|| bad_input!("the export's index has no SHA-256 of it"))?;
         let text = read_checked(path, Some(sha256), limits.slot_bytes)?;
-        let fits = Packed::new(limits, text.clone().into()).is_ok_and(|packed| !packed.is_long());
-        require!(fits, "it is too long for a text in this library; {ALONE}");
+        require!(fits(limits, &text), "it is too long for a text in this library; {ALONE}");
         Ok(Some(String::from_utf8(text).map_err(|_| bad_input!("it is not Unicode; {ALONE}"))?))
     }
+}
+
+/// Whether a long document's text can be stored with it.
+fn fits(limits: Limits, text: &[u8]) -> bool {
+    Packed::new(limits, Bytes::copy_from_slice(text)).is_ok_and(|packed| !packed.is_long())
 }
 
 /// Names those of an export's `texts` that were sent and not stored. A text never takes the place of a document that

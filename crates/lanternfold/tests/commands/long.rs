@@ -77,6 +77,20 @@ fn a_long_pdfs_text_comes_and_goes_with_it_also_through_an_export() {
 }
 
 #[test]
+fn put_names_a_long_pdf_that_it_stores_without_its_text() {
+    let user = with_long_documents();
+    user.write("in/sound.pdf", pdf("We affirm.", 2 * SLOT_BYTES));
+    user.write("in/damaged.pdf", &pdf("Damaged.", 2 * SLOT_BYTES)[..2 * SLOT_BYTES]);
+    user.write("in/short.pdf", pdf("", 10));
+    user.write("in/other", random_bytes(2 * SLOT_BYTES));
+    let output = user.run(&["put", "in"]).0;
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{said}");
+    assert!(said.contains("damaged.pdf: this long PDF is stored without its text"), "{said}");
+    assert_eq!(said.matches("without its text").count(), 1, "{said}");
+}
+
+#[test]
 fn a_writer_whose_profile_is_older_than_the_setting_can_put_a_long_document() {
     let mut user = User::with_library(0);
     user.write("old.toml", user.read(&user.library("writer.toml")));
