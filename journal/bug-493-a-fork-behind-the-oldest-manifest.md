@@ -45,9 +45,15 @@ Fewer will do if a librarian that ran on made the first commit, and the term of 
 The terms are then just those of a history that has lost nothing, so a device can only serve both or refuse both. A longer list moves the limit, at up to 14 bytes a term in every manifest, and no list of bounded length removes it.
 That takes the tree above, which we have not built. `known_bug_493_a_fork_is_found_however_often_…` is expected to fail.
 
+**What is open: faults use up terms too.** Found by a tester, in a review made within the project, apart from the code, on real processes. Wherever this entry says "start", an unanswered swap that another librarian then wins counts as one.
+With two librarians and 40 such swaps there were 40 terms, where there had been 2. Both readers then gave the older version after a rollback, and a provisional write that was never lost had an unknown outcome.
+Under 32 mixed faults there were 9 terms, where starts explain 5. The librarian cannot tell such a swap from one that it won, that another published, and that a rollback then undid: either way the register holds another's commit.
+We keep the rule, since the old bug was worse. One cut-off librarian was enough for a lost write to be acknowledged and an older version served. This takes over 32 faults while a device is away, and reaches a limit that was there already.
+A longer list would only move that limit, and changes the format, so we did not try it. `old_copies::known_bug_493_a_write_is_settled_however_many_swaps_…` is expected to fail.
+
 **What is open: a revocation ends it.** The same tester showed that after any librarian is revoked, or the root key replaced, a device forgets the fork and gets the older version, even if it had reported it.
 The TypeScript reader put its head aside too. It now keeps one that is not void, as the Rust reader does, and `revoked-after-rollback.test.ts` failed without that.
-So a device whose head is still the lost one finds the fork until a checkpoint has passed it. `known_bug_493_a_fork_is_still_found_after_a_revocation` is expected to fail.
+So a device whose head is still the lost one finds the fork until a checkpoint has passed it, at the price of [bug 661](bug-661-a-displaced-head-outlasts-a-revocation.md). `known_bug_493_a_fork_is_still_found_after_a_revocation` is expected to fail.
 
 We tried keeping the note where no revoked key had a part in it. A thief then made a device refuse for good: it committed one manifest with the terms that a restored library would have, and an honest librarian went on from that.
 The device had taken only what the honest one made and signed. `stolen_librarian::forged_terms_do_not_outlast_the_revocation` tells that story, and failed with the note kept, so we undid it.

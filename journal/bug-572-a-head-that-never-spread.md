@@ -1,6 +1,6 @@
 # Bug 572: a device that has seen a head which never spread cannot list
 
-**Fixed,** in both readers. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
+**Fixed,** in both readers, but a fault of the fix is partly open. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
 Found by a tester of that fix, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A site with the only librarian and 6 servers was cut off as it published a head. A device listed that snapshot, and the site went down. With 34 servers up, all of which had staged the commit,
@@ -29,4 +29,9 @@ So it also asks the librarians, and offers nothing if one that is ready has an e
 
 No message changes, but any role may now send `GetHoldings`, so upgrade the servers first. An offer takes two more round trips, and up to 0.4 s if a librarian is silent.
 If 6 servers that staged the commit are down and others deny having it, or a stolen librarian objects, the listing is refused until a retrieval has handed over the head.
-If no librarian answers, a listing can still bring back a commit that a backup has whole and its register lacks. Reads then go on, with that write, and the librarian asks for `recover-register`.
+
+**What is open.** If no librarian answers, a listing can still bring back a commit that a backup has whole and its register lacks. Reads then go on, with that write, and the librarian asks for `recover-register`.
+So it can if a librarian answers but is not ready, as a tester suspected. The two `old_copies::known_bug_572_…` show these, and are expected to fail.
+
+Refusing the offer without a librarian's word would bring this bug back, since its only librarian was down. One that cannot read its register has no word to give.
+Heeding one that is not ready, but names a snapshot, would close a part of the gap. But one that is cut off from the servers no longer reads the register, and its old reading would refuse listings of a library that has lost nothing. We have not tried it.

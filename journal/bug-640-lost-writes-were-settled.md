@@ -20,7 +20,7 @@ Forgetting a lost commit once it is reported would let a second call, or the nex
 Each has a writer whose commit is in the backup, which is acknowledged, and one that writes on after the loss. `an_import_is_settled_however_often_…` has 34 starts of the librarian.
 
 **Cost.** One more `GetProof`, with about two manifests, for each settling. No message changes. A client that has lost a provisional write settles nothing more: run the command again, or load the page again.
-The outcome is also unknown if librarians start, and commit, 32 times between a receipt and that client's next receipt or settling.
+The outcome is also unknown if librarians start, and commit, 32 times between a receipt and that client's next receipt or settling. A swap that goes unanswered, and that another librarian wins, counts as a start (bug 493).
 
 **The third fix.** Terms missed a rollback after which the first commit was made by a librarian that ran on, cut off, from before the backup. The newest manifest must now also not show that a commit's author had stopped before it.
 Bug 493 has the fix, its cost and its limits. `old_copies::a_lost_write_is_noticed_though_…` and the one after it settled a lost write without it.

@@ -502,6 +502,43 @@ fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
     });
 }
 
+/// No librarian starts, and nothing is lost. Each swap that goes unanswered, and that the other then wins, uses up a term.
+#[test]
+#[should_panic(expected = "unanswered swaps have used up the terms")]
+fn known_bug_493_a_write_is_settled_however_many_swaps_have_gone_unanswered_since() {
+    crate::attacks::holds_once(Shape { replicas: 1, librarians: 2, settling_ms: 1000, ..shape() }, async |load| {
+        let library = &load.library;
+        let librarians = library.machines_of(&library.roster().librarians);
+        let [early, late] = [(); 2].map(|()| load.person(Role::Writer).client.provisional());
+        early.put(load.name(0), vec![7]).await.unwrap();
+        let written = late.put(load.name(1), vec![7]).await.unwrap().snapshot;
+        for turn in 0..TERMS_KEPT + 4 {
+            let (loser, winner) = (&librarians[turn % 2], &librarians[1 - turn % 2]);
+            let lose_the_swap = async {
+                inject(library, winner, MachineFault::Pause);
+                loser.state.lock().trap = Some((Step::BeforeSwap, 1));
+                loser.trapped.notified().await;
+                library.register.lock().ailment = Some(register::Ailment::Down);
+                loser.state.lock().trap = Some((Step::AfterSwap, 1));
+                restore(library, loser);
+                loser.trapped.notified().await;
+                library.register.lock().ailment = None;
+                restore(library, winner);
+            };
+            let writer = load.person(Role::Writer).client;
+            tokio::join!(biased; lose_the_swap, writer.put(load.name(2), vec![turn as u8])).1.unwrap();
+            restore(library, loser);
+            sleep(5 * SECOND).await;
+            if turn == TERMS_KEPT - 4 {
+                early.settle(written).await.expect("fewer do no harm");
+            }
+        }
+        let settled = late.settle(written).await;
+        assert!(!matches!(settled, Err(Error::UnknownOutcome(_))), "unanswered swaps have used up the terms");
+        settled.unwrap();
+    });
+}
+
 #[test]
 fn a_device_without_a_folder_notices_that_what_it_has_only_written_or_listed_is_lost() {
     with_a_rollback(async |load: &Load| {
@@ -522,17 +559,36 @@ fn a_device_without_a_folder_notices_that_what_it_has_only_written_or_listed_is_
 /// The backup was taken when only three servers had staged the commit, which is too few to rebuild it.
 #[test]
 fn a_listing_does_not_stop_a_library_whose_backup_has_its_commit_half_staged() {
-    list_what_the_backup_has_staged(3, false);
-    list_what_the_backup_has_staged(3, true);
+    list_what_the_backup_has_staged(3, Librarian::Down);
+    list_what_the_backup_has_staged(3, Librarian::Ready);
 }
 
 /// The register's copy is from before the commit.
 #[test]
 fn nor_does_it_stop_the_writes_of_one_whose_backup_has_it_staged_everywhere() {
-    list_what_the_backup_has_staged(10, true);
+    list_what_the_backup_has_staged(10, Librarian::Ready);
 }
 
-fn list_what_the_backup_has_staged(servers: usize, has_a_librarian: bool) {
+#[test]
+#[should_panic(expected = "a listing stopped the writes")]
+fn known_bug_572_nor_does_it_while_no_librarian_is_in_reach() {
+    list_what_the_backup_has_staged(10, Librarian::Down);
+}
+
+#[test]
+#[should_panic(expected = "a listing stopped the writes")]
+fn known_bug_572_nor_does_it_while_the_librarian_answers_but_is_not_ready() {
+    list_what_the_backup_has_staged(10, Librarian::WithoutItsRegister);
+}
+
+/// At the time of the listing.
+enum Librarian {
+    Ready,
+    Down,
+    WithoutItsRegister,
+}
+
+fn list_what_the_backup_has_staged(servers: usize, meanwhile: Librarian) {
     with_a_rollback(async move |load: &Load| {
         let (library, lister) = (&load.library, load.person(Role::Reader).client);
         let early = &library.cells()[0][..servers];
@@ -552,10 +608,16 @@ fn list_what_the_backup_has_staged(servers: usize, has_a_librarian: bool) {
         sleep(10 * SECOND).await;
         newcomer().await.expect("the backup is served");
         let librarian = library.machine("librarian-0");
-        if !has_a_librarian {
-            inject(library, &librarian, MachineFault::Kill);
+        match meanwhile {
+            Librarian::Ready => {}
+            Librarian::Down => inject(library, &librarian, MachineFault::Kill),
+            Librarian::WithoutItsRegister => {
+                library.register.lock().delay = 60 * SECOND;
+                sleep(20 * SECOND).await;
+            }
         }
         _ = lister.refresh_listing().await;
+        library.register.lock().delay = Duration::ZERO;
         restore(library, &librarian);
         sleep(10 * SECOND).await;
         assert!(newcomer().await.is_ok(), "a listing stopped the library");
