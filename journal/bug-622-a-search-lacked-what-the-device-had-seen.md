@@ -28,3 +28,18 @@ whether or not anyone searches. Later heads do not put the search off, so steady
 and `a_list_that_lacks_what_another_program_has_seen_is_withheld_and_the_clock_alone_refreshes_it` an outage.
 
 **Cost.** Such a search waits up to 5 s and a refresh. The command refreshes and asks for the status once in each 5 s in which the page or another program has seen a new commit, which does not depend on what they read.
+
+## A librarian that the room had not heard of
+
+**How it showed.** A tester replaced the root key, started a room, and replaced the librarian. After `put`, `rm` and `ls` had seen snapshot 7, `v1/search` went on answering from 3.
+
+**The cause.** Once the root key has been replaced, a roster takes every signer that it does not list for a thief's. The room judged the device's head by its own, older roster, and so passed over it.
+If the nodes lacked the new roster too, as after a restore, the room also removed that head from the state folder and read the older snapshot. A page passed over it likewise ([bug 621](bug-621-a-page-forgot-what-the-device-had-seen.md)).
+
+**The fix.** If the state folder has a later roster, a stored head is void only if that one says so too. A page takes no pin while the device's head is void by the page's roster and names a later one.
+
+**What we did not do.** The room could adopt the stored roster at a search, but what it then sent might show when someone searched.
+
+**Tests.** `a_running_reader_keeps_the_head_of_a_librarian_that_only_another_program_on_the_device_has_heard_of`, and the last of [`stolen-root.test.ts`](../web/reader/test/stolen-root.test.ts), failed without the fix.
+
+**Cost.** The stored roster is read and checked only when a head seems void. After such a restore, a running reader refuses to read, as one that starts anew does.

@@ -85,10 +85,11 @@ impl<'a> Steps<'a> {
 
     /// The newest head that the device has seen, for another reader on it to start from. It reads the state folder.
     pub fn newest_head(self) -> Option<Head> {
-        let stored = self.0.network.state.iter().flat_map(|state| [state.shown(), state.head()]).flatten();
-        let members = self.0.members();
-        let heads = stored.chain(self.0.newest.seen());
-        heads.filter(|head| !head.is_void(&members.roster)).max_by_key(Head::number)
+        let roster = &self.0.members().roster;
+        let stored = self.0.network.state.iter().flat_map(|state| {
+            [state.shown(), state.head()].into_iter().flatten().filter(|head| !state.is_void(head, roster))
+        });
+        stored.chain(self.0.newest.seen().filter(|head| !head.is_void(roster))).max_by_key(Head::number)
     }
 
     /// That head, and what else the state folder knows that every later history must include.

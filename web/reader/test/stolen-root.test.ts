@@ -8,8 +8,8 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { loadProfile } from "../src/node/index.ts";
 import { fromBase64, fromHex, hex } from "../src/protocol/bytes.ts";
-import { GetRoster, Pin, Signed, statement } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
+import { GetRoster, Head, Pin, Signed, statement } from "../src/protocol/messages.ts";
+import { decode, encode } from "../src/protocol/postcard.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -79,4 +79,20 @@ test("devices that took a thief's roster or were away read again, and only the t
 
   // The old root key signed this one, and the tenant's folder has no record of it.
   await assert.rejects((await library.reader("reader")).reader.get("ruling"), /root key was replaced/);
+});
+
+// After that one, which replaces the root key. The nodes lack the later roster, as they would after a restore.
+test("a page does not go back behind the head of a librarian that only the command has heard of", async () => {
+  const ada = await loadProfile(join(library.dir, "ada.toml"));
+  const signed = readFileSync(join(library.dir, "tenant/roster"));
+  const { version } = await openRoster(fromHex(ada.config.library), decode(Signed, new Uint8Array(signed)));
+  const pageTold = async (roster: number) => {
+    const id = { number: 1000, manifest: noise(32) };
+    const head = encode(Head, { id, roster, signer: noise(32), signature: noise(64) });
+    const config = { ...ada.config, roster: signed.toString("base64"), viaHead: Buffer.from(head).toString("base64") };
+    return (await library.reader("reader", { ...ada, config })).reader;
+  };
+  // Its own roster is late enough to say that this one is void.
+  await (await pageTold(version)).get("ruling");
+  await assert.rejects((await pageTold(version + 1)).get("ruling"), { kind: /unavailable|deadline|overload/ });
 });
