@@ -1,6 +1,6 @@
 # Bug 621: under `lanternfold open`, the page went back behind what the device had seen
 
-**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+**Fixed, but for the last case below.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.
 At the next `lanternfold open`, the page showed the replaced document as verified.
@@ -44,3 +44,13 @@ The command also writes each new head of the page to the file `shown`, without w
 **Tests.** The last two of [`rollback.test.ts`](../web/reader/test/rollback.test.ts), and "nor behind what it has read while the state folder was held" in `going-back.test.js`, failed without the fix.
 
 **Cost.** Five small files are read for each call of the page. An opening starts again, with a second scan, if the device has seen a commit whose news has not reached the page, which takes about half a second.
+
+## A change of librarian while the folder is held
+
+A tester found both, on real processes: the page read a correction while another process held the folder, `open` ended, the library went back, and `get` returned the replaced version.
+
+**Fixed: `shown` was removed along with a void head,** though its own signer was not revoked. It is now removed only if it is void itself, at no cost.
+`the_head_that_a_page_was_shown_outlasts_an_earlier_one_that_is_void` failed without the fix.
+
+**Open: `shown` is not written for a librarian that the command has yet to hear of.** The command adopts no roster that it cannot store, so while the folder is held it cannot verify that librarian's heads.
+`known_bug_621_a_new_librarians_head_that_a_page_sees_while_the_folder_is_held_is_kept` shows it. No fix has been tried. One would keep the page's roster beside `shown`, also without a turn, and judge by that.

@@ -94,8 +94,14 @@ test("a library that is rolled back is refused in every tab, also one that never
   // At each start of `open` the page has new storage, but the command remembers.
   const opened = await enter((await library.room("reader", { state: "remembering" })).address);
   await sees(opened, "#banner", "failed verification");
-  // The page is told what that has seen, so it takes no catalog, and without one it opens nothing.
+  // The page is told what that has seen, so it takes no catalog. Nor does it follow a link, which needs none.
   await sees(opened, "#arrival", "two snapshots numbered");
   assert.deepEqual(await texts(opened, "#count"), ["The catalog has not arrived."]);
   assert.deepEqual(await texts(opened, "#seal, .sheet, [role=option]"), []);
+  const sent = await proxy.during(async () => {
+    await opened.evaluate(() => (location.hash = "#document=instead.txt"));
+    await sees(opened, ".notice", "The answer failed verification");
+  });
+  assert.deepEqual(sent.filter(({ isRetrieval }) => isRetrieval), []);
+  assert.deepEqual(await texts(opened, "#seal, .sheet"), []);
 });
