@@ -24,6 +24,10 @@ A device does not offer its roster to the servers. Its profile may hold one that
 **The fifth fix.** The second had brought a new fault. If `publish` was interrupted before it had called 21 servers, the rest got the roster from their peers, as old copies would, and refused every read while the new cell was out of reach.
 The command now first offers the servers the draft. None takes that, so it cannot spread, but it counts as the admin's word. Unless 21 of each cell have had it, nothing is filed. See also [bug 670](bug-670-publish-vouched-by-number.md).
 
+**The sixth fix.** A tester of the fourth, in a review made within the project, apart from the code, added a replica while the servers' disks were full. Relays took the roster and servers could not, so every read through a relay was refused.
+A server that is offered such a draft now stores its own roster again, and says so if it cannot. It then does not count among the 21. `a_server_that_could_not_store_a_new_cells_roster_…` was seen to fail without that.
+Disks that fill just after that check, or too few servers with room once others go down, still stop those reads until there is room: see [bug 706](bug-706-full-disks-hold-up-a-revocation.md).
+
 **What is left.** Until a librarian or a relay that the old roster lists is in reach with a newer one, the cell answers from its copies. Its disks and messages are those of a library that never had a replica
 and has had a power cut, and that one must answer. It could wait for a librarian, but then no library could be read after a power cut until one was back, and that one may be from the same backup.
 A device that knows of the replica takes no pin from it, but cannot make it wait. Nor is a writer's proof held to that rule, which matters only if the librarian and its register are from the backup too.

@@ -296,7 +296,7 @@ fn check_forewarned(old: &Roster, new: &Roster, is_warned: impl Fn(&PublicKey) -
         let (warned, needed) = (servers.iter().filter(|node| is_warned(&node.key)).count(), new.scheme.pin_quorum());
         let why = format!(
             "nothing was published: only {warned} servers of cell {id} could be told that a cell is being added, and \
-             {needed} must be; run `lanternfold tenant publish` when more are up"
+             {needed} must be; run `lanternfold tenant publish` when more are up, with room on their disks"
         );
         ensure!(warned >= needed, crate::unavailable(why));
     }

@@ -824,3 +824,19 @@ async fn no_cell_is_added_unless_enough_servers_to_make_a_pin_are_spared_the_wai
         assert_eq!(tenant.in_force().unwrap().1.version == 3, is_published);
     }
 }
+
+/// `publish` counts a server that calls the draft invalid, and no other.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_could_not_store_a_new_cells_roster_says_so_of_its_draft() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
+    let draft = Signed::new(&Roster { is_draft: true, ..both.clone() }, tenant.key());
+    for is_full in [false, true] {
+        let keep = move |_: &_| if is_full { Err(std::io::ErrorKind::StorageFull.into()) } else { Ok(()) };
+        let nodes = Arc::new(Nodes::committing_at(Instant::now()));
+        let server = Membership::new(tenant.library(), tenant.in_force().unwrap().0, nodes, keep).unwrap();
+        server.belongs_to(both.cells[0].servers[0].key);
+        let refusal = server.offer_from_tenant(draft.clone()).unwrap_err();
+        assert_eq!(matches!(refusal, Refusal::Invalid(_)), !is_full, "{refusal}");
+    }
+}
