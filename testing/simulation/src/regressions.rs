@@ -8,6 +8,7 @@ use lanternfold_client::{Cause, Error, Options};
 use lanternfold_history::{Action, Outcome};
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Attest, OfferRoster, Publish, Request, State};
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE};
 use lanternfold_protocol::trust::{Role, Roster, Signed};
 use lanternfold_protocol::{Peer, Service};
 use lanternfold_scheme::Settings;
@@ -785,5 +786,35 @@ fn status_through_a_relay_learns_of_a_roster_that_replaced_the_first_server() {
         publish(library, roster).await;
         sleep(10 * SECOND).await;
         assert_eq!(monitor.status().await.unwrap().roster, 2);
+    });
+}
+
+#[test]
+fn a_reader_from_before_a_new_replicas_log_is_served_while_the_old_replica_is_out() {
+    holds(Shape { replicas: 1, relays: 2, ..Shape::small() }, async |load| {
+        let (library, old) = (&load.library, load.library.cells().remove(0));
+        let (reader, writer) = (library.client(Role::Reader, Options::default()), load.person(Role::Writer));
+        let name = load.name(0);
+        reader.get(&name).await.unwrap();
+        for _ in 0..20 {
+            join_all((1..11).map(|at| writer.client.put(load.name(at), vec![7]))).await;
+        }
+        sleep(2 * SECOND).await;
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells.push(library.new_cell(1, 0, 2));
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        writer.client.put(load.name(1), vec![8]).await.unwrap();
+        old.iter().for_each(|server| inject(library, server, MachineFault::Cut));
+        sleep(4 * SECOND).await;
+        let began = Instant::now();
+        reader.get(&name).await.unwrap();
+        // A reader that knew of the new replica would first have waited for the servers of its profile too.
+        assert!(
+            began.elapsed() < CLIENT_DEADLINE - LINK_PATIENCE,
+            "it waited {:?} for the old replica",
+            began.elapsed()
+        );
+        old.iter().for_each(|server| restore(library, server));
     });
 }
