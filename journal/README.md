@@ -164,13 +164,11 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 19 | [A large scan was a blank page, and a sound PDF was called damaged](bug-19-what-the-viewer-leaves-out.md) | Fixed |
 | 20 | [`status`, `doctor` and `/ready` were green while no read worked](bug-20-a-dead-library-looked-sound.md) | Fixed |
 | 21 | [`ls` exited with 0 on an old catalog, and other false words](bug-21-false-words-of-readers.md) | Fixed |
-| 21 | [The page said "Not stored" of a file that was stored](bug-21-not-stored-of-a-stored-file.md) | Fixed |
 | 22 | [A server handed its past sealing keys to any key that a later roster listed](bug-22-old-keys-to-new-servers.md) | Fixed |
 | 23 | [A leaked sealing key never expired, since a relay could replay its offer](bug-23-leaked-key-never-expires.md) | Fixed |
 | 24 | [In WebKit a relay recognised a marked PDF](bug-24-webkit-waits-for-the-drawing.md) | Fixed |
 | 25 | [A PDF of 1,719 bytes ended the tab, which showed a relay who opened it](bug-25-a-pdf-ends-the-tab.md) | **Partly fixed** |
 | 26 | [A thief of the root key kept the tenant out](bug-26-root-thief-keeps-the-tenant-out.md) | Fixed |
-| 27 | [`purge` reported success, and a piece stayed on disk after one failed removal](bug-27-failed-removal.md) | Fixed |
 | 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
 | 28 | [Signing out left documents on the screen](bug-28-signing-out.md) | Fixed |
 | 29 | [A librarian's thief stopped the library past its revocation](bug-29-a-thief-outlasted-the-revocation.md) | Fixed |
@@ -186,7 +184,6 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 39 | [`recover-register` and `node join`, run as root, locked the node out](bug-39-root-locks-the-node-out.md) | Fixed |
 | 40 | [`export` never ended beside a lost stripe, and saved little from copies of different hours](bug-40-export-beside-a-lost-stripe.md) | Fixed |
 | 41 | [Commands waited for a lock with no limit and no word](bug-41-waiting-for-a-lock.md) | Fixed |
-| 42 | [A page that could not parse its stored catalog failed at every visit](bug-42-a-stored-catalog-in-the-page.md) | Fixed |
 | 42 | [Formats changed under the same numbers, so sound files were called damaged](bug-42-formats-under-the-same-numbers.md) | Fixed |
 | 43 | [Reads failed verification between the two rosters of `replace-root --stolen`](bug-43-between-two-rosters.md) | Fixed |
 | 44 | [Two relays overruled a sound third](bug-44-two-relays-overruled-a-third.md) | **Partly fixed** |
@@ -202,7 +199,6 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 53 | [When 6 return from a long absence and 6 others go, reads are refused](bug-53-an-outage-that-moves.md) | **Partly fixed** |
 | 54 | [A large `put` had files refused, and a woken librarian delayed a refusal](bug-54-writes-refused-wrongly-or-late.md) | Fixed |
 | 55 | [A page is refused while every relay is out](bug-55-page-needs-a-relay.md) | **Open** |
-| 56 | [The planted bugs in settling were caught by a lucky seed](bug-56-a-planted-bug-hung-on-one-seed.md) | Fixed |
 | 56 | [Tests that failed by chance](bug-56-tests-that-fail-by-chance.md) | Fixed |
 | 57 | [Seeds failed by chance](bug-57-seeds-that-fail-by-chance.md) | Fixed |
 | 58 | [The checkers excused broken promises](bug-58-checkers-excuse-broken-promises.md) | Fixed |
@@ -339,22 +335,22 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 543 | [A folder of corrections was refused if the librarian's line was slow](bug-543-a-commit-too-large-for-the-line.md) | Fixed |
 | 544 | [Volumes that could not be read for a moment were never read again](bug-544-volumes-were-not-read-again.md) | Fixed |
 | 545 | [A server stayed `blocked` long after it could remove files again](bug-545-blocked-after-a-failed-removal.md) | Fixed |
-| 546 | [After servers restart, a query can reach a deleted document for 8 s more](bug-546-a-restart-reopens-a-deleted-document.md) | **Open** |
+| 546 | [After servers restart, a query can reach a deleted document for 8 s more](bug-546-a-restart-reopens-a-deleted-document.md) | Fixed |
 | 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | **Partly fixed** |
 | 548 | [`status` never learned of a roster that replaced the first server](bug-548-status-missed-a-roster.md) | Fixed |
 | 560 | [After a rollback, a list of lost documents passed for the newest](bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
-| 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | **Partly fixed** |
+| 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | Fixed |
 | 562 | [`put` was left in doubt when librarians restarted in turn](bug-562-settling-asked-each-librarian-once.md) | Fixed |
 | 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | **Partly fixed** |
 | 580 | [`--since` took a time in another zone for UTC](bug-580-a-zone-after-a-fraction.md) | Fixed |
 | 581 | [An import made anew a text that had been purged](bug-581-an-import-remade-a-purged-text.md) | Fixed |
 | 583 | [A second upgrade by the guide put its copy inside the first one](bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
 | 584 | [An export in an earlier format unties the text of a long PDF whose name is no path](bug-584-an-old-export-unties-a-text.md) | Fixed |
-| 600 | [After many deletions and uploads, a search of the text can name the wrong document](bug-600-a-search-names-the-wrong-document.md) | **Partly fixed** |
+| 600 | [After many deletions and uploads, a search of the text can name the wrong document](bug-600-a-search-names-the-wrong-document.md) | Fixed |
 | 601 | [Repeating an upgrade discarded the copies from before it](bug-601-a-repeated-upgrade-discarded-its-copies.md) | Fixed |
 | 620 | [The API's list ran ahead of the newest head that the device had seen](bug-620-a-list-ran-ahead-of-the-head.md) | Fixed |
 | 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bug-621-a-page-forgot-what-the-device-had-seen.md) | **Partly fixed** |
-| 622 | [The API searched a list from before what the device had read or written](bug-622-a-search-lacked-what-the-device-had-seen.md) | **Partly fixed** |
+| 622 | [The API searched a list from before what the device had read or written](bug-622-a-search-lacked-what-the-device-had-seen.md) | Fixed |
 | 630 | [`/ready` passed for a server with an empty disk](bug-630-ready-with-an-empty-disk.md) | Fixed |
 | 631 | [A server went on writing when its data folder was swapped under it](bug-631-a-folder-swapped-under-a-server.md) | Fixed |
 | 632 | [A server that had lost its files would not start while it was writing them back](bug-632-pieces-came-back-before-the-head.md) | Fixed |
@@ -363,10 +359,34 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 635 | [Going back to retired servers could endorse the thief's snapshot, without its pieces](bug-635-going-back-took-the-thiefs-snapshot.md) | Fixed |
 | 636 | [The recorder's episode `late_commit` no longer kept the register away](bug-636-an-episode-that-held-nothing-up.md) | Fixed |
 | 637 | [A test started a server again before the old one had ended](bug-637-a-test-restarted-a-node-too-soon.md) | Fixed |
-| 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | **Partly fixed** |
+| 640 | [Writes that the library had lost were settled](bug-640-lost-writes-were-settled.md) | Fixed |
 | 641 | [A client without a folder forgot what it had written](bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
 | 642 | [Undoing a thief's purge of a deleted name never ended](bug-642-undoing-a-purge-never-ended.md) | Fixed |
 | 650 | [A paused librarian used up the days for restoring](bug-650-a-pause-used-up-the-days.md) | Fixed |
+| 661 | [A displaced head outlasts a revocation](bug-661-a-displaced-head-outlasts-a-revocation.md) | **Open** |
+| 670 | [A repeated `publish` vouched for old copies by their snapshot's number](bug-670-publish-vouched-by-number.md) | Fixed |
+| 671 | [`/ready` passed for a server without the catalog's checkpoint](bug-671-ready-without-the-checkpoint.md) | Fixed |
+| 690 | [A repeated recipe put worthless recovery keys in the place of the valid ones](bug-690-recovery-keys-were-overwritten.md) | Fixed |
+| 691 | [An import throttled itself, and its last settling could fail or be left out](bug-691-an-import-throttled-itself.md) | Fixed |
+| 700 | [Without a relay, overload collapses](bug-700-overload-without-a-relay-collapses.md) | **Open** |
+| 701 | [`publish` put in force a draft that was made from an older roster](bug-701-a-draft-from-a-backup-undid-a-revocation.md) | Fixed |
+| 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
+| 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
+| 704 | [Manifests changed, and no stored format's number did](bug-704-manifests-changed-under-one-number.md) | Fixed |
+| 705 | [A device that talks only to servers did not find the cell that replaced them](bug-705-a-direct-device-missed-a-new-cell.md) | **Partly fixed** |
+| 706 | [While the servers' disks are full, a revoked key goes on reading](bug-706-full-disks-hold-up-a-revocation.md) | **Open** |
+| 707 | [The recipe for retiring a replica stopped a cell that was still in service](bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
+| 708 | [An upgrade could not be repeated after a copy that was cut short very early](bug-708-a-copy-without-its-mark.md) | Fixed |
+| 709 | [A relay that was away while the library moved to a new cell never heard of it](bug-709-a-relay-missed-a-whole-move.md) | Fixed |
+| 710 | [After 16,384 changes, a page that was loaded again showed an older list](bug-710-a-reloaded-page-showed-an-older-list.md) | Fixed |
+| 711 | [A citation that crossed a page's end was not indexed](bug-711-a-citation-across-a-pages-end.md) | Fixed |
+| 712 | [A footnote's number became a part of its first word](bug-712-a-footnotes-number-was-glued.md) | Fixed |
+| 713 | [Words that a PDF both fills and strokes were read twice](bug-713-bold-words-were-read-twice.md) | Fixed |
+| 714 | [In an outage, `ls | head` gave an old list with exit 0](bug-714-a-closed-pipe-hid-a-stale-list.md) | Fixed |
+| 715 | [During restarts in turn, keys changed faster than a long line could learn them](bug-715-keys-changed-faster-than-a-long-line.md) | **Partly fixed** |
+| 720 | [A paused or killed reader of PDFs passes for a PDF without text](bug-720-a-paused-pdf-reader.md) | Fixed |
+| 721 | [A case is not found by its own citation, or is confirmed by another](bug-721-a-case-and-its-own-citation.md) | **Partly fixed** |
+| 730 | [A reader waited for a log that only a silent replica had](bug-730-a-reader-waited-for-a-log-that-was-out.md) | Fixed |
 
 ## Words that the entries use
 

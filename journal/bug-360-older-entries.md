@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | **A12.** On 628 machines, reads were refused as 6 shares died | Not reproduced on one machine. Never repeated at that size | See below |
 | **A13.** At full size with 6 paused, up to 1,667 of 36,000 reads were refused | Gone on one machine | See below |
-| **A15.** Readers without a relay completed 56 to 74% of the capacity [in overload](overload.md#what-is-still-wrong) | **Reproduced,** and worse: bug 700 | `three_times_the_capacity_keeps_95_per_cent_of_it_without_a_relay` and `a_burst_is_refused_nothing_without_a_relay` pass in the simulation. But real servers that answered 150 a second answered 29 when they were offered 450 |
+| **A15.** Readers without a relay completed 56 to 74% of the capacity [in overload](overload.md#what-is-still-wrong) | **Reproduced,** and worse: [bug 700](bug-700-overload-without-a-relay-collapses.md) | `three_times_the_capacity_keeps_95_per_cent_of_it_without_a_relay` and `a_burst_is_refused_nothing_without_a_relay` pass in the simulation. But real servers that answered 150 a second answered 29 when they were offered 450 |
 | **A16.** A reader without a relay never leaves a liar out | Still so, and it must be | Whom it asks may not depend on how decoding went, and [the other ways](../docs/threat-model.md#servers-that-answer-wrongly) fail too. It gets an error and never wrong bytes. `a_reader_without_a_relay_corrects_and_names_…` shows 3 liars corrected with all up, and the error at one more |
 | **A17.** With three silent librarians a write was refused after over 5 s | Gone | The stories of `prompt.rs` pass, with up to three of four librarians silent, and one that wakes ([bug 54](bug-54-writes-refused-wrongly-or-late.md)). On real processes the audit's `outage_and_librarians` has two, and was not run again for this entry |
 | **A18.** Writes were refused while etcd held an election, after a partition had healed | Reproduced. The cause is a setting of etcd | See below |
