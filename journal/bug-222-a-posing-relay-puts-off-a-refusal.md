@@ -19,4 +19,6 @@ So a false report can still spoil a read on a line so clogged that a small reply
 
 **What is open.** With no other relay, nobody reports the outage, as `known_bug_222_…` in `lateness.rs` shows. Checking without a report would put that 2 s limit on every read on a slow line, with nobody at fault.
 A relay that drips well-formed slots of rubbish is looked into only once its long read is late, at about 6 s, so the refusal takes about 8. That way is older than the fix of bug 48, and `lateness.test.ts` has a test for it.
+Since the fix of [bug 715](bug-715-keys-changed-faster-than-a-long-line.md), a relay can also hold the TypeScript reader by saying again and again that the keys have changed. A tester, in a review made within the project, apart from the code,
+measured refusals after 5.6 to 6.0 s on real processes. That way has no test of its own, and we have not traced what takes it past the usual deadline.
 We keep the fix of bug 48: without it every such read failed, and this one is only refused late.

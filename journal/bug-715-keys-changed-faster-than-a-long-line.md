@@ -19,7 +19,7 @@ and those add to the ones that are down. And the reader left a relay for good at
 **The fix.** The TypeScript reader goes on by that relay while no other attempt has pinned, and a try as long as the last would end before the deadline. A late attempt still brings in another relay, as before.
 This rests on refusals and the clock alone.
 
-**Tests.** "keys that change twice in a read…" in [`keys.test.ts`](../web/reader/test/keys.test.ts) failed without the fix. The two after it show that a relay gains nothing by always saying so.
+**Tests.** "keys that change twice in a read…" in [`keys.test.ts`](../web/reader/test/keys.test.ts) failed without the fix. The two after it show that a relay which always says so is left for another, and that the read ends if there is none. They do not show how soon.
 
 **Still open.** If more than 8 servers are down or restart within every round trip, every try fails, however many there are. That takes keys that outlive a process, and they are in memory alone so that
 a stolen disk opens no recorded query. [The guide](../docs/tenants.md#restart-in-turn) now asks for a pause, which is no fix.
@@ -28,4 +28,6 @@ a stolen disk opens no recorded query. [The guide](../docs/tenants.md#restart-in
 The Rust reader is unchanged. It leaves the relay as early, but then asks the servers itself until its deadline, and was refused nothing while they were near. With the servers 600 ms away too,
 5 down and 1.3 restarts a second, 5 of its 13 reads missed the deadline, and none of 31 with the pause. We have not traced those, or tried the same change there.
 
-**Cost.** Such a read is refused after up to 4.4 s, where it took 2 to 3, and has sent more sets of queries by then. No format changes.
+**Cost.** Such a read is refused later than the 2 to 3 s that it took, and has sent more sets of queries by then. No format changes.
+We wrote "after up to 4.4 s", the usual deadline, and that was wrong. A tester, in a review made within the project, apart from the code, measured 5.6 to 6.0 s on real processes,
+with a relay that kept reporting changed keys. That is over the 5 s that are promised, and another way into [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md).
