@@ -40,5 +40,5 @@ Without the fourth, `…_misleads_no_device_that_knows_of_that` and `a_relay_tha
 
 **Cost.** One more call at such a start, if a librarian has a newer roster. One that then keeps silent holds the start up until that call times out.
 A server that missed the tenant's calls when a cell was added attests to nothing until its sibling there, or 21 of its own cell, have replied. `publish` makes one more round of calls when it adds a cell.
-A device that has such a roster before 21 servers of a cell do waits for them. That is a moment in a `publish` that runs to its end, and some seconds after one that was interrupted.
+A device that has such a roster before 21 servers of a cell do waits for them. That is a moment, also after a `publish` that was interrupted, since the fix of [bug 731](bug-731-a-roster-spread-too-slowly.md).
 If no server got the roster, a profile or page that is made meanwhile reads nothing until `publish` is repeated. No format or message changes.

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::history::{self, Progress};
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, Part, Summary};
-use lanternfold_protocol::messages::{GetStatus, Lacking, State};
-use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, RETRY_PAUSE};
+use lanternfold_protocol::messages::{GetStatus, Lacking, OfferRoster, State};
+use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, LINK_PATIENCE, RETRY_PAUSE};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
@@ -100,6 +101,27 @@ impl Server {
                 // Or a pin would still admit the snapshot of the copies.
                 inventory.settled = inventory.head.map_or(0, |head| head.number());
             });
+        }
+    }
+
+    /// Passes a roster that adds a cell on to the rest of our own at once. A reader that gets it from us counts none of them
+    /// until they have it too, and their asking in turn takes longer than a read may.
+    pub(crate) async fn tell_of_added_cells(&self) {
+        let (me, mut before) = (self.key.public(), self.membership.given().roster.version);
+        loop {
+            let members = self.members();
+            let tell = async |peer: &Peer| {
+                if members.is_unaware(peer.call(GetStatus).await?.roster) {
+                    peer.call(OfferRoster(members.signed.clone())).await?;
+                }
+                Ok::<_, Refusal>(())
+            };
+            if members.is_unaware(before) && members.role_of(&me).is_some() {
+                let others = members.cells[self.own_cell(&members)].iter().filter(|peer| peer.node.key != me);
+                join_all(Vec::from_iter(others.map(|peer| timeout(LINK_PATIENCE, tell(peer))))).await;
+            }
+            before = members.roster.version;
+            self.membership.until_replaced(&members).await;
         }
     }
 

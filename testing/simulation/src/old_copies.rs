@@ -9,7 +9,7 @@ use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Pin, Stag
 use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
 use lanternfold_protocol::{Peer, Refusal};
 use lanternfold_server::store::File;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
@@ -737,7 +737,7 @@ fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
     });
 }
 
-/// Adds a cell that nobody reaches. All servers are offered the draft, as by `publish`, and so many then the roster.
+/// Adds a cell that nobody reaches. All servers that run are offered the draft, as by `publish`, and so many then the roster.
 async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
     let (library, servers) = (&load.library, &load.library.cells()[0]);
     load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
@@ -747,7 +747,7 @@ async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
     added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
     let draft = Signed::new(&Roster { is_draft: true, ..roster.clone() }, &library.root());
     let network = library.network_of(Role::Admin).1;
-    for server in servers {
+    for server in servers.iter().filter(|server| server.is_running()) {
         let reply = Peer::new(server.node(), network.clone()).call(OfferRoster(draft.clone())).await;
         assert!(matches!(reply, Err(Refusal::Invalid(_))) && status(server).roster == 1);
     }
@@ -765,6 +765,41 @@ fn a_cell_goes_on_answering_when_adding_a_replica_that_it_cannot_reach_is_interr
             sleep(SECOND / 2).await;
         }
         assert!(load.library.cells()[0].iter().all(|server| status(server).roster == 2));
+    });
+}
+
+/// The reader gets the roster from the one server that has it, and from then on counts no server that lacks it.
+#[test]
+fn direct_reads_go_on_when_adding_a_replica_is_interrupted_while_six_servers_are_paused() {
+    let (servers, seats, colluders, silent) = (40, 24, 4, 6);
+    let settings = lanternfold_scheme::Settings { servers, seats, colluders, silent, ..*Shape::small().scheme };
+    tell(4, Shape { scheme: settings.try_into().unwrap(), replicas: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        servers[34..].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        add_a_replica_out_of_reach(load, 1).await;
+        let device = library.client(Role::Reader, Options { direct: true, ..Options::default() });
+        for _ in 0..20 {
+            let began = Instant::now();
+            assert!(device.get(&load.name(0)).await.is_ok(), "a read was refused with 34 servers up");
+            assert!(began.elapsed() < 2 * SECOND, "a read waited {:?} for the roster to spread", began.elapsed());
+            sleep(SECOND / 10).await;
+        }
+        assert!(servers[..34].iter().all(|server| status(server).roster == 2));
+    });
+}
+
+/// A server that lies could do the same. The reader must not hand the roster on: an admin's offer would vouch for old copies.
+#[test]
+#[should_panic(expected = "a read was refused")]
+fn known_bug_731_they_go_on_even_if_the_one_server_that_has_the_roster_reaches_no_other_node() {
+    tell(4, Shape { replicas: 1, ..shape() }, async |load| {
+        let library = &load.library;
+        inject(library, &library.cells()[0][0], MachineFault::CutFrom(&[Role::Server, Role::Librarian]));
+        add_a_replica_out_of_reach(load, 1).await;
+        for _ in 0..20 {
+            let device = library.client(Role::Reader, Options { direct: true, ..Options::default() });
+            assert!(device.get(&load.name(0)).await.is_ok(), "a read was refused");
+        }
     });
 }
 

@@ -12,11 +12,12 @@ use lanternfold_net::gather::newest_held;
 use lanternfold_protocol::catalog::{Change, Commit, Head, Manifest, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Digest, Role, Roster};
+use lanternfold_protocol::trust::{Digest, Role, Roster, Signed};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::late_heads::{status, tell};
 use crate::load::Load;
@@ -247,6 +248,81 @@ fn a_librarian_and_a_relay_with_full_disks_shut_out_whoever_is_revoked_and_store
             assert_eq!(stored.open(&library.root().public()).unwrap().version, 2);
             assert_eq!(peer(node, admin.clone()).call(GetStatus).await.unwrap().trouble, None);
         }
+    });
+}
+
+/// Fills every server's disk, and offers them a roster that revokes a writer. Returns a link of that writer's to each.
+async fn revoke_while_the_disks_are_full(load: &Load) -> Vec<Peer> {
+    let (library, (profile, network)) = (&load.library, load.library.network_of(Role::Writer));
+    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+    roster.revoked.insert(profile.secret_key.public());
+    let (signed, admin, mut links) = (library.issue(roster), library.network_of(Role::Admin).1, Vec::new());
+    for server in &library.cells()[0] {
+        server.state.lock().cannot_store_rosters = true;
+        let link = Peer::new(server.node(), network.clone());
+        link.call(GetStatus).await.unwrap();
+        Peer::new(server.node(), admin.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
+        links.push(link);
+    }
+    links
+}
+
+async fn assert_denied(links: &[Peer]) {
+    for link in links {
+        assert!(matches!(link.call(GetStatus).await, Err(Refusal::Denied(_))), "the key is still let in");
+    }
+}
+
+#[test]
+fn servers_with_full_disks_shut_out_whoever_is_revoked_without_claiming_the_roster() {
+    tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let links = revoke_while_the_disks_are_full(load).await;
+        assert_denied(&links).await;
+        assert!(servers.iter().all(|server| status(server).roster == 1));
+        library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+
+        servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = false);
+        let signed = Signed::new(&*library.roster(), &library.root());
+        for server in servers {
+            let admin = Peer::new(server.node(), library.network_of(Role::Admin).1);
+            assert_eq!(admin.call(OfferRoster(signed.clone())).await, Ok(2));
+        }
+        assert_denied(&links).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the key is still let in")]
+fn known_bug_706_they_still_do_after_a_restart() {
+    tell(1, Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, links) = (&load.library, revoke_while_the_disks_are_full(load).await);
+        let server = &library.cells()[0][0];
+        inject(library, server, MachineFault::Kill);
+        restore(library, server);
+        sleep(5 * SECOND).await;
+        assert_denied(&links[..1]).await;
+    });
+}
+
+#[test]
+fn the_status_says_whether_retrievals_work_while_full_disks_block_the_servers() {
+    tell(2, Shape { librarians: 1, relays: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Disk(Ailment::Full)));
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap_err();
+        let reader = library.client(Role::Reader, Options::default());
+        reader.get(&load.name(1)).await.unwrap();
+        let status = reader.tried_status().await.unwrap();
+        assert_eq!((status.spare_failures, status.serves_retrievals), (-8, true));
+
+        for server in servers {
+            server.misbehave(|honest, request| match request {
+                Request::Ask(_) => ready(Err(Refusal::Behind)).boxed(),
+                request => honest.handle(request),
+            });
+        }
+        assert!(!reader.tried_status().await.unwrap().serves_retrievals);
     });
 }
 

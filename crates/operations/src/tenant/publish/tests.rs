@@ -452,19 +452,6 @@ async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply()
     assert!(tenant.publish_over(nodes(), true).await.unwrap().strangers.is_empty());
 }
 
-#[test]
-#[should_panic(expected = "the key is still let in")]
-fn known_bug_706_a_server_with_a_full_disk_heeds_a_revocation() {
-    let dir = tempfile::tempdir().unwrap();
-    let ((tenant, old), key) = (tenant_of(dir.path(), 40), SigningKey::generate().public());
-    let (signed, nodes) = (Signed::new(&old, tenant.key()), Arc::new(Nodes::committing_at(Instant::now())));
-    let server = Membership::new(tenant.library(), signed, nodes, |_| Err(std::io::ErrorKind::StorageFull.into()));
-    let server = server.unwrap();
-    server.belongs_to(old.cells[0].servers[0].key);
-    _ = server.offer(Signed::new(&Roster { version: 3, revoked: [key].into(), ..old }, tenant.key()));
-    assert!(server.members().roster.revoked.contains(&key), "the key is still let in");
-}
-
 /// The one server that hears from the tenant is hostile, and hands a librarian what it was sent.
 #[tokio::test(start_paused = true)]
 async fn nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_been_told() {
