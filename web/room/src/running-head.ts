@@ -17,8 +17,11 @@ const OF_THE_COURT = /Opinion of the Court|Per Curiam/;
 const SHUFFLED = /(?:(?<!Memorandum )Opinion(?! by)(?= ?of|.{0,60}Court)|Appendix).{0,60}, (?:C\. ?)?J\./;
 const LABELLED = /(?<!Opinion.*)(?:Concurring|Dissenting|Plurality|Separate) (?:\w+ )?Opinion.{0,60}, (?:C\. ?)?J\./;
 const QUALIFIED = /(?<!Opinion.*)Opinion,? (?:[Cc]oncurring|[Dd]issenting)\b[^.]{0,80} by .{0,60}, (?:C\. ?)?J\./;
-/** Most other heads of separate opinions have such a word, with a capital or after a comma or a name in capitals. */
-const HINT = /(?:,|\p{Lu}{2}) (?:dissenting|concurring)\b|\b(?:DISSENT|CONCURR|Dissent|Concurr)/u;
+/** Most other heads of separate opinions have such a word: after a comma or a name, in capitals, or ending its line. */
+const HINT =
+  /(?:,|\p{Lu}{2}) (?:dissenting|concurring)\b|\b(?:DISSENT|CONCURR)|\b(?:Dissent(?:ing)?|Concurr(?:ence|ing))$/mu;
+/** Elsewhere it counts with a capital, but not where a cover lists the other opinions after the court's. */
+const WEAK_HINT = /(?<!^Opinion by[^]*)\b(?:Dissent|Concurr)/m;
 const HINT_AFTER_JUDGE = /^[^(\n]{0,40}, (?:C\. ?)?JJ?\. \((?:dissenting|concurring)/m;
 /** Some courts put the head itself in parentheses, on a line of its own or at the end of the docket number's. */
 const ENCLOSED_HEAD = /^(|.{0,80}\bNos?\. \d.{0,80} )\(([^()\n]*)\)$/gm;
@@ -62,9 +65,10 @@ export function whoseWords(whole: string): string | undefined {
   const isSeparate = !isCourts && [SHUFFLED, LABELLED, QUALIFIED].some((form) => form.test(head));
   if (!found && isSeparate) return "separate opinion; see the page’s head";
   const unenclosed = page.replace(PARENTHESIS, ({ length }) => "…".repeat(length)).slice(0, HEAD_CHARACTERS);
-  // A citation from the page before may close its parenthesis here, and a cover lists the other opinions after the court's.
-  const own = unenclosed.replace(/^[^(]*?(?:dissenting|concurring)[^():]*\)/, "").replace(/^Opinion by[^]*/m, "");
-  isInDoubt ||= !isCourts && (HINT.test(own) || HINT_AFTER_JUDGE.test(page.slice(0, HEAD_CHARACTERS)));
+  // A citation from the page before may close its parenthesis here.
+  const own = unenclosed.replace(/^[^(]*?(?:dissenting|concurring)[^():]*\)/, "");
+  isInDoubt ||=
+    !isCourts && (HINT.test(own) || WEAK_HINT.test(own) || HINT_AFTER_JUDGE.test(page.slice(0, HEAD_CHARACTERS)));
   if (!found) return isInDoubt ? "perhaps a separate opinion; see the page’s head" : undefined;
   // The body may begin within such a parenthesis.
   const runsOn = head[found.index + found[0].length] === ")";

@@ -344,6 +344,23 @@ test("A head of any other form that speaks of a dissent or a concurrence is caus
   assert.equal(under("ALDER v. REYES\nThe dissent errs, and a concurring judge said so."), undefined);
 });
 
+test("A head that begins with “Opinion by” is cause for doubt too, and a cover's list of other opinions is not", () => {
+  for (const head of [
+    "Opinion by Judge Holt, dissenting",
+    "Opinion by Holt, P.J., dissenting",
+    "Opinion by Holt, P.J., Dissenting",
+    "Opinion by HOLT, Circuit Judge, concurring in part and dissenting in part",
+    "Opinion by Justice Liu\nHOLT, Circuit Judge, dissenting:",
+    "Opinion by Judge Holt\nDISSENT",
+    "Opinion by Holt, P.J., Concurrence",
+  ]) {
+    assert.match(under(`ALDER v. REYES\n${head}`) ?? "", /^perhaps a separate opinion/, head);
+  }
+  for (const others of ["; Dissent by Judge Liu", ";\nConcurrence by Judge Liu", ", Dissenting Opinion by Judge Liu"]) {
+    assert.equal(under(`ALDER v. REYES\nOpinion by Judge Holt${others}`), undefined, others);
+  }
+});
+
 test("known bug 523, expected to fail: a dissent is marked under a head of any form", () => {
   for (const head of ["Minority opinion", "dissent by Holt"])
     assert.throws(() => assert.ok(under(`ALDER v. REYES\n${head}`)), assert.AssertionError);
