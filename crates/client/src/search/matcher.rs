@@ -26,6 +26,8 @@ pub struct Matcher {
     starts: Vec<u32>,
     required: Parts,
     optional: Parts,
+    /// The required terms that are not the rest of a citation.
+    named: Parts,
     /// The terms before a "v.", if one was typed between two required terms.
     first_party: Option<Parts>,
     /// Citations and docket numbers, and among them those that name one case.
@@ -61,6 +63,7 @@ impl Matcher {
             starts,
             required,
             optional: set(typed.terms.iter().map(|term| term.is_optional)),
+            named: required & !phrases::cited_terms(typed),
             first_party: before_v.filter(|before| required & before != 0 && required & !before != 0),
             numbers: references(|one| one.kind != marker::YEAR),
             identifying: references(|one| one.identifies),
@@ -81,7 +84,7 @@ impl Matcher {
         let terms = had & self.required;
         if self.required == 0 {
             return had & self.numbers != 0;
-        } else if terms == self.required || had & self.identifying != 0 {
+        } else if terms == self.required || self.named != 0 && self.named & !had == 0 || had & self.identifying != 0 {
             return true;
         }
         // Half of the terms will do if each party has one: "Blaine Lafler v. Anthony Cooper".
@@ -137,9 +140,11 @@ impl Matcher {
             |due: &[(usize, Parts)], at: usize| if due[at % LOOKAHEAD].0 == at { due[at % LOOKAHEAD].1 } else { 0 };
         for (at, &word) in words.iter().enumerate().filter(|(_, word)| self.touches[**word as usize] != 0) {
             let (phrases, due_here) = (self.phrases[self.starts[word as usize] as usize..].iter(), due_at(&due, at));
-            for Phrase { rest, parts, grade, .. } in phrases.take_while(|phrase| phrase.first == word) {
+            for Phrase { rest, parts, grade, other_half, .. } in phrases.take_while(|phrase| phrase.first == word) {
                 let end = at + 1 + rest.len();
-                if words.get(at + 1..end).is_some_and(|next| next.iter().eq(rest)) {
+                if words.get(at + 1..end).is_some_and(|next| next.iter().eq(rest))
+                    && !other_half.as_ref().is_some_and(|other| other.is_contradicted_by(words))
+                {
                     by_grade[*grade as usize] |= parts;
                     in_order |= parts & (due_here | parts << 1);
                     due[end % LOOKAHEAD] = (end, due_at(&due, end) | parts << 1);

@@ -31,6 +31,7 @@ pub struct Phrase {
     pub rest: Vec<WordId>,
     pub parts: Parts,
     pub grade: Grade,
+    pub other_half: Option<OtherHalf>,
 }
 
 /// How well a phrase fits, best first.
@@ -44,33 +45,60 @@ pub enum Grade {
     Rough,
 }
 
+/// The other half of a citation such as `5 U.S. (1 Cranch) 137`, which a document must not contradict.
+pub struct OtherHalf {
+    reporter: WordId,
+    /// `None` if no document has them.
+    words: Option<Vec<WordId>>,
+}
+
+impl OtherHalf {
+    /// Whether the document has a citation in that reporter, and not this one.
+    pub fn is_contradicted_by(&self, document: &[WordId]) -> bool {
+        let has = |words: &Vec<_>| document.windows(words.len()).any(|run| run == words);
+        document.contains(&self.reporter) && !self.words.as_ref().is_some_and(has)
+    }
+}
+
 /// Every phrase of the vocabulary's words that satisfies a part of what was typed.
 pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabulary) -> Vec<Phrase> {
-    let mut phrases = Vec::new();
-    let mut add = |words: &mut dyn Iterator<Item = &str>, parts, grade| {
-        if let Some([first, rest @ ..]) = words.map(|word| vocabulary.id(word)).collect::<Option<Vec<_>>>().as_deref() {
-            phrases.push(Phrase { first: *first, rest: rest.into(), parts, grade });
-        }
+    let ids = |words: &mut dyn Iterator<Item = &str>| words.map(|word| vocabulary.id(word)).collect::<Option<Vec<_>>>();
+    let phrase = |words: &mut dyn Iterator<Item = &str>, parts, grade| {
+        let words = ids(words)?;
+        let (&first, rest) = words.split_first()?;
+        Some(Phrase { first, rest: rest.into(), parts, grade, other_half: None })
     };
+    let half = |words: &[&str], parts, other: &[&str]| {
+        let other_half =
+            vocabulary.id(other[1]).map(|reporter| OtherHalf { reporter, words: ids(&mut other.iter().copied()) });
+        Some(Phrase { other_half, ..phrase(&mut words.iter().copied(), parts, Grade::Exact)? })
+    };
+    let mut phrases = Vec::new();
     for (at, reference) in references.iter().enumerate() {
-        let part = 1 << (MAX_TERMS + at);
-        reference.spellings.iter().for_each(|words| add(&mut words.iter().map(String::as_str), part, Grade::Exact));
-        add(&mut [&*reference.kind].into_iter(), part << MAX_REFERENCES, Grade::Exact);
-    }
-    // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
-    for &(at, next) in interrupted {
-        if let Some(reference) = references.get(at)
-            && let [volume, kind, old_volume] = &reference.spellings[0][..]
+        let (part, mut spellings) = (1 << (MAX_TERMS + at), &reference.spellings[..]);
+        // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
+        if let Some(&(_, next)) = interrupted.iter().find(|(one, _)| *one == at)
+            && let [volume, kind, old_volume] = &spellings[0][..]
             && let Some((old_reporter, page, parts)) = rest_of_citation(terms, next)
         {
-            let parts = parts | 1 << (MAX_TERMS + at);
-            add(&mut [&**old_volume, &old_reporter].into_iter().chain(page), parts, Grade::Exact);
-            if let Some(page) = page {
-                add(&mut [&**volume, kind, page].into_iter(), parts, Grade::Exact);
-            }
+            let [new, old] = [[volume, kind], [old_volume, &old_reporter]]
+                .map(|start| start.map(String::as_str).into_iter().chain(page).collect::<Vec<_>>());
+            phrases.extend(half(&old, parts | part, &new));
+            phrases.extend(page.and_then(|_| half(&new, parts | part, &old)));
+            // The index reads it as "5 U.S. 1" too, if it is spelled so that it cannot be taken apart.
+            phrases.extend(half(&[volume, kind, old_volume], part, &old));
+            spellings = &spellings[1..];
         }
+        let exact = |words: &Vec<String>| phrase(&mut words.iter().map(String::as_str), part, Grade::Exact);
+        phrases.extend(spellings.iter().filter_map(exact));
+        phrases.extend(phrase(&mut [&*reference.kind].into_iter(), part << MAX_REFERENCES, Grade::Exact));
     }
-    for (first, Term { text, .. }) in terms.iter().enumerate() {
+    let mut add = |words: &mut dyn Iterator<Item = &str>, parts, grade| phrases.extend(phrase(words, parts, grade));
+    for (first, Term { text, page, .. }) in terms.iter().enumerate() {
+        if let Some(page) = page {
+            add(&mut [&**page, text].into_iter(), 1 << first, Grade::Exact);
+            continue;
+        }
         add(&mut [&**text].into_iter(), 1 << first, Grade::Exact);
         // One term may be two words: "walmart" for Wal-Mart. That "10209" means 10-209 is only a guess.
         for (left, right) in (1..text.len()).map(|middle| text.split_at(middle)) {
@@ -104,7 +132,7 @@ pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabul
             }
         }
     }
-    for (at, term) in terms.iter().enumerate().filter(|(_, term)| !term.is_optional) {
+    for (at, term) in terms.iter().enumerate().filter(|(_, term)| !term.is_optional && term.page.is_none()) {
         let (slips, letters) = (typos::allowed(&term.text), words::letters(&term.text));
         // A lone letter begins too many words, unless the rest of it is still being typed.
         if letters == 0 || term.text.len() == 1 && at + 1 < terms.len() {
@@ -116,11 +144,18 @@ pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabul
                 && has != 0
                 && let Some(grade) = loose_grade(term, vocabulary.word(word), slips)
             {
-                phrases.push(Phrase { first: word, rest: Vec::new(), parts: 1 << at, grade });
+                phrases.push(Phrase { first: word, rest: Vec::new(), parts: 1 << at, grade, other_half: None });
             }
         }
     }
     phrases
+}
+
+/// The terms that are the rest of a citation: "Cranch" and "137", or a page's letter.
+pub fn cited_terms(Typed { terms, interrupted, .. }: &Typed) -> Parts {
+    let rests = interrupted.iter().filter_map(|&(_, next)| rest_of_citation(terms, next));
+    let letters = terms.iter().enumerate().map(|(at, term)| Parts::from(term.page.is_some()) << at).sum();
+    rests.filter(|(_, page, _)| page.is_some()).fold(letters, |all, (_, _, parts)| all | parts)
 }
 
 /// Reads the terms from `first` on as a reporter's marker and a page. The parts are those, and the pin pages after them.

@@ -34,6 +34,8 @@ pub struct Term {
     pub is_shortened: bool,
     /// A document without it is still found.
     pub is_optional: bool,
+    /// The citation's page that it is the letter of, as in `1201(A)` and `110001-U`.
+    pub page: Option<String>,
 }
 
 /// A citation, a docket number or a year. It is never matched loosely, since the next number is another case.
@@ -73,11 +75,18 @@ impl Typed {
     }
 
     fn add(&mut self, mut rest: &[Token], is_remark: bool) {
-        let (mut follows_citation, mut follows_no) = (false, false);
+        let (mut follows_citation, mut follows_no, mut lettered_page) = (false, false, None);
         while let [Token { word, gap }, ..] = rest {
+            let page = lettered_page.take();
             let length = if let Some((length, citation)) = citation(rest) {
                 if citation.identifies && rest[length - 2].gap.contains('(') {
                     self.interrupted.push((self.references.len(), self.terms.len()));
+                }
+                if let [page, letter, ..] = &rest[length - 1..]
+                    && citation.identifies
+                    && (page.gap == "-" || page.gap.trim() == "(" && letter.gap.starts_with(')'))
+                {
+                    lettered_page = Some(page.word.clone());
                 }
                 self.references.push(citation);
                 follows_citation = true;
@@ -92,7 +101,8 @@ impl Typed {
                 // Initials in a row are one term: "U. S." is "us".
                 let initials = rest.iter().take_while(|token| is_initial(&token.word)).count();
                 let (text, is_shortened) = (joined(&rest[..initials.max(1)]), initials == 0 && gap.starts_with('.'));
-                self.terms.push(Term { text, is_shortened, is_optional: is_remark });
+                let page = page.filter(|_| initials == 1);
+                self.terms.push(Term { text, is_shortened, is_optional: is_remark, page });
                 follows_citation = false;
                 initials.max(1)
             };

@@ -1,6 +1,6 @@
 /** Judges a document by its word numbers: whether it is listed, whether as a near miss, and at what cost. */
 
-import { Grade, type Phrase, countBits, phrasesOf } from "./phrases.ts";
+import { Grade, type Phrase, citedTerms, contradicts, countBits, phrasesOf } from "./phrases.ts";
 import type { Postings } from "./postings.ts";
 import { MAX_REFERENCES, MAX_TERMS, type Reference, type Typed } from "./typed.ts";
 import { type Vocabulary, marker } from "./words.ts";
@@ -33,6 +33,8 @@ export class Matcher {
   #starts: Int32Array;
   #required: number;
   #optional: number;
+  /** The required terms that are not the rest of a citation. */
+  #named: number;
   /** The terms before a "v.", if one was typed between two required terms. */
   #firstParty = 0;
   /** Citations and docket numbers, and among them those that name one case. */
@@ -52,6 +54,7 @@ export class Matcher {
     const references = (isIn: (one: Reference) => boolean) => set(typed.references, isIn) << MAX_TERMS;
     this.#required = set(typed.terms, (term) => !term.isOptional);
     this.#optional = set(typed.terms, (term) => term.isOptional);
+    this.#named = this.#required & ~citedTerms(typed);
     this.#numbers = references(({ kind }) => kind !== marker.YEAR);
     this.#identifying = references(({ identifies }) => identifies);
     this.#year = references(({ kind }) => kind === marker.YEAR);
@@ -106,6 +109,7 @@ export class Matcher {
     const terms = had & this.#required;
     if (this.#required === 0) return (had & this.#numbers) !== 0;
     if (terms === this.#required || (had & this.#identifying) !== 0) return true;
+    if (this.#named !== 0 && (this.#named & ~had) === 0) return true;
     if (!isLenient || terms === 0) return false;
     // Half of the terms will do if each party has one: "Blaine Lafler v. Anthony Cooper".
     const lead = 2 * countBits(terms) - countBits(this.#required);
@@ -157,11 +161,12 @@ export class Matcher {
       if (starts[word] === 0) continue;
       const dueHere = this.#dueAt(at);
       for (let next = starts[word] - 1; next < phrases.length && phrases[next].first === word; next++) {
-        const { rest, parts, grade } = phrases[next];
+        const { rest, parts, grade, otherHalf } = phrases[next];
         const after = at + 1 + rest.length;
         let same = 0;
         while (same < rest.length && words[at + 1 + same] === rest[same]) same++;
         if (after > end || same < rest.length) continue;
+        if (otherHalf && contradicts(words.subarray(start, end), otherHalf)) continue;
         this.#byGrade[grade] |= parts;
         inOrder |= parts & (dueHere | (parts << 1));
         this.#dueTerms[after % LOOKAHEAD] = this.#dueAt(after) | (parts << 1);

@@ -28,28 +28,42 @@ export interface Phrase {
   /** One bit for each term, then one for each reference, then one for each reference's kind. */
   parts: number;
   grade: number;
+  /** The other half of a citation such as `5 U.S. (1 Cranch) 137`, which a document must not contradict. */
+  otherHalf?: number[];
+}
+
+/** Whether the document has a citation in the reporter of `half`, and not that one. */
+export function contradicts(document: Int32Array, half: number[]): boolean {
+  return document.includes(half[1]) && !document.some((_, at) => half.every((word, i) => document[at + i] === word));
 }
 
 export function phrasesOf({ terms, references, interrupted }: Typed, vocabulary: Vocabulary): Phrase[] {
   const phrases: Phrase[] = [];
-  const add = (words: string[], parts: number, grade: number) => {
-    const ids = words.map((word) => vocabulary.id(word));
-    if (!ids.includes(-1)) phrases.push({ first: ids[0], rest: ids.slice(1), parts, grade });
+  const idsOf = (words: string[]) => words.map((word) => vocabulary.id(word));
+  const add = (words: string[], parts: number, grade: number, other?: string[]) => {
+    const ids = idsOf(words);
+    if (ids.includes(-1)) return;
+    phrases.push({ first: ids[0], rest: ids.slice(1), parts, grade, otherHalf: other && idsOf(other) });
   };
   references.forEach(({ spellings, kind }, at) => {
     const part = 1 << (MAX_TERMS + at);
-    for (const words of spellings) add(words, part, Grade.exact);
+    // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
+    const next = interrupted.find(([one]) => one === at)?.[1];
+    const rest = next !== undefined && restOfCitation(terms, next);
+    if (rest) {
+      const [volume, , oldVolume] = spellings[0];
+      const modern = [volume, kind, ...rest.page];
+      const old = [oldVolume, rest.reporter, ...rest.page];
+      add(old, rest.parts | part, Grade.exact, modern);
+      if (rest.page.length > 0) add(modern, rest.parts | part, Grade.exact, old);
+      // The index reads it as "5 U.S. 1" too, if it is spelled so that it cannot be taken apart.
+      add(spellings[0], part, Grade.exact, old);
+    }
+    for (const words of spellings.slice(rest ? 1 : 0)) add(words, part, Grade.exact);
     add([kind], part << MAX_REFERENCES, Grade.exact);
   });
-  // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
-  for (const [at, next] of interrupted) {
-    const rest = at < references.length && restOfCitation(terms, next);
-    if (!rest) continue;
-    const [[volume, kind, oldVolume], parts] = [references[at].spellings[0], rest.parts | (1 << (MAX_TERMS + at))];
-    add([oldVolume, rest.reporter, ...rest.page], parts, Grade.exact);
-    if (rest.page.length > 0) add([volume, kind, ...rest.page], parts, Grade.exact);
-  }
-  terms.forEach(({ text }, first) => {
+  terms.forEach(({ text, page }, first) => {
+    if (page) return add([page, text], 1 << first, Grade.exact);
     add([text], 1 << first, Grade.exact);
     // One term may be two words: "walmart" for Wal-Mart. That "10209" means 10-209 is only a guess.
     for (let middle = 1; middle < text.length; middle++) {
@@ -76,7 +90,7 @@ export function phrasesOf({ terms, references, interrupted }: Typed, vocabulary:
   terms.forEach((term, at) => {
     const [slips, typed] = [allowedSlips(term.text), letters(term.text)];
     // A lone letter begins too many words, unless the rest of it is still being typed.
-    if (term.isOptional || typed === 0 || (term.text.length === 1 && at + 1 < terms.length)) return;
+    if (term.isOptional || term.page || typed === 0 || (term.text.length === 1 && at + 1 < terms.length)) return;
     const { size, letters: all } = vocabulary.data;
     for (let first = 0; first < size; first++) {
       // Each letter that the word lacks takes a slip, which rules out most words at once.
@@ -122,6 +136,13 @@ export function countBits(bits: number): number {
   let count = 0;
   for (; bits !== 0; bits &= bits - 1) count++;
   return count;
+}
+
+/** The terms that are the rest of a citation: "Cranch" and "137", or a page's letter. */
+export function citedTerms({ terms, interrupted }: Typed): number {
+  const rests = interrupted.map(([, next]) => restOfCitation(terms, next));
+  const letters = terms.reduce((all, { page }, at) => all | (page ? 1 << at : 0), 0);
+  return rests.reduce((all, rest) => all | (rest?.page.length ? rest.parts : 0), letters);
 }
 
 /** Reads the terms from `first` on as a reporter's marker and a page. The parts are those, and the pin pages after them. */

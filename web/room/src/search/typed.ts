@@ -35,6 +35,8 @@ export interface Term {
   isShortened: boolean;
   /** A document without it is still found. */
   isOptional: boolean;
+  /** The citation's page that it is the letter of, as in `1201(A)` and `110001-U`. */
+  page?: string;
 }
 
 /** A citation, a docket number or a year. It is never matched loosely, since the next number is another case. */
@@ -68,14 +70,20 @@ export function understand(whole: string): Typed {
 
 function add({ terms, references, interrupted }: Typed, rest: Token[], isRemark: boolean) {
   let [followsCitation, followsNo] = [false, false];
+  let letteredPage: string | undefined;
   while (rest.length > 0) {
     const { word, gap } = rest[0];
     let length = 1;
+    const pageBefore = letteredPage;
+    letteredPage = undefined;
     let found = citation(rest);
     if (found) {
       if (found.reference.identifies && rest[found.length - 2].gap.includes("(")) {
         interrupted.push([references.length, terms.length]);
       }
+      const [page, letter] = [rest[found.length - 1], rest[found.length]];
+      const isJoined = page.gap === "-" || (page.gap.trim() === "(" && letter?.gap.startsWith(")"));
+      if (found.reference.identifies && isJoined) letteredPage = page.word;
       followsCitation = true;
     } else if (followsCitation && ((isNumber(word) && !isYear(word)) || ["at", "n", "nn"].includes(word))) {
       // The page that a citation points at, as in "566 U.S. 156, 162-63", is of no use here.
@@ -84,7 +92,8 @@ function add({ terms, references, interrupted }: Typed, rest: Token[], isRemark:
       const initials = leading(rest, (token) => isInitial(token.word));
       length = Math.max(initials, 1);
       const isShortened = initials === 0 && gap.startsWith(".");
-      terms.push({ text: wordsOf(rest.slice(0, length)).join(""), isShortened, isOptional: isRemark });
+      const page = initials === 1 ? pageBefore : undefined;
+      terms.push({ text: wordsOf(rest.slice(0, length)).join(""), isShortened, isOptional: isRemark, page });
       followsCitation = false;
     }
     if (found) references.push(found.reference);
