@@ -204,9 +204,9 @@ fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
 }
 
 /// If whoever reads has seen enough, the command goes on, since its warnings and its exit code are still due.
-fn print<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
+pub fn print(mut lines: impl Iterator<Item = impl std::fmt::Display>) -> Result<()> {
     let mut out = BufWriter::new(std::io::stdout().lock());
-    match names.try_for_each(|name| writeln!(out, "{name}")).and_then(|()| out.flush()) {
+    match lines.try_for_each(|line| writeln!(out, "{line}")).and_then(|()| out.flush()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => Ok(written?),
     }

@@ -1,9 +1,9 @@
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use lanternfold_operations::doctor::{Finding, Severity, examine_library, examine_node};
 
+use crate::browse::print;
 use crate::exit::Outage;
 use crate::session::{Session, online};
 use crate::status::slack;
@@ -25,19 +25,19 @@ impl Doctor {
             Some(dir) => online(examine_node(dir))??,
             None => online(examine_library(&session.reader(true)?))??,
         };
-        let mut out = std::io::stdout().lock();
+        let mut lines = Vec::new();
         if self.json {
-            writeln!(out, "{}", serde_json::json!({ "spare_failures": status.spare_failures, "findings": findings }))?;
+            lines
+                .push(serde_json::json!({ "spare_failures": status.spare_failures, "findings": findings }).to_string());
         } else {
-            findings.iter().try_for_each(|finding| writeln!(out, "{}", in_words(finding, NODES_SHOWN)))?;
+            lines.extend(findings.iter().map(|finding| in_words(finding, NODES_SHOWN)));
             if findings.is_empty() {
-                writeln!(
-                    out,
-                    "Nothing is wrong with reach, clocks, disks, certificates, the sign-in provider, versions or congestion control."
-                )?;
+                let sound = "Nothing is wrong with reach, clocks, disks, certificates, the sign-in provider, versions or congestion control.";
+                lines.push(sound.into());
             }
-            writeln!(out, "{} is at snapshot {}. {}", status.name, status.snapshot, slack(&status))?;
+            lines.push(format!("{} is at snapshot {}. {}", status.name, status.snapshot, slack(&status)));
         }
+        print(lines.iter())?;
         let outages = findings.iter().filter(|finding| finding.severity == Severity::Outage);
         let outages: Vec<_> = outages.map(|finding| finding.trouble.as_str()).collect();
         ensure!(outages.is_empty(), Outage(outages.join(" ")));

@@ -1,7 +1,6 @@
 //! An admin's commands: `log`, `restore` and `purge`. docs/undoing.md is their guide.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -13,6 +12,7 @@ use lanternfold_protocol::trust::{Cell, unix_seconds};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use crate::browse::print;
 use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::bar;
@@ -77,11 +77,8 @@ impl Log {
 
         let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
         let chosen = log.by(is_chosen, self.since.unwrap_or(Since::Entry(0)));
-        let mut out = BufWriter::new(std::io::stdout().lock());
-        for one in chosen.filter(|one| name.as_ref().is_none_or(|name| one.write.name == *name)) {
-            writeln!(out, "{}", if self.json { as_json(one) } else { as_line(one) })?;
-        }
-        out.flush()?;
+        let chosen = chosen.filter(|one| name.as_ref().is_none_or(|name| one.write.name == *name));
+        print(chosen.map(|one| if self.json { as_json(one) } else { as_line(one) }))?;
 
         let (LogEnd { entries, hash }, keeping) = (log.end(), client.members().roster.keeping);
         match log.gap {

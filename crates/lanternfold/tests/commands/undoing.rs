@@ -75,6 +75,12 @@ fn a_deletion_and_a_replacement_are_logged_and_undone_after_a_restart() {
     let age = humantime::parse_rfc3339(fields[3][1]).unwrap().elapsed().unwrap();
     assert!(age < Duration::from_secs(600) && fields[3][2].contains("writer"), "{lines:?}");
 
+    // Whether the log is whole is said last, and also to one who stops reading early.
+    let (_, unread) = std::io::pipe().unwrap();
+    let admin = user.library("admin.toml");
+    let said = user.command(&["log"]).arg("--profile").arg(admin).stdout(unread).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("Verified the whole log"));
+
     user.run(&["log"]).fails(6, &["admin"]);
     user.run(&["restore", "brief"]).fails(6, &["admin"]);
     user.run(&["restore", "brief", "--before", "3"]).fails(6, &["admin"]);

@@ -158,6 +158,9 @@ fn the_slack_runs_out_and_the_outage_names_the_operators() {
                 &format!("server 6 ({operator}, "),
             ],
         );
+        // Whoever reads the report may stop early, as `head` does.
+        let (_, unread) = std::io::pipe().unwrap();
+        assert_eq!(scene.command(command).stdout(unread).output().unwrap().status.code(), Some(4), "{command:?}");
     }
 }
 
