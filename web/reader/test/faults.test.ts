@@ -139,6 +139,19 @@ test("a reader finds the one relay of three that is alive, and then asks it firs
   assert.equal(relays[1].count("Retrieve"), 4);
 });
 
+test("a read goes on although each relay is restarted just when it is asked", async () => {
+  const { reader, relays } = await library.reader();
+  await reads(reader);
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => ((relay.conduct = {}), it.response.destroy()) };
+  await reads(reader);
+
+  const asked = () => relays.reduce((sum, relay) => sum + relay.count("Retrieve"), 0);
+  const before = asked();
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => it.response.destroy() };
+  await assert.rejects(reader.get("ruling"));
+  assert.ok(asked() - before <= 2 * relays.length, "each gets only one more try");
+});
+
 test("a retrieval that a proxy holds back until it is complete is not given up", async () => {
   const { reader, relays } = await library.reader();
   await reads(reader);

@@ -7,6 +7,7 @@
  * - A relay that pinned too late once, and is needed after all, is given time for its next pin. It may only be far away.
  * - A relay that finds enough servers, where another did not, is tried at once. No number of accusers ends its attempt.
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
+ * - If the link to every relay has failed, each gets one more try. They may have been restarted in turn.
  */
 
 import { ATTEMPT_LATE_MS, MOST_RELAYS, RELAY_SILENCE_MS, USUAL_CALL_MS } from "../limits.ts";
@@ -16,6 +17,8 @@ import { type Relays } from "./relays.ts";
 import { now } from "./waiting.ts";
 
 const MOST_BUSY_RELAYS = 2;
+
+const isLinkFailure = ({ kind }: Reason) => kind === "broken" || kind === "unreachable";
 
 /** An attempt is `overtaken` if another pinned first and carries on. Its relay may then be tried again. */
 export type Phase = "pinning" | "downloading" | "working" | "overtaken" | "refused" | "done";
@@ -110,7 +113,9 @@ export class Attempts {
     if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
     // No relay will pin, and they may no longer be on the roster.
     if (!this.knowsRoster && running.every((attempt) => attempt.isLate(ATTEMPT_LATE_MS))) return "check-roster";
-    return running.length > 0 ? "wait" : { giveUp: this.reason() };
+    if (running.length > 0) return "wait";
+    const once = attempts.find((one) => attempts.every((other) => other === one || other.relay !== one.relay));
+    return once && this.#haveAllLinksFailed() ? { try: once.relay } : { giveUp: this.reason() };
   }
 
   /** Whether an attempt that has just pinned by `relay` should leave the rest to another. */
@@ -125,14 +130,20 @@ export class Attempts {
     if (outage) return outage;
     const full = refusals.find(({ kind }) => kind === "busy" || kind === "throttled");
     if (full) return full;
-    if (this.attempts.some(({ isRunning }) => isRunning)) return { kind: "timed-out" };
+    const isRetry = ({ relay, hasPinned }: Progress) =>
+      !hasPinned && this.attempts.some((other) => other.relay === relay && other.refusal);
+    if (this.attempts.some((attempt) => attempt.isRunning && !isRetry(attempt))) return { kind: "timed-out" };
     if (refusals.length === 0) return { kind: "unavailable", why: "the library has no relay that a page can reach" };
     // Relays that could not be reached say nothing. Of the others' words, the most common counts.
-    const words = refusals.filter(({ kind }) => kind !== "broken" && kind !== "unreachable");
+    const words = refusals.filter((refusal) => !isLinkFailure(refusal));
     // A sign-in has not run out if as many relays took it. The others' clocks are ahead.
     const votes = ({ kind }: Reason) =>
       words.filter((word) => word.kind === kind).length - (kind === "signed-out" ? 0.5 : 0);
     return words.toSorted((a, b) => votes(b) - votes(a))[0] ?? { kind: "unreachable" };
+  }
+
+  #haveAllLinksFailed(): boolean {
+    return this.#refusals().length > 1 && this.#refusals().every(isLinkFailure);
   }
 
   #wasOvertaken(relay: Front): boolean {
