@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternfold_client::Options;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Head, Manifest, Stripe};
-use lanternfold_protocol::messages::{Publish, Stage, State, Status};
+use lanternfold_protocol::messages::{Publish, Request, Stage, State, Status};
 use lanternfold_protocol::trust::{Digest, Role};
 use lanternfold_server::store::File;
 use tokio::time::sleep;
@@ -246,4 +246,47 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
         }
         assert_readable(load).await;
     });
+}
+
+/// One server has a head `late` before the others. A device lists meanwhile, and then another reads without that server.
+fn list_and_then_read_while_a_head_spreads(late: Duration) {
+    tell(3, small(), async |load| {
+        let (library, name) = (&load.library, lanternfold_protocol::catalog::Name::new("new").unwrap());
+        let servers = &library.cells()[0];
+        inject(library, &servers[0], MachineFault::CutFrom(&[Role::Server]));
+        for server in &servers[1..] {
+            server.misbehave(move |honest, request| async move {
+                match request {
+                    Request::Publish(_) => sleep(late).await,
+                    Request::Attest(_) => sleep(SECOND / 10).await,
+                    _ => {}
+                }
+                honest.handle(request).await
+            });
+        }
+        let (writer, before) = (load.person(Role::Writer).client, status(&servers[0]).head);
+        let list_and_read = async {
+            while status(&servers[0]).head == before {
+                sleep(SECOND / 100).await;
+            }
+            let lister = load.person(Role::Reader).client;
+            let listed = lister.refresh_listing().await.expect("a listing is not refused");
+            assert!(listed > before.unwrap().number());
+            inject(library, &servers[0], MachineFault::Pause);
+            let read = load.person(Role::Reader).client.get(&name).await.unwrap();
+            assert!(read.bytes.is_some(), "a read lacks what was listed before it");
+        };
+        _ = tokio::join!(biased; list_and_read, writer.put(name.clone(), vec![7]));
+    });
+}
+
+#[test]
+fn a_read_has_what_another_device_has_listed_where_writes_do_not_settle() {
+    list_and_then_read_while_a_head_spreads(SECOND);
+}
+
+#[test]
+#[should_panic(expected = "a read lacks what was listed before it")]
+fn known_bug_761_a_read_has_what_was_listed_however_slowly_its_head_spreads() {
+    list_and_then_read_while_a_head_spreads(3 * SECOND);
 }

@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { Pin } from "../src/protocol/messages.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
@@ -54,3 +55,23 @@ for (const who of ["this reader", "the command", "the command without a relay"])
     await list();
   });
 }
+
+test("where writes do not settle, a refresh pins again if one server alone has shown its head", async (t) => {
+  const library = await Library.start(["--relays", "1", "--settling-ms", "0"]);
+  t.after(() => library.closeReaders().then(() => library.stop()));
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 60_000 });
+  const before = await reader.refresh();
+  // The servers sign one nonce before a write and after it.
+  relays[0].conduct.Pin = async (exchange) => {
+    relays[0].conduct.Pin = (again) => again.refuse({ kind: "busy" });
+    exchange.hold();
+    const old = await exchange.honest(Pin);
+    await library.put("new", noise(10));
+    const ahead = (await exchange.honest(Pin)).attestations.find(({ head }) => head.id.number > before)!;
+    const behind = old.attestations.filter(({ share }) => share !== ahead.share);
+    exchange.reply(Pin, { ...old, attestations: [ahead, ...behind] });
+  };
+  const pins = relays[0].count("Pin");
+  assert.ok((await reader.refresh()) > before, "and it goes on if that pin fails");
+  assert.ok(relays[0].count("Pin") > pins + 1);
+});
