@@ -9,7 +9,7 @@ The write was not yet acknowledged, so the four promises held. But the tenant's 
 
 **The fix.** At `settling_ms = 0` a refresh pins until 20 of a pin's 21 servers have its head or a later one. No pin of 21 among 40 can miss those. It waits for at most 1.5 s, and half of the time that it has left.
 
-**Tests.** `a_read_has_what_another_device_has_listed_where_writes_do_not_settle`, and the last of [`unspread-head.test.ts`](../web/reader/test/unspread-head.test.ts). Both failed without the fix.
+**Tests.** `a_read_has_what_another_device_has_listed_where_writes_do_not_settle`, and the last of [`unspread-head.test.ts`](../web/reader/test/unspread-head.test.ts). Both failed without the fix. In the first case readers then differed over none of 15 writes.
 
 **Cost.** Only at `settling_ms = 0`: more pins while a head spreads. While two or more servers answer pins but cannot take the newest head, as with full disks, each refresh can take 1.5 s longer.
 

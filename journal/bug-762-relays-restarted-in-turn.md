@@ -8,6 +8,6 @@
 
 **The fix.** If there are several relays and the link to each has failed, each gets one more try within the deadline, with fresh queries. Any other refusal ends the operation as before. None of this depends on the name.
 
-**Test.** "a read goes on although each relay is restarted just when it is asked", in [`faults.test.ts`](../web/reader/test/faults.test.ts), failed without the fix.
+**Test.** "a read goes on although each relay is restarted just when it is asked", in [`faults.test.ts`](../web/reader/test/faults.test.ts), failed without the fix. In the first case no read then failed in 10 rounds.
 
 **Cost.** With every relay gone, each is asked twice. If they are silent, the refusal can come at the deadline, where it came after about 2 s.
