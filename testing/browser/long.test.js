@@ -67,3 +67,49 @@ test("an upload that has taken the name of a long PDF's text since the list was 
   assert.equal(await retrievalsDuring(async () => (await open(page, "marsh"), sees(page, ".notice", "no text of its own"))), 1);
   assert.deepEqual(await texts(page, ".sheet"), []);
 });
+
+/** Replaces a long PDF. As the page begins to parse it for the `nth` time, the timer that it has just set fires `times` times. */
+async function replaceWhileTimePasses(name, nth, times) {
+  await library.put(name, lengthened(rulingPdf("Abbot v. Earlier", "22-12")));
+  const [page, file] = [await enter(library.page("writer")), join(library.dir, name)];
+  writeFileSync(file, lengthened(rulingPdf("Baker v. Later", "22-13")));
+  await settled(page);
+  await click(page, "Add or delete");
+  await (await page.$("#files")).uploadFile(file);
+  await sees(page, "#writes li", "this name is taken");
+  await page.evaluate((nth, times) => {
+    let timer;
+    for (const set of ["setTimeout", "setInterval"]) {
+      const real = window[set];
+      window[set] = (action, ms) => real((timer = action), ms);
+    }
+    window.Worker = class extends Worker {
+      constructor(...given) {
+        super(...given);
+        if (--nth === 0) for (let count = 0; count < times; count++) queueMicrotask(timer);
+      }
+    };
+  }, nth, times);
+  await click(page, "Replace it");
+  await sees(page, "#writes li", /Acknowledged|Not stored: (?!this name)/);
+  const { documents } = JSON.parse(await library.command("search", name, "--json"));
+  const text = await library.command("get", `${name}.txt`).catch(() => "no text");
+  return { row: `${await texts(page, "#writes li")}`, title: documents.find((found) => found.name === name).title, text: `${text}` };
+}
+
+for (const [part, nth] of [["heading", 1], ["text", 2]]) {
+  // However long a tab was suspended, each timer fires once when it resumes.
+  test(`a tab that is suspended while it reads a PDF's ${part} stores the PDF with its title and text`, async () => {
+    const { row, title, text } = await replaceWhileTimePasses(`paused-${part}.pdf`, nth, 1);
+    assert.match(row, /Replaced\. Acknowledged/);
+    assert.match(title, /Baker v\. Later/i);
+    assert.match(text, /Baker v\. Later/);
+  });
+
+  test(`a PDF whose ${part} is not read in time is not stored`, async () => {
+    const { row, title, text } = await replaceWhileTimePasses(`slow-${part}.pdf`, nth, 120);
+    assert.match(row, /Not stored: the browser took too long/);
+    assert.match(title, /Abbot v\. Earlier/i);
+    assert.match(text, /Abbot v\. Earlier/);
+  });
+}
