@@ -46,3 +46,34 @@ test("a device keeps a lost head that a revocation has not made void", async (t)
     await assert.rejects((await device()).get("lost"), { kind }, when);
   }
 });
+
+test("a reader that is open does not go back behind what another on its store has read since a revocation", async (t) => {
+  const library = await Library.start(["--relays", "1", "--librarians", "2"]);
+  t.after(() => library.stop());
+  const [backup, state, tenant] = ["backup", "device", "tenant"].map((name) => join(library.dir, name));
+  const device = async () => (await library.reader("writer", { state, deadlineMs: 60_000 })).reader;
+  await library.put("ruling", noise(10));
+  await library.pause();
+  cpSync(library.home, backup, { recursive: true });
+  assert.ok(await library.resume());
+  const idle = await device();
+  await idle.get("ruling");
+
+  const { config } = await loadProfile(join(library.home, "reader.toml"));
+  const { librarians } = await openRoster(fromHex(config.library), decode(Signed, fromBase64(config.roster)));
+  cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
+  for (const file of ["roster", "published/roster-1"]) {
+    cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
+  }
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(librarians[1].key)]);
+  await library.put("ruling", noise(10));
+  const { snapshot } = await (await device()).get("ruling");
+
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(backup, library.home, { recursive: true });
+  assert.ok(await library.resume());
+  // This one shows that the library is up again.
+  assert.ok((await (await library.reader("reader", { deadlineMs: 60_000 })).reader.get("ruling")).snapshot < snapshot);
+  await assert.rejects(idle.get("ruling"), { kind: /verification|unavailable|deadline|overload/ });
+});

@@ -41,6 +41,8 @@ export class Membership {
   /** The relays of the configuration's roster, and when they were last asked for a newer one. */
   #given: Front[] = [];
   #givenAsked?: { at: number; done: Promise<unknown> };
+  /** The stored roster as it was when it was last looked at. */
+  #stored?: Bytes;
   #identity?: Identity;
   #passes = new Map<string, { madeAt: number; pass: Promise<Bytes> }>();
 
@@ -79,6 +81,18 @@ export class Membership {
       if (newer) await this.#offer(newer);
     };
     await unlessRefused(scoped(outer, patience, learn));
+  }
+
+  /** Takes a newer roster that another tab has stored. After a revocation, that tab keeps its heads in another place. */
+  async learnFromStore() {
+    try {
+      const stored = await this.#store.held("roster");
+      if (!stored || (this.#stored && equal(stored, this.#stored))) return;
+      await this.#offer(decode(Signed, stored));
+      this.#stored = stored;
+    } catch {
+      // It is damaged or a thief's. A store that fails does so again when the head is raised, which reports it.
+    }
   }
 
   /**
