@@ -22,6 +22,22 @@ fn names(page: &Page) -> Vec<String> {
 
 /// `cases.json` is for every implementation of `docs/search.md`.
 #[test]
+fn paging_through_near_misses_goes_on_when_a_full_match_is_added() {
+    let mut library: BTreeMap<_, _> = (1..=6).map(|at| (format!("filing-{at}"), "Reyes Alder".to_owned())).collect();
+    let filings: Vec<_> = library.keys().cloned().collect();
+    let mut query = SearchRequest { text: "reyes alder eviction".into(), limit: 2, ..SearchRequest::default() };
+    let mut paged = Vec::new();
+    loop {
+        let page = NameSearch::new(titled(&library)).search(&query);
+        paged.extend(names(&page));
+        let Some(next) = page.next else { break };
+        query.after = Some(next.to_string().parse().unwrap());
+        library.insert("full".into(), "Reyes Alder eviction".into());
+    }
+    assert_eq!(paged, filings);
+}
+
+#[test]
 fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     #[derive(Deserialize)]
     struct Cases {
