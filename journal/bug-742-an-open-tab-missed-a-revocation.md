@@ -10,4 +10,4 @@
 
 **Test.** The last of [`revoked-after-rollback.test.ts`](../web/reader/test/revoked-after-rollback.test.ts) failed without the fix. In the tester's case the tab and the Node reader now refuse.
 
-**Cost.** One read of the store while each pin is under way. We did not time it. No format or message changes.
+**Cost.** One read of the store while each pin is under way. We did not time it. In a browser it is committed at once, so as not to add to [bug 744](bug-744-a-frozen-tab-holds-the-store.md). No format or message changes.

@@ -29,7 +29,11 @@ export class IndexedDbStore implements Store {
   }
 
   async held(name: string): Promise<Bytes | undefined> {
-    return (await (await this.#database()).get("newest", name))?.bytes;
+    const transaction = (await this.#database()).transaction("newest");
+    const reading = Promise.all([transaction.store.get(name), transaction.done]);
+    // Or a tab that is frozen now would hold up the heads of the others.
+    transaction.commit();
+    return (await reading)[0]?.bytes;
   }
 
   async get(key: string): Promise<Bytes | undefined> {
