@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, lists, open, sees, settled, texts, until } from "./support/browser.js";
+import { assertAccessible, click, isFirefox, lists, open, sees, settled, texts, until } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -38,6 +38,28 @@ test("two tabs that start together both read, and each sees what was written sin
     await click(page, "Library");
     await reads(page, "newer", "This is newer.txt.");
   }
+});
+
+// Only Chromium lets a test into a worker.
+test("known bug 744: a tab reads while another is frozen as it stores a head", { todo: "bug 744", skip: isFirefox }, async () => {
+  const [frozen, other] = [await enter(), await enter()];
+  for (const page of [frozen, other]) await reads(page, "reyes", "We reverse");
+  // A transaction that reads before it writes then stays open, as it would if its worker never ran again.
+  const stall = () => {
+    const { get } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.get = function (key) {
+      const again = () => (get.call(this, key).onsuccess = again);
+      if (this.transaction.mode === "readwrite") again();
+      return get.call(this, key);
+    };
+  };
+  await Promise.all(frozen.workers().map((worker) => worker.evaluate(stall)));
+  for (const page of [frozen, other]) {
+    await page.bringToFront();
+    await open(page, "lindqvist");
+    await sees(page, "#sheets, .notice", /So ordered|cannot answer/);
+  }
+  assert.match(`${await texts(other, "#sheets, .notice")}`, /So ordered/);
 });
 
 test("a page whose storage is evicted goes on reading, and so does its next visit", async () => {
