@@ -26,7 +26,7 @@ The command now first offers the servers the draft. None takes that, so it canno
 
 **The sixth fix.** A tester of the fourth, in a review made within the project, apart from the code, added a replica while the servers' disks were full. Relays took the roster and servers could not, so every read through a relay was refused.
 A server that is offered such a draft now stores its own roster again, and says so if it cannot. It then does not count among the 21. `a_server_that_could_not_store_a_new_cells_roster_…` was seen to fail without that.
-Disks that fill just after that check, or too few servers with room once others go down, still stop those reads until there is room: see [bug 706](bug-706-full-disks-hold-up-a-revocation.md).
+[Bug 790](bug-790-room-for-the-wrong-roster.md) made that check stricter. Disks that fill just after it still stop those reads until there is room: see [bug 706](bug-706-full-disks-hold-up-a-revocation.md).
 
 **What is left.** Until a librarian or a relay that the old roster lists is in reach with a newer one, the cell answers from its copies. Its disks and messages are those of a library that never had a replica
 and has had a power cut, and that one must answer. It could wait for a librarian, but then no library could be read after a power cut until one was back, and that one may be from the same backup.

@@ -291,9 +291,11 @@ fn is_at(status: &Status, id: SnapshotId) -> bool {
 }
 
 /// A cell in which too few know that the tenant is adding another would answer nobody until it had reached that one.
+/// The others may never store the roster, so these must make a pin even when some of them go down.
 fn check_forewarned(old: &Roster, new: &Roster, is_warned: impl Fn(&PublicKey) -> bool) -> Result<()> {
+    let needed = (new.scheme.pin_quorum() + new.scheme.silent).min(new.scheme.write_quorum());
     for Cell { id, servers, .. } in new.cells.iter().filter(|cell| cell_of(old, cell.id).is_some()) {
-        let (warned, needed) = (servers.iter().filter(|node| is_warned(&node.key)).count(), new.scheme.pin_quorum());
+        let warned = servers.iter().filter(|node| is_warned(&node.key)).count();
         let why = format!(
             "nothing was published: only {warned} servers of cell {id} could be told that a cell is being added, and \
              {needed} must be; run `lanternfold tenant publish` when more are up, with room on their disks"

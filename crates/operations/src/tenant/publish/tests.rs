@@ -801,7 +801,7 @@ async fn no_server_gets_a_roster_that_adds_a_cell_before_all_are_spared_the_wait
 
 #[tokio::test(start_paused = true)]
 async fn no_cell_is_added_unless_enough_servers_to_make_a_pin_are_spared_the_wait() {
-    for (reached, is_published) in [(20, false), (21, true)] {
+    for (reached, is_published) in [(20, false), (21, false), (26, false), (27, true), (34, true)] {
         let dir = tempfile::tempdir().unwrap();
         let (tenant, both) = tenant_that_adds_a_cell(dir.path());
         let fading = keys_of(&both.cells[0].servers[reached..]);
@@ -825,5 +825,25 @@ async fn a_server_that_could_not_store_a_new_cells_roster_says_so_of_its_draft()
         server.belongs_to(both.cells[0].servers[0].key);
         let refusal = server.offer_from_tenant(draft.clone()).unwrap_err();
         assert_eq!(matches!(refusal, Refusal::Invalid(_)), !is_full, "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_room_for_its_own_roster_but_not_for_a_new_cells_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
+    let (own, draft) = (tenant.in_force().unwrap().0, Roster { is_draft: true, ..both.clone() });
+    let needed = encode(&Signed::new(&both, tenant.key())).len();
+    for room in [encode(&own).len(), needed - 1, needed] {
+        let fits = move |roster: &Signed<Roster>| match encode(roster).len() <= room {
+            true => Ok(()),
+            false => Err(std::io::ErrorKind::StorageFull.into()),
+        };
+        let nodes = Arc::new(Nodes::committing_at(Instant::now()));
+        let server = Membership::new(tenant.library(), own.clone(), nodes, fits).unwrap();
+        server.check_room_with(fits);
+        server.belongs_to(both.cells[0].servers[0].key);
+        let refusal = server.offer_from_tenant(Signed::new(&draft, tenant.key())).unwrap_err();
+        assert_eq!(matches!(refusal, Refusal::Invalid(_)), room == needed, "{refusal}");
     }
 }
