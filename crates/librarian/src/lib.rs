@@ -154,6 +154,13 @@ impl Librarian {
         {
             (status.state, status.trouble) = (State::Blocked, Some("the register is slow to respond".into()));
         }
+        // Or nobody would hear of it until a write had failed.
+        if status.state == State::Ready
+            && !reaches_servers
+            && let Some(refusal) = watch::lost_cell(&members)
+        {
+            (status.state, status.trouble) = (State::Blocked, Some(refusal.to_string()));
+        }
         status
     }
 

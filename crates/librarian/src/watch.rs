@@ -76,6 +76,11 @@ fn is_short(members: &Members, cell: usize) -> bool {
     shortfall(members, &[cell], |peer| !peer.health().is_doubtful()).is_some()
 }
 
+/// Why no commit can be made, if too many of a cell's servers have long been silent. Such a cell is looked at every turn.
+pub(crate) fn lost_cell(members: &Members) -> Option<Refusal> {
+    (0..members.cells.len()).find_map(|cell| shortfall(members, &[cell], |peer| !peer.health().is_lost()))
+}
+
 /// Returns once some cell has lost too many servers to take a commit that was `started` then.
 pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refusal {
     loop {

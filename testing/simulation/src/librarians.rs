@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_history::Outcome;
+use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
@@ -89,5 +90,28 @@ fn a_librarian_that_doubts_its_servers_for_a_moment_is_asked_again() {
         };
         let (outcome, ()) = tokio::join!(biased; load.write(&writer, load.name(0), true), mend);
         assert!(matches!(outcome, Outcome::Acknowledged { .. }), "{outcome:?}");
+    });
+}
+
+#[test]
+fn an_idle_librarian_says_that_it_is_blocked_while_it_is_cut_off_from_the_servers() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, admin) = (&load.library, load.person(Role::Admin));
+        let (librarian, servers) = (library.machine("librarian-0"), &library.cells()[0]);
+        let soon_is = async |state: State| {
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(admin.client.members().librarians[0].call(GetStatus).await.unwrap().state, state);
+        };
+        inject(library, &librarian, MachineFault::CutFrom(&[Role::Server]));
+        soon_is(State::Blocked).await;
+        restore(library, &librarian);
+        soon_is(State::Ready).await;
+        let (spare, one_more) = (&servers[..library.shape.scheme.silent], &servers[library.shape.scheme.silent]);
+        spare.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        soon_is(State::Ready).await;
+        inject(library, one_more, MachineFault::Kill);
+        soon_is(State::Blocked).await;
+        restore(library, one_more);
+        soon_is(State::Ready).await;
     });
 }
