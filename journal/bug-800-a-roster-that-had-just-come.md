@@ -7,8 +7,8 @@ A librarian had been replaced, 3 servers were 20 ms away and the rest 250 to 350
 The reader asked for a roster newer than the one that it had by then, found none, and reported the head. An attempt that met retired servers had the same race.
 
 **Fix.** The reader compares with the roster under which the attempt began, and starts afresh if it has a newer one, whichever call brought it.
-The TypeScript reader has no direct route, and its pin compares in that way already.
+The TypeScript reader has no direct route, but had the race with retired servers, and has the same fix.
 
-**Test.** `a_direct_read_goes_on_under_a_roster_that_came_while_it_pinned`, in the simulation's `far_rosters.rs`, fails without the fix. The race with retired servers has no test of its own.
+**Test.** `a_direct_read_goes_on_under_a_roster_that_came_while_it_pinned`, in the simulation's `far_rosters.rs`, fails without the fix. So does "an attempt that meets retired servers goes on under a roster that came meanwhile", in the reader's `lateness.test.ts`. In Rust that race has no test of its own.
 
 **Cost.** None. No format or message changes.

@@ -517,3 +517,16 @@ test("a call to settle that has waited 12 s for another is still given a try", a
   });
   assert.equal(second.kind, "settled");
 });
+
+test("an attempt that meets retired servers goes on under a roster that came meanwhile", async (t) => {
+  const { context, run } = library(1);
+  const membership = Object.assign(context.membership, { async learnFrom() {} });
+  const old = Object.assign(membership.roster, { version: 1 });
+  const steps = async (attempt: Attempt) => {
+    attempt.notePinned();
+    if (membership.roster !== old) return;
+    Object.assign(membership, { roster: { ...old, version: 2 } });
+    throw new Refused({ kind: "retired" });
+  };
+  await simulated(t, () => run(steps));
+});

@@ -196,14 +196,13 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
 /** Takes the steps, and again while that is worth it. It brings nothing if another relay might do better. */
 async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): Promise<{ value: T } | undefined> {
   const [{ relays, membership }, { relay, signal }, began] = [context, attempt, now()];
-  const learnsSuccessors = async () => {
-    const { version } = membership.roster;
-    await membership.learnFrom(relay, ROSTER_LIMIT_MS, signal);
+  const learnsSuccessors = async ({ version }: { version: number }) => {
+    if (membership.roster.version === version) await membership.learnFrom(relay, ROSTER_LIMIT_MS, signal);
     return membership.roster.version > version;
   };
   let refusal: Reason | undefined;
   for (let tries = 0; !refusal; tries++) {
-    const started = now();
+    const [started, { roster }] = [now(), membership];
     try {
       const value = await steps(attempt);
       attempt.reach("done");
@@ -227,7 +226,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
         // The servers may have removed a checkpoint while it was being fetched.
       } else if (reason.kind === "broken" && tries === 0 && now() - started < 100 && attempt.phase === "pinning") {
         // A connection that was kept open may have been closed at the other end just as it was used.
-      } else if (reason.kind !== "retired" || !(await learnsSuccessors())) {
+      } else if (reason.kind !== "retired" || !(await learnsSuccessors(roster))) {
         refusal = reason;
       }
       if (!relays.isListed(relay)) refusal ??= { kind: "retired" };
