@@ -7,8 +7,11 @@ After a restore, the page and `v1/document` returned a replaced version, and the
 
 **Cause.** The room asks the stored roster whether a head is void. But only rosters that came from the network were stored, so the new librarian's head was there without the roster that lists it.
 
-**Fix.** A client stores the roster that it starts with, unless that or a successor is there. The TypeScript reader always did.
+**Fix.** A client stores the roster that it starts with before its first head, if none is there or it succeeds the one that is. The TypeScript reader stores it at its start.
 
-**Test.** `a_running_reader_keeps_the_head_of_a_librarian_that_only_another_programs_profile_lists` failed without the fix. The tester's four cases now list the newest snapshot, or refuse after the restore.
+**What failed.** The first fix stored it at the start, over anything but a successor. A tester of that showed two new faults. One refused command with a profile of another chain of root keys replaced the tenant's roster.
+And on a full disk commands no longer started, while `put` went on without its state folder, so that a rollback of its write went unnoticed.
 
-**Cost.** One synced write at a device's first start, and at the first with a newer profile. If that write fails, as on a full disk, the command stops and says so. No format changes.
+**Test.** `a_running_reader_keeps_the_head_of_a_librarian_that_only_another_programs_profile_lists` failed without the fix. `a_profile_of_another_chain_…` and `a_device_that_cannot_store_its_roster_…` fail with the first fix. The tester's four cases now list the newest snapshot, or refuse after the restore.
+
+**Cost.** One synced write with a device's first head, and with the first under a newer profile. If that write fails, no new head is stored either, and the read says so. No format changes.
