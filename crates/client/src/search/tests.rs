@@ -20,7 +20,6 @@ fn names(page: &Page) -> Vec<String> {
     page.documents.iter().map(|hit| hit.name.clone()).collect()
 }
 
-/// `cases.json` is for every implementation of `docs/search.md`.
 #[test]
 fn paging_through_near_misses_goes_on_when_a_full_match_is_added() {
     let mut library: BTreeMap<_, _> = (1..=6).map(|at| (format!("filing-{at}"), "Reyes Alder".to_owned())).collect();
@@ -37,6 +36,7 @@ fn paging_through_near_misses_goes_on_when_a_full_match_is_added() {
     assert_eq!(paged, filings);
 }
 
+/// `cases.json` is for every implementation of `docs/search.md`.
 #[test]
 fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     #[derive(Deserialize)]
