@@ -13,11 +13,11 @@ Servers that catch up wait as before.
 
 **Cost.** If the old replica was about to return, a reader downloads a checkpoint where a few manifests would have done. No format or message changes.
 
-**The second fix.** A tester, in a review made within the project, apart from the code, found on real processes that a command which had heard of the new replica, and had not caught up since, was still refused at its deadline.
+**What is left.** A tester, in a review made within the project, apart from the code, found on real processes that a command which had heard of the new replica, and had not caught up since, was still refused at its deadline.
 It first waits 2 s for the servers of its profile, which are out. The relay then searched twice for the missing log to answer `GetCatchUp`, and once more when the reader asked for it.
-A relay now ends that reply at the first page that is short. `a_relay_looks_only_once_for_a_log_that_is_out` fails without that. If a search fails by chance, the reader asks for the rest, which takes a round trip.
+Each search asks the servers one after another and then waits 400 ms, and they do not fit in the 2.4 s that such a command has left. `known_bug_730_…` shows that with cells of 40, and is expected to fail. No answer is wrong, and it takes a whole replica that is silent.
 
-**What is left.** That was not enough. Each search asks the servers one after another and then waits 400 ms, and the two that remain may not fit in the 2.4 s that such a command has left.
-Its first read was still refused in 4 of 4 runs on real processes, on a machine with no idle time, and it is in the simulation with cells of 40: `known_bug_730_…` is expected to fail. No answer is wrong, and it takes a whole replica that is silent.
+**What failed.** A relay that ended its reply at the first short page saved one search. But the first read was still refused in 4 of 4 runs on real processes, on a machine with no idle time,
+and the change's own test failed once it stood beside other fixes, with a search of 1.1 s. So it was taken out again, with that test.
 We did not shorten the first wait, which is a device's way back from a thief's roster. Nor does the reader take one relay's short reply to mean that the log is gone, since the manifests show a fork more surely than a checkpoint.
 A relay that remembered what the servers lack, or asked them all at once, might do. Neither was tried.

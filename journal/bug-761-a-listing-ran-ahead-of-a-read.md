@@ -16,5 +16,8 @@ The write was not yet acknowledged, so the four promises held. But the tenant's 
 **What is open.** If the head has not spread in that time, as may be when its librarian dies while publishing it, or if one of those pins fails, the listing is shown as before. Servers that lie about their heads can also make two readers differ.
 `known_bug_761_a_read_has_what_was_listed_however_slowly_its_head_spreads` shows the first, and is expected to fail.
 
+A tester of the fix showed that it does nothing between slices, since a pin asks one cell: readers differed over 7 of 30 writes when one slice was 250 ms from the librarian.
+`known_bug_761_…_by_the_cell_of_another_slice` shows that. A refresh would have to pin a cell of every slice, and a relay does not let it choose. That has not been tried.
+
 We rejected two ways to close it, on reading the code. To refuse such a listing would let two lagging servers stop all listings, since a pin cannot tell them from the last to get a head.
 To hand the head over with `OfferHead` fails just when it is needed: a librarian that is still publishing names the earlier snapshot as committed, and that [holds the offer back](bug-572-a-head-that-never-spread.md).

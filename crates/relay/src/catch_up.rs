@@ -42,7 +42,6 @@ impl Relay {
         while newest.number > above
             && let Ok(page) = self.manifests(account, GetManifests { newest, above }).await
         {
-            let before = bytes;
             for manifest in page {
                 bytes += manifest.bytes().len();
                 if bytes > GetCatchUp::LOG_BYTES || log.len() == Page::MOST_MANIFESTS {
@@ -50,10 +49,6 @@ impl Relay {
                 }
                 log.push(manifest.bytes().clone());
                 newest = manifest.parent_id();
-            }
-            // The servers have just been searched for what a short page lacks.
-            if bytes - before < GetManifests::PAGE_BYTES {
-                break;
             }
         }
         Page(log)

@@ -290,3 +290,37 @@ fn a_read_has_what_another_device_has_listed_where_writes_do_not_settle() {
 fn known_bug_761_a_read_has_what_was_listed_however_slowly_its_head_spreads() {
     list_and_then_read_while_a_head_spreads(3 * SECOND);
 }
+
+/// A pin asks the cell of one slice, so it cannot show that the others have the head.
+#[test]
+#[should_panic(expected = "a read lacks what was listed before it")]
+fn known_bug_761_a_read_has_what_was_listed_by_the_cell_of_another_slice() {
+    let scheme = lanternfold_scheme::Settings { slices: 2, ..*small().scheme }.try_into().unwrap();
+    tell(3, Shape { scheme, ..small() }, async |load| {
+        let (library, name) = (&load.library, lanternfold_protocol::catalog::Name::new("new").unwrap());
+        let cells = library.cells();
+        for server in &cells[1] {
+            inject(library, server, MachineFault::CutFrom(&[Role::Server]));
+            server.misbehave(async |honest, request| {
+                if matches!(request, Request::Publish(_)) {
+                    sleep(SECOND).await;
+                }
+                honest.handle(request).await
+            });
+        }
+        let reader_at = |home| {
+            let (profile, network) = library.network_of(Role::Reader);
+            let options = Options { direct: true, follow: false, home, ..Default::default() };
+            library.open_at_home(&profile, options, network)
+        };
+        let (writer, before) = (load.person(Role::Writer).client, status(&cells[0][0]).head);
+        let list_and_read = async {
+            while status(&cells[0][0]).head == before {
+                sleep(SECOND / 100).await;
+            }
+            assert!(reader_at(0).refresh_listing().await.unwrap() > before.unwrap().number());
+            assert!(reader_at(1).get(&name).await.unwrap().bytes.is_some(), "a read lacks what was listed before it");
+        };
+        _ = tokio::join!(biased; list_and_read, writer.put(name.clone(), vec![7]));
+    });
+}

@@ -7,10 +7,10 @@ use futures::future::join_all;
 use lanternfold_client::{Cause, Client, Error, Options};
 use lanternfold_history::{Action, Outcome};
 use lanternfold_protocol::catalog::{Head, Manifest};
-use lanternfold_protocol::messages::{Attest, CatchUp, GetCatchUp, OfferRoster, Publish, Request, State};
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE, USUAL_CALL};
+use lanternfold_protocol::messages::{Attest, OfferRoster, Publish, Request, State};
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE};
 use lanternfold_protocol::trust::{Role, Roster, Signed};
-use lanternfold_protocol::{Peer, Refusal, Service};
+use lanternfold_protocol::{Peer, Service};
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep};
 
@@ -820,9 +820,9 @@ fn a_reader_from_before_a_new_replicas_log_is_served_while_the_old_replica_is_ou
 }
 
 /// A device reads, a checkpoint is made and a replica added, the device hears of that, and the old replica is cut off.
-async fn leave_behind_a_lost_log(load: &Load, command: impl Fn() -> Client) -> u64 {
+async fn leave_behind_a_lost_log(load: &Load, command: impl Fn() -> Client) {
     let (library, old, writer) = (&load.library, load.library.cells().remove(0), load.person(Role::Writer));
-    let had = command().refresh().await.unwrap();
+    command().refresh().await.unwrap();
     for _ in 0..20 {
         join_all((1..11).map(|at| writer.client.put(load.name(at), vec![7]))).await;
     }
@@ -835,27 +835,6 @@ async fn leave_behind_a_lost_log(load: &Load, command: impl Fn() -> Client) -> u
     assert_eq!(command().status().await.unwrap().roster, 2);
     old.iter().for_each(|server| inject(library, server, MachineFault::Cut));
     sleep(4 * SECOND).await;
-    had
-}
-
-#[test]
-fn a_relay_looks_only_once_for_a_log_that_is_out() {
-    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
-        let library = &load.library;
-        library.client(Role::Writer, Options::default()).put(load.name(1), vec![6]).await.unwrap();
-        let after = leave_behind_a_lost_log(load, || library.client(Role::Reader, Options::default())).await;
-        let relay = Peer::new(library.roster().relays[0].clone(), library.network_of(Role::Reader).1);
-        // Without a pin the relay may take some tries to hear of the head. It then fetches what there is of the log.
-        for part in [0, 1] {
-            while relay.call(GetCatchUp { after, part }).await.err() == Some(Refusal::Behind) {}
-        }
-        let began = Instant::now();
-        let CatchUp { head, manifests, .. } = relay.call(GetCatchUp { after, part: 0 }).await.unwrap();
-        assert!((1..head.number() - after).contains(&(manifests.0.len() as u64)), "a part of the log is out");
-        // Each search ends with two usual calls' silence.
-        assert!(began.elapsed() < 4 * USUAL_CALL, "it looked for {:?}", began.elapsed());
-        library.cells()[0].iter().for_each(|server| restore(library, server));
-    });
 }
 
 /// It first waits for the servers of its profile, which leaves its relay too little time to ask 40 others in turn.
