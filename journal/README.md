@@ -193,7 +193,6 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 48 | [On a slow line a reader's own second tries made its reads fail](bug-48-second-tries-starved-a-slow-line.md) | **Partly fixed** |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bug-49-a-long-retrieval-outlives-its-snapshot.md) | **Partly fixed** |
 | 50 | [A burst was shed although it would have been served in time](bug-50-a-burst-was-shed-too-early.md) | **Partly fixed** |
-| 51 | [Under `open`, honest answers were said to fail verification](bug-51-open-cries-failed-verification.md) | Fixed |
 | 51 | [Overload, or a reader's own stall, was called an outage](bug-51-overload-was-called-an-outage.md) | **Partly fixed** |
 | 52 | [A reader did not go back to servers that had recovered](bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
 | 53 | [When 6 return from a long absence and 6 others go, reads are refused](bug-53-an-outage-that-moves.md) | **Partly fixed** |
@@ -374,7 +373,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
 | 704 | [Manifests changed, and no stored format's number did](bug-704-manifests-changed-under-one-number.md) | Fixed |
 | 705 | [A device that talks only to servers did not find the cell that replaced them](bug-705-a-direct-device-missed-a-new-cell.md) | **Partly fixed** |
-| 706 | [While the servers' disks are full, a revoked key goes on reading](bug-706-full-disks-hold-up-a-revocation.md) | **Open** |
+| 706 | [While the servers' disks are full, a revoked key goes on reading](bug-706-full-disks-hold-up-a-revocation.md) | **Partly fixed** |
 | 707 | [The recipe for retiring a replica stopped a cell that was still in service](bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
 | 708 | [An upgrade could not be repeated after a copy that was cut short very early](bug-708-a-copy-without-its-mark.md) | Fixed |
 | 709 | [A relay that was away while the library moved to a new cell never heard of it](bug-709-a-relay-missed-a-whole-move.md) | Fixed |
@@ -386,7 +385,23 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bug-715-keys-changed-faster-than-a-long-line.md) | **Partly fixed** |
 | 720 | [A paused or killed reader of PDFs passes for a PDF without text](bug-720-a-paused-pdf-reader.md) | Fixed |
 | 721 | [A case is not found by its own citation, or is confirmed by another](bug-721-a-case-and-its-own-citation.md) | **Partly fixed** |
-| 730 | [A reader waited for a log that only a silent replica had](bug-730-a-reader-waited-for-a-log-that-was-out.md) | Fixed |
+| 730 | [A reader waited for a log that only a silent replica had](bug-730-a-reader-waited-for-a-log-that-was-out.md) | **Partly fixed** |
+| 731 | [After an interrupted publish, direct reads were refused while the roster spread](bug-731-a-roster-spread-too-slowly.md) | **Partly fixed** |
+| 740 | [A running room passed over the device's head if its roster had come in a profile](bug-740-a-profiles-roster-was-not-stored.md) | Fixed |
+| 741 | [A tab that was suspended during an upload stored a PDF under the old title, or without its text](bug-741-a-suspended-tab-stored-a-pdf-without-its-title.md) | Fixed |
+| 742 | [After a revocation, an open tab went back behind what another had read](bug-742-an-open-tab-missed-a-revocation.md) | Fixed |
+| 743 | [Paging skipped near misses once a full match was added](bug-743-paging-lost-its-near-misses.md) | Fixed |
+| 744 | [A frozen tab that holds the store stops the other tabs](bug-744-a-frozen-tab-holds-the-store.md) | **Open** |
+| 760 | [In an outage, `doctor` exited with 0 if nobody read its output](bug-760-doctor-hid-an-outage-from-a-closed-pipe.md) | Fixed |
+| 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bug-761-a-listing-ran-ahead-of-a-read.md) | **Partly fixed** |
+| 762 | [The TypeScript reader was refused when two relays restarted in turn](bug-762-relays-restarted-in-turn.md) | Fixed |
+| 780 | [A dissent headed "Opinion by" was quoted with no remark](bug-780-a-dissent-headed-opinion-by.md) | Fixed |
+| 781 | [Half of a citation confirmed a case](bug-781-half-a-citation-confirmed-a-case.md) | Fixed |
+| 790 | [`publish` added a cell whose roster too few servers could store](bug-790-room-for-the-wrong-roster.md) | Fixed |
+| 800 | [A direct read failed verification because it had just learned the new roster](bug-800-a-roster-that-had-just-come.md) | Fixed |
+| 801 | [A distant device never learned of a new librarian](bug-801-a-distant-device-never-got-the-roster.md) | Fixed |
+| 802 | [A large roster never arrives over a slow line](bug-802-a-large-roster-on-a-slow-line.md) | **Open** |
+| 803 | [An idle librarian that was cut off from the servers said that it was ready](bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 
 ## Words that the entries use
 
