@@ -193,6 +193,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 48 | [On a slow line a reader's own second tries made its reads fail](bug-48-second-tries-starved-a-slow-line.md) | **Partly fixed** |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bug-49-a-long-retrieval-outlives-its-snapshot.md) | **Partly fixed** |
 | 50 | [A burst was shed although it would have been served in time](bug-50-a-burst-was-shed-too-early.md) | **Partly fixed** |
+| 51 | [Under `open`, honest answers were said to fail verification](bug-51-open-cries-failed-verification.md) | Fixed |
 | 51 | [Overload, or a reader's own stall, was called an outage](bug-51-overload-was-called-an-outage.md) | **Partly fixed** |
 | 52 | [A reader did not go back to servers that had recovered](bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
 | 53 | [When 6 return from a long absence and 6 others go, reads are refused](bug-53-an-outage-that-moves.md) | **Partly fixed** |
