@@ -7,11 +7,12 @@ After a restore, the page and `v1/document` returned a replaced version, and the
 
 **Cause.** The room asks the stored roster whether a head is void. But only rosters that came from the network were stored, so the new librarian's head was there without the roster that lists it.
 
-**Fix.** A client stores the roster that it starts with before its first head, if none is there or it succeeds the one that is. The TypeScript reader stores it at its start.
+**Fix.** A client stores the roster that it starts with once a head has verified under it, and before that head, unless a successor is there. The TypeScript reader stores it at its start.
 
 **What failed.** The first fix stored it at the start, over anything but a successor. A tester of that showed two new faults. One refused command with a profile of another chain of root keys replaced the tenant's roster.
 And on a full disk commands no longer started, while `put` went on without its state folder, so that a rollback of its write went unnoticed.
+The second stored it only over a roster that it succeeds. Another tester showed that the bug was then back on a device that had stored a root key which a restore had lost.
 
-**Test.** `a_running_reader_keeps_the_head_of_a_librarian_that_only_another_programs_profile_lists` failed without the fix. `a_profile_of_another_chain_…` and `a_device_that_cannot_store_its_roster_…` fail with the first fix. The tester's four cases now list the newest snapshot, or refuse after the restore.
+**Test.** `a_running_reader_keeps_the_head_of_a_librarian_that_only_another_programs_profile_lists` failed without the fix. `a_profile_of_another_chain_…` and `a_device_that_cannot_store_its_roster_…` fail with the first fix, and the former with the second too. The tester's four cases now list the newest snapshot, or refuse after the restore.
 
-**Cost.** One synced write with a device's first head, and with the first under a newer profile. If that write fails, no new head is stored either, and the read says so. No format changes.
+**Cost.** One synced write with a device's first head, and with the first under a newer profile. If that write fails, no new head is stored either, and the read says so. A profile of another chain whose own nodes answer replaces the stored roster, as a roster from those nodes always did. No format changes.

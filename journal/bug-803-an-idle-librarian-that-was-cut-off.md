@@ -11,3 +11,5 @@ Writers choose as before: it says so only while it already tells them that it do
 **Test.** `an_idle_librarian_says_that_it_is_blocked_while_it_is_cut_off_from_the_servers`, in the simulation's `librarians.rs`, fails without the fix.
 
 **Cost.** In an outage of the servers, idle librarians now show as blocked too, and `node wait` for one waits for the servers. No format or message changes.
+
+By a tester's reading, which was not run, such a librarian no longer holds back a head that a device offers after a restore. That is within [bug 572](bug-572-a-head-that-never-spread.md), which takes a library with no librarian that is ready.

@@ -7,14 +7,16 @@ use bytes::Bytes;
 use lanternfold_client::{Client, Error, Options};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Node, Role, Roster};
+use lanternfold_protocol::trust::{Node, Role, Roster, Signed};
 use lanternfold_protocol::{Health, Link, Network, Refusal};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::faults::{MachineFault, inject, publish};
+use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::Load;
 use crate::regressions::holds;
+use crate::roots::replace_root;
 use crate::shape::Shape;
 
 fn one_librarian() -> Shape {
@@ -119,5 +121,35 @@ fn known_bug_802_a_roster_that_takes_a_second_to_arrive_is_fetched() {
         publish(library, Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) }).await;
         let read = device(load, Role::Reader, rosters_take::<1000>).get(&load.name(0)).await;
         assert!(read.is_ok(), "the roster never came");
+    });
+}
+
+#[test]
+fn servers_whose_roster_is_refused_fail_verification_also_from_far_away() {
+    holds(one_librarian(), async |load| {
+        let library = &load.library;
+        let (mut profile, network) = library.network_of(Role::Reader);
+        profile.roster = Signed::new(&library.appoint_a_new_root(), &library.root());
+        sleep(Duration::from_secs(1)).await;
+        replace_root(library, false).await;
+        replace_the_librarian(load).await;
+        let network = Arc::new(SlowNetwork(network, rosters_take::<1500>));
+        let reader = library.open(&profile, Options { direct: true, ..Options::default() }, network);
+        let error = reader.get(&load.name(0)).await.unwrap_err();
+        assert!(matches!(error, Error::Verification(_)), "{error}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the refusal came late")]
+fn known_bug_801_a_distant_writer_that_learns_of_a_new_librarian_in_an_outage_is_refused_in_time() {
+    holds(one_librarian(), async |load| {
+        replace_the_librarian(load).await;
+        let down = &load.library.cells()[0][..3];
+        down.iter().for_each(|server| inject(&load.library, server, MachineFault::Pause));
+        let began = Instant::now();
+        device(load, Role::Writer, |_, _| 800).put(load.name(0), vec![7]).await.unwrap_err();
+        assert!(began.elapsed() < REFUSAL_DUE, "the refusal came late: {:?}", began.elapsed());
+        down.iter().for_each(|server| restore(&load.library, server));
     });
 }
