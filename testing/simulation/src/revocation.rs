@@ -251,10 +251,11 @@ fn a_librarian_and_a_relay_with_full_disks_shut_out_whoever_is_revoked_and_store
     });
 }
 
-/// Fills every server's disk, and offers them a roster that revokes a writer. Returns a link of that writer's to each.
+/// Fills every server's disk, and offers them a roster that revokes a writer. Returns a link of that writer's to each,
+/// and then one to each relay.
 async fn revoke_while_the_disks_are_full(load: &Load) -> Vec<Peer> {
     let (library, (profile, network)) = (&load.library, load.library.network_of(Role::Writer));
-    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+    let mut roster = Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) };
     roster.revoked.insert(profile.secret_key.public());
     let (signed, admin, mut links) = (library.issue(roster), library.network_of(Role::Admin).1, Vec::new());
     for server in &library.cells()[0] {
@@ -264,6 +265,7 @@ async fn revoke_while_the_disks_are_full(load: &Load) -> Vec<Peer> {
         Peer::new(server.node(), admin.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
         links.push(link);
     }
+    links.extend(library.roster().relays.iter().map(|relay| Peer::new(relay.clone(), network.clone())));
     links
 }
 
@@ -302,6 +304,55 @@ fn known_bug_706_they_still_do_after_a_restart() {
         restore(library, server);
         sleep(5 * SECOND).await;
         assert_denied(&links[..1]).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the key is still let in")]
+fn known_bug_706_a_relay_that_missed_the_revocation_hears_of_it_while_the_disks_are_full() {
+    tell(1, Shape { librarians: 1, relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        inject(library, &relay, MachineFault::Kill);
+        let links = revoke_while_the_disks_are_full(load).await;
+        let librarian = Peer::new(library.machine("librarian-0").node(), library.network_of(Role::Admin).1);
+        librarian.call(OfferRoster(Signed::new(&*library.roster(), &library.root()))).await.unwrap();
+        restore(library, &relay);
+        sleep(20 * SECOND).await;
+        let reply = links.last().unwrap().call(GetStatus).await;
+        assert!(reply.is_err(), "the key is still let in");
+    });
+}
+
+#[test]
+fn storing_an_older_roster_undoes_no_revocation_that_could_not_be_stored() {
+    tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        let older = library.issue(Roster { version: 2, ..Roster::clone(&library.roster()) });
+        let links = revoke_while_the_disks_are_full(load).await;
+        let admin = Peer::new(server.node(), library.network_of(Role::Admin).1);
+        admin.call(GetStatus).await.unwrap();
+        server.state.lock().cannot_store_rosters = false;
+        admin.call(OfferRoster(older)).await.unwrap();
+        server.state.lock().cannot_store_rosters = true;
+        assert_denied(&links).await;
+    });
+}
+
+/// Until then they deny the old root key's credentials, for the sake of a roster that the tenant can get from nobody.
+#[test]
+fn servers_store_a_change_of_root_key_by_themselves_once_there_is_room() {
+    tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let signed = library.issue(library.appoint_a_new_root());
+        servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = true);
+        for server in servers {
+            let admin = Peer::new(server.node(), library.network_of(Role::Admin).1);
+            let reply = admin.call(OfferRoster(signed.clone())).await;
+            assert!(matches!(reply, Err(Refusal::Unavailable(_))), "{reply:?}");
+        }
+        servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = false);
+        sleep(10 * SECOND).await;
+        assert!(servers.iter().all(|server| status(server).roster == library.roster().version), "it was never stored");
     });
 }
 
