@@ -400,7 +400,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 781 | [Half of a citation confirmed a case](bug-781-half-a-citation-confirmed-a-case.md) | Fixed |
 | 790 | [`publish` added a cell whose roster too few servers could store](bug-790-room-for-the-wrong-roster.md) | Fixed |
 | 800 | [A direct read failed verification because it had just learned the new roster](bug-800-a-roster-that-had-just-come.md) | Fixed |
-| 801 | [A distant device never learned of a new librarian](bug-801-a-distant-device-never-got-the-roster.md) | Fixed |
+| 801 | [A distant device never learned of a new librarian](bug-801-a-distant-device-never-got-the-roster.md) | **Partly fixed** |
 | 802 | [A large roster never arrives over a slow line](bug-802-a-large-roster-on-a-slow-line.md) | **Open** |
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 
