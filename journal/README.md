@@ -388,7 +388,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 721 | [A case is not found by its own citation, or is confirmed by another](bug-721-a-case-and-its-own-citation.md) | **Partly fixed** |
 | 730 | [A reader waited for a log that only a silent replica had](bug-730-a-reader-waited-for-a-log-that-was-out.md) | **Partly fixed** |
 | 731 | [After an interrupted publish, direct reads were refused while the roster spread](bug-731-a-roster-spread-too-slowly.md) | **Partly fixed** |
-| 740 | [A running room passed over the device's head if its roster had come in a profile](bug-740-a-profiles-roster-was-not-stored.md) | Fixed |
+| 740 | [A running room passed over the device's head if its roster had come in a profile](bug-740-a-profiles-roster-was-not-stored.md) | **Partly fixed** |
 | 741 | [A tab that was suspended during an upload stored a PDF under the old title, or without its text](bug-741-a-suspended-tab-stored-a-pdf-without-its-title.md) | Fixed |
 | 742 | [After a revocation, an open tab went back behind what another had read](bug-742-an-open-tab-missed-a-revocation.md) | Fixed |
 | 743 | [Paging skipped near misses once a full match was added](bug-743-paging-lost-its-near-misses.md) | Fixed |
