@@ -13,7 +13,7 @@ pub struct Options {
     /// The reader then depends on no relay; no gain in speed was measured. It is off because the reader then
     /// downloads every server's answer, shows its address to the servers and leaves no liar out, and since it turns
     /// to the servers by itself when relays fail. Turn it on to rule relays out as the cause of a fault. See
-    /// journal/no-final-word.md and journal/naming-liars.md.
+    /// journal/decisions/no-final-word.md and journal/decisions/naming-liars.md.
     pub direct: bool,
     /// From its first retrieval or refresh on, keep the catalog current, with two small calls a second to a relay. Retrievals
     /// then take one round trip. A program that makes one retrieval and ends has no use for it.
@@ -30,7 +30,7 @@ pub struct Options {
     /// Sleeping through it takes as long and spares the core, but lets a peer time the decoding.
     ///
     /// It is off because of that leak. It spares a generator 3 to 30 cores at hundreds of retrievals a second (an
-    /// estimate, not measured). Turn it on only where the names read are no secret. See journal/a-busy-pause.md.
+    /// estimate, not measured). Turn it on only where the names read are no secret. See journal/decisions/a-busy-pause.md.
     pub sleep_through_pauses: bool,
 }
 

@@ -14,7 +14,7 @@ use crate::{Client, Delivery, Error, FixedDelay, Outage, Wanted};
 
 const _: () = assert!(BLOCKS_PER_SEARCH == TextIndex::BLOCKS_IN_A_SEARCH);
 
-/// Each is several times what one core needs for the worst words (journal/text-index.md).
+/// Each is several times what one core needs for the worst words (journal/decisions/text-index.md).
 const CHOOSING: Duration = Duration::from_millis(3);
 const RANKING: Duration = Duration::from_millis(10);
 const RANKING_A_DOCUMENT: Duration = Duration::from_nanos(400);

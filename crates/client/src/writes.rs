@@ -66,7 +66,7 @@ impl Client {
     ///
     /// It is off because a retrieval may miss such a write until then. A folder would otherwise go at 48 to 384 files
     /// a second; the gain was not measured by itself. Turn it on for many writes in a row. See
-    /// journal/one-round-trip.md.
+    /// journal/decisions/one-round-trip.md.
     pub fn provisional(&self) -> Self {
         Self { is_provisional: true, ..self.clone() }
     }

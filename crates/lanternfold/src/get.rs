@@ -22,13 +22,13 @@ pub struct Get {
     /// Write to this file, or with several names into this folder [default: standard output]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
-    // `Options::direct` says what this gains, why it is off and when to use it. See journal/no-final-word.md.
+    // `Options::direct` says what this gains, why it is off and when to use it. See journal/decisions/no-final-word.md.
     /// Ask the servers themselves instead of a relay
     #[arg(long)]
     direct: bool,
     // Fetches what does not fit a slot. Off because peers can tell that it is used, and 16 slots bring 4.2 MB
     // whatever the document. Turn it on when the text of a long document is not enough. See
-    // journal/long-documents.md.
+    // journal/decisions/long-documents.md.
     /// Fetch 16 slots, whatever the document, so that a long one comes whole. Servers see that this was asked for.
     /// --long=4 fetches 4, which is enough for any document of up to 4 slots
     #[arg(long, value_name = "SLOTS", num_args = 0..=1, require_equals = true, default_missing_value = "16", value_parser = long_class)]

@@ -15,12 +15,12 @@ use crate::terminal::with_catalog_bar;
 #[derive(clap::Args)]
 pub struct GiveUp {
     // It lets the other documents be read again; there is no gain to measure. Off because it cannot be undone. Turn
-    // it on once the lost disks will not return. See journal/bug-03-a-lost-stripe-stopped-everything.md.
+    // it on once the lost disks will not return. See journal/bugs/bug-03-a-lost-stripe-stopped-everything.md.
     /// Do it. The servers then remove what is left of the lost stripes, so a disk that turns up later no longer helps
     #[arg(long)]
     yes: bool,
     // It finds damage that no server can see in its own piece; its time was not measured. Off because it reads every
-    // stripe. Turn it on after a librarian was stolen. See journal/bug-29-a-thief-outlasted-the-revocation.md.
+    // stripe. Turn it on after a librarian was stolen. See journal/bugs/bug-29-a-thief-outlasted-the-revocation.md.
     /// Also read the whole library, to find stripes and volumes that a stolen or faulty librarian coded wrongly
     #[arg(long)]
     read_all: bool,

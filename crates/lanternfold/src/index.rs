@@ -27,13 +27,13 @@ const MOST_TRIES: usize = 3;
 #[derive(clap::Args)]
 pub struct Index {
     // It makes new uploads searchable unasked; no gain in speed was measured. Off because the command then never
-    // ends. Turn it on in a service. See journal/text-index.md.
+    // ends. Turn it on in a service. See journal/decisions/text-index.md.
     /// Keep it up to date until stopped, as a service does
     #[arg(long)]
     follow: bool,
     // It replaces an index that is wrong; no gain in speed was measured. Off because it reads every document, and
     // every open reader is sent the new blocks' manifests. Turn it on when the index is in doubt. See
-    // journal/text-index.md.
+    // journal/decisions/text-index.md.
     /// Read every document again and make the index anew, even if it seems up to date
     #[arg(long, conflicts_with = "follow")]
     rebuild: bool,

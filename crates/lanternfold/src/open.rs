@@ -28,7 +28,7 @@ pub struct Open {
     /// Only print the address
     #[arg(long)]
     no_browser: bool,
-    // `Options::direct` says what this gains, why it is off and when to use it. See journal/no-final-word.md.
+    // `Options::direct` says what this gains, why it is off and when to use it. See journal/decisions/no-final-word.md.
     /// Ask the servers themselves instead of a relay
     #[arg(long)]
     direct: bool,

@@ -16,7 +16,7 @@ pub struct Status {
     #[arg(long)]
     json: bool,
     // It gains a view that no relay can falsify, which was not measured. Off because it shows the asker to every
-    // server. Turn it on when a relay is in doubt. See journal/no-final-word.md.
+    // server. Turn it on when a relay is in doubt. See journal/decisions/no-final-word.md.
     /// Ask every node yourself instead of taking a relay's word. The servers then see who asked
     #[arg(long)]
     direct: bool,

@@ -57,13 +57,13 @@ enum Action {
         #[arg(required = true, value_name = "FILE")]
         recovery: Vec<PathBuf>,
         // It takes the library back from a thief; there is no gain to measure. Off because it would undo the tenant's
-        // own rosters if this folder is only old. Turn it on after a theft. See journal/replacing-the-root-key.md.
+        // own rosters if this folder is only old. Turn it on after a theft. See journal/decisions/replacing-the-root-key.md.
         /// Any roster that this folder did not publish is a thief's: undo it
         #[arg(long)]
         stolen: bool,
         // It gets past servers that a thief retired or silenced; there is no gain to measure. Off because it can lose
         // acknowledged uploads. Turn it on only when the command asks for it, and the newest backup of the folder is
-        // in use. See journal/bug-05-old-backup.md.
+        // in use. See journal/bugs/bug-05-old-backup.md.
         /// Even if such a roster retired this folder's servers, or a cell that could say so does not reply, go back to them, and give up what they do not hold
         #[arg(long, requires = "stolen")]
         abandon_writes: bool,
@@ -81,13 +81,13 @@ enum Action {
     Publish {
         // It lets a roster go out with 24 servers in place of 34; there is no gain to measure. Off because such
         // servers can serve stale documents if they do run again. Turn it on when their disks are lost for good. See
-        // journal/operators-mistakes.md.
+        // journal/decisions/operators-mistakes.md.
         /// The retired or replaced servers that cannot be reached will never run again
         #[arg(long)]
         gone: bool,
         // It ends the outage of a cell that waits for a lost one; there is no gain to measure. Off because it can give
         // up documents that the retired cell holds. Turn it on only when that cell cannot be brought back. See
-        // journal/bug-475-no-way-to-retire-a-lost-cell.md.
+        // journal/bugs/bug-475-no-way-to-retire-a-lost-cell.md.
         /// Even if the servers that stay cannot rebuild all that the gone ones held, or may be from old copies
         #[arg(long, requires = "gone")]
         accept_losses: bool,

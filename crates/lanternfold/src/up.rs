@@ -36,7 +36,7 @@ pub struct Up {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
     relays: u16,
     // It keeps snapshots still; no gain in speed was measured. Off because text is then not searchable until `index`
-    // is run. Turn it on in tests that count commits. See journal/text-index.md.
+    // is run. Turn it on in tests that count commits. See journal/decisions/text-index.md.
     /// Leave the index of the text to `lanternfold index`, so that nothing is committed unasked
     #[arg(long, help_heading = "For tests")]
     no_indexer: bool,

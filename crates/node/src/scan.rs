@@ -21,11 +21,11 @@ pub enum ScanWith {
     Processor,
     // A processor scans a 4.4 GB shard in 95 to 180 ms, and a prototype on an H200 had a p99 of 4.3 ms at 600 queries
     // a second. This code's own gain was not measured. It is off for that reason, and since it needs a card that
-    // holds the shard. Turn it on where a server has one, and measure it first. See journal/scan-on-a-card.md.
+    // holds the shard. Turn it on where a server has one, and measure it first. See journal/decisions/scan-on-a-card.md.
     /// A graphics card, through Vulkan
     Gpu,
     // It gains no speed, and so is off. Turn it on to test the card's code without a card. See
-    // journal/scan-on-a-card.md.
+    // journal/decisions/scan-on-a-card.md.
     /// Vulkan's software driver, which is slow and only for tests
     SoftwareGpu,
 }

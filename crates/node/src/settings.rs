@@ -48,12 +48,12 @@ pub struct NodeSettings {
     ///
     /// With it, writes go on when a librarian's machine is lost. No gain in speed was measured. It is off because it
     /// takes an etcd cluster to run. Turn it on before adding a second librarian. See
-    /// journal/register-and-failover.md.
+    /// journal/decisions/register-and-failover.md.
     pub etcd: Option<EtcdSettings>,
     /// For a relay or librarian that pages reach.
     ///
     /// It lets caseworkers read with nothing installed, and is no gain in speed. It is off because it opens a port,
-    /// and needs a certificate and a sign-in provider. Turn it on to host the page. See journal/front-and-sign-in.md.
+    /// and needs a certificate and a sign-in provider. Turn it on to host the page. See journal/decisions/front-and-sign-in.md.
     pub web: Option<FrontSettings>,
 }
 

@@ -1,4 +1,4 @@
-//! What four ways of binding a document to its snapshot cost a reader and the librarian. journal/catalog.md has the results.
+//! What four ways of binding a document to its snapshot cost a reader and the librarian. journal/decisions/catalog.md has the results.
 //!
 //!     cargo run --release -p lanternfold-protocol --example binding
 

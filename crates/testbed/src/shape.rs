@@ -11,7 +11,7 @@ pub struct Shape {
     #[arg(long, default_value_t = 0, value_name = "N")]
     documents: usize,
     // Off, as in a tenant's library: servers can tell that a long document is fetched. Turn it on for documents over
-    // a slot, which 131 of 598 real opinions were. See journal/long-documents.md.
+    // a slot, which 131 of 598 real opinions were. See journal/decisions/long-documents.md.
     /// Take documents of up to 16 slots, which `get --long` retrieves
     #[arg(long)]
     pub long_documents: bool,

@@ -49,7 +49,7 @@ impl<'a> FromIterator<&'a Extent> for Totals {
     }
 }
 
-/// How a part spends its bytes. `journal/text-index.md` compares the choices.
+/// How a part spends its bytes. `journal/decisions/text-index.md` compares the choices.
 #[derive(Clone, Copy)]
 pub struct Layout {
     /// The size of every block.

@@ -1,4 +1,4 @@
-//! Attacks that succeeded in a hostile review. journal/hostile-review.md tells of each.
+//! Attacks that succeeded in a hostile review. journal/measurements/hostile-review.md tells of each.
 
 use std::future::pending;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
 //! What open devices cost a relay: memory for each, processor time for each small call, and the time that all take to
-//! come back after a restart. `journal/many-connections.md` has the results.
+//! come back after a restart. `journal/measurements/many-connections.md` has the results.
 //!
 //! Each device has a credential of its own, sends one message as long as a prepared query, and then asks for the
 //! relay's status twice a second. The relay has two threads.

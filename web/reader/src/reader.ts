@@ -35,9 +35,9 @@ import type {
   WriteOptions,
 } from "./types.ts";
 
-/** The first choosing of blocks, whose code is not yet compiled, takes 4 to 11 ms (journal/attacking-the-search.md). */
+/** The first choosing of blocks, whose code is not yet compiled, takes 4 to 11 ms (journal/measurements/attacking-the-search.md). */
 const CHOOSING_MS = 50;
-/** The pause that hides a search's ranking. journal/text-index.md has what that takes. */
+/** The pause that hides a search's ranking. journal/decisions/text-index.md has what that takes. */
 const RANKING_MS = 25;
 const RANKING_A_DOCUMENT_MS = 0.001;
 /** An indexer switches at most once a minute, so more than this would not be chance. */
@@ -67,7 +67,7 @@ export interface Options {
   deadlineMs?: number;
   // It gains privacy, not speed: the first page of 30 real opinions took 0.3 s at worst to draw, and a second hides
   // that. Off because it holds up other tabs, and a program that draws nothing has no use for it. Turn it on in any
-  // page that draws. See journal/timing-a-page.md.
+  // page that draws. See journal/decisions/timing-a-page.md.
   /**
    * For a page that draws what it gets. Once its latest `get` has been answered or refused, no tab of this origin sends
    * anything to the library for about this long, so that no relay can time the drawing. Only the next `get` ends it early.

@@ -124,7 +124,7 @@ export interface PutOptions extends WriteOptions {
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
   text?: () => Promise<string | undefined>;
   // Off because a retrieval may miss the write until it has settled. Turn it on for many writes in a row. The gain
-  // was not measured by itself. See journal/one-round-trip.md.
+  // was not measured by itself. See journal/decisions/one-round-trip.md.
   /** Returns once the document is stored, which saves a second on each of many. `settle` then acknowledges it. */
   provisional?: boolean;
 }

@@ -25,16 +25,16 @@ pub struct Description {
     name: String,
     // Lets one operator run all the shares, so that a library fits one machine; there is no gain to measure. It is
     // off in a new description because that operator can tell what is read. Turn it on only to try or test. See
-    // journal/roster-and-credentials.md.
+    // journal/decisions/roster-and-credentials.md.
     test: bool,
     // Takes documents of up to 16 slots: 131 of 598 real opinions were larger than one. It is off because servers can
     // tell that a reader fetches a long document, every retrieval pauses 4 ms longer, and it cannot be turned off
-    // again. Turn it on if the library must hold such documents. See journal/long-documents.md.
+    // again. Turn it on if the library must hold such documents. See journal/decisions/long-documents.md.
     #[serde(default)]
     long_documents: bool,
     // Off (0) if it is left out, though a new description sets it. It took about 100 ms off a retrieval, but each
     // upload is acknowledged 1.0 s later, and two readers may differ over one that is not yet acknowledged. Turn it
-    // on where reads matter more than those. See journal/one-round-trip.md, and journal/caseworkers-line.md for the
+    // on where reads matter more than those. See journal/decisions/one-round-trip.md, and journal/measurements/caseworkers-line.md for the
     // figures.
     #[serde(default)]
     settling_ms: u16,

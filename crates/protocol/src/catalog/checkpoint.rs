@@ -9,7 +9,7 @@ use crate::catalog::{Fork, Manifest, SnapshotId};
 use crate::trust::Digest;
 use crate::trust::encoding::{FORMAT, Malformed, decode, encode};
 
-/// journal/catalog.md compares the levels.
+/// journal/decisions/catalog.md compares the levels.
 const LEVEL: i32 = 6;
 
 /// A checkpoint's snapshot number, and the hash of its [`Contents`].

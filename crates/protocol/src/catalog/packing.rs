@@ -24,7 +24,7 @@ pub const MAX_PARTS: usize = 16;
 /// One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding.
 pub const MAX_EXPANSION: usize = 4;
 
-/// journal/long-documents.md compares the levels.
+/// journal/decisions/long-documents.md compares the levels.
 const LEVEL: i32 = 9;
 
 /// A document as it is stored.
