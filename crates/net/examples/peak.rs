@@ -240,6 +240,7 @@ fn roster() -> Roster {
         charters: Default::default(),
         kept_credentials: Default::default(),
         is_draft: false,
+        epochs: Vec::new(),
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

@@ -126,6 +126,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         charters: Default::default(),
         kept_credentials: Default::default(),
         is_draft: false,
+        epochs: Vec::new(),
         web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });

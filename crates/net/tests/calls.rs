@@ -94,6 +94,7 @@ impl Running {
             charters: Default::default(),
             kept_credentials: Default::default(),
             is_draft: false,
+            epochs: Vec::new(),
             web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));

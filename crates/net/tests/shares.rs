@@ -62,6 +62,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         charters: Default::default(),
         kept_credentials: Default::default(),
         is_draft: false,
+        epochs: Vec::new(),
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

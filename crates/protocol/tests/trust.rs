@@ -32,6 +32,7 @@ fn roster() -> Roster {
         charters: Default::default(),
         kept_credentials: Default::default(),
         is_draft: false,
+        epochs: Vec::new(),
         web: Default::default(),
     }
 }

@@ -66,6 +66,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         charters: Default::default(),
         kept_credentials: Default::default(),
         is_draft: false,
+        epochs: Vec::new(),
         web: Default::default(),
     };
     let credential = Credential {

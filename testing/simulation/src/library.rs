@@ -86,6 +86,7 @@ impl Library {
             charters: Default::default(),
             kept_credentials: Default::default(),
             is_draft: false,
+            epochs: Vec::new(),
             web: Default::default(),
         };
         library.install_genesis(&roster);

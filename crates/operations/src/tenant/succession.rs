@@ -55,8 +55,8 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
     let has_left = |key: &_| old.revoked.contains(key) && old.nodes().all(|(_, node)| node.key != *key);
     described.librarians.retain(|librarian| !has_left(&librarian.key));
     described.web.fronts.retain(|key, _| !has_left(key));
-    let (revoked, kept_credentials) = (old.revoked.clone(), old.kept_credentials.clone());
-    Ok(Roster { version, revoked, kept_credentials, endorsement: old.endorsement, ..described })
+    let (revoked, kept_credentials, epochs) = (old.revoked.clone(), old.kept_credentials.clone(), old.epochs.clone());
+    Ok(Roster { version, revoked, kept_credentials, epochs, endorsement: old.endorsement, ..described })
 }
 
 pub fn cell_of(roster: &Roster, id: u32) -> Option<&Cell> {

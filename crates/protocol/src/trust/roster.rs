@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Head, Keeping};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
-use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, Signed, Statement, Web};
+use crate::trust::{Charters, Credential, Digest, Epoch, Forged, PublicKey, Role, Signed, Statement, Web};
 
 /// The longest name of a host, and a port.
 const LONGEST_ADDRESS: usize = 260;
@@ -53,6 +53,9 @@ pub struct Roster {
     pub is_draft: bool,
     /// How pages get in.
     pub web: Web,
+    /// The breaks in the library's history, oldest first. The list only ever grows.
+    #[serde(skip)]
+    pub epochs: Vec<Epoch>,
 }
 
 /// The tenant's word for the snapshot that the servers held once they had shut a revoked librarian out. The newest head
@@ -171,6 +174,8 @@ impl Roster {
         let Self { scheme, cells, .. } = self;
         require(Charters::era_of(self.version) == self.charters.era(), "its version is not one of its root key's")?;
         require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
+        let declared = self.epochs.iter().map(|epoch| epoch.since).chain([self.version]);
+        require(declared.is_sorted(), "its epochs are out of order, or a later roster's")?;
         require(encode(self).len() <= Self::MOST_BYTES, "it is longer than 2 MiB")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
         require(cells.iter().all(|cell| cell.servers.len() == scheme.servers), "a cell has one server for each share")?;
@@ -200,6 +205,11 @@ impl Roster {
     /// later root key does, which is how the tenant gets in at a node that holds a thief's roster.
     pub fn honours(&self, credential: &Credential) -> bool {
         credential.charters.follow(&self.charters) || self.kept_credentials.contains(&credential.digest())
+    }
+
+    /// The first epoch that gave `head` up, if any did.
+    pub fn epoch_that_drops(&self, head: &Head) -> Option<&Epoch> {
+        self.epochs.iter().find(|epoch| epoch.drops(head))
     }
 
     /// Whether the root key has been replaced since the last endorsement.

@@ -1,0 +1,34 @@
+//! The tenant's word that a library's history breaks. Nothing else makes a device let go of what it has seen.
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Head, SnapshotId};
+
+/// One break in a library's history. Every roster lists all that there have been.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The version of the roster that declared it.
+    pub since: u64,
+    /// The last snapshot that is kept of the history before.
+    pub kept: SnapshotId,
+    /// Why the rest is not.
+    pub cause: EpochCause,
+}
+
+/// Why an [`Epoch`] began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EpochCause {
+    /// The library was moved to a new format, whole as of the snapshot that is kept.
+    Migration,
+    /// The disks that held later snapshots are gone.
+    Loss,
+    /// Later snapshots may have been made by a thief of the root key.
+    StolenRoot,
+}
+
+impl Epoch {
+    /// Whether it gives up `head`: one from before it that goes beyond the snapshot that is kept, or takes its place.
+    pub fn drops(&self, head: &Head) -> bool {
+        head.roster < self.since && head.number() >= self.kept.number && head.id != self.kept
+    }
+}
