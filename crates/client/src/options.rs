@@ -1,13 +1,18 @@
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::timing::CLIENT_DEADLINE;
+
+use crate::Store;
 
 /// How a [`Client`](crate::Client) works. The default suits one person, but keeps nothing on disk.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Where to keep the newest head, the catalog and the roster. Without it they last only as long as the client.
     pub state: Option<PathBuf>,
+    /// Keeps all that in place of a folder, as a page must.
+    pub store: Option<Arc<dyn Store>>,
     /// Ask the servers themselves, even if the library has relays.
     ///
     /// The reader then depends on no relay; no gain in speed was measured. It is off because the reader then
@@ -38,6 +43,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             state: None,
+            store: None,
             direct: false,
             follow: true,
             prepare: true,

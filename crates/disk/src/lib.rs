@@ -47,6 +47,11 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     replace_with(path, &[bytes], 0o600)
 }
 
+/// As [`replace`], for what can be had again: a crash may lose or damage it.
+pub fn replace_unsynced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    Draft::new(folder_of(path), &[bytes], 0o600)?.finish(path)
+}
+
 /// As [`replace`], from several parts and with the permissions `mode`, less the umask.
 pub fn replace_with(path: &Path, parts: &[&[u8]], mode: u32) -> io::Result<()> {
     Draft::new(folder_of(path), parts, mode)?.finish_durably(path)
