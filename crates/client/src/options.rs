@@ -3,6 +3,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::timing::CLIENT_DEADLINE;
+use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed};
+
+use crate::Mistake;
 
 use crate::Store;
 
@@ -52,5 +55,31 @@ impl Default for Options {
             threads: 2,
             sleep_through_pauses: false,
         }
+    }
+}
+
+/// What a client starts from. Its links have whatever proves who it is, so a person who has signed in needs no profile.
+pub struct Given {
+    /// The key that names the library.
+    pub library: PublicKey,
+    /// Nodes supply newer ones.
+    pub roster: Signed<Roster>,
+    /// What it tries. The nodes decide for themselves what they allow.
+    pub role: Role,
+    /// The retrievals that it may make in a second.
+    pub rate: u32,
+}
+
+impl TryFrom<&Profile> for Given {
+    type Error = Mistake;
+
+    fn try_from(Profile { library, credential, roster, .. }: &Profile) -> Result<Self, Mistake> {
+        let credential = credential.open(library).map_err(|_| Mistake::DamagedProfile)?;
+        Ok(Self {
+            library: *library,
+            roster: roster.clone(),
+            role: credential.role,
+            rate: credential.retrievals_per_second,
+        })
     }
 }

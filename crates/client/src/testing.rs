@@ -15,7 +15,7 @@ impl Testing<'_> {
     /// A client over a network of the caller's, and all on the caller's runtime. The halves then share threads, so a peer
     /// with a real clock could time the decoding.
     pub fn open_over(profile: &Profile, options: Options, network: Arc<dyn Network>) -> Result<Client, Error> {
-        Client::build(profile, options, Threads::Simulated, network, Arc::default())
+        Client::build(&profile.try_into()?, options, Threads::Simulated, network, Arc::default())
     }
 
     /// Another reader with a pinned head of its own, kept in memory, that shares this one's catalog and connections.

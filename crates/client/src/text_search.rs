@@ -40,9 +40,14 @@ pub struct TextDelivery {
 }
 
 struct Fetched {
+    search: TextSearch,
+    delivery: Delivery,
+}
+
+/// The steps of a search that need no network. Nothing hides how long they take.
+pub struct TextSearch {
     header: Arc<Header>,
     plan: SearchPlan,
-    delivery: Delivery,
 }
 
 impl Client {
@@ -79,18 +84,17 @@ impl Client {
 
         // Step 3: choose the blocks, in a pause of fixed length.
         let delay = FixedDelay::of(CHOOSING);
-        let (about, text, own_header) = (about.clone(), query.text.clone(), header.clone());
+        let (about, text) = (about.clone(), query.text.clone());
         let choose = move || {
-            let plan = SearchPlan::new(&own_header, &question(&about, &text, &listing));
-            let numbers = plan.blocks.iter().map(|at| BlockNumber { generation: at.part, block: at.block });
-            let wanted = Wanted::blocks(&index, &numbers.collect::<Vec<_>>());
-            (plan, wanted)
+            let search = TextSearch::new(header, &question(&about, &text, &listing));
+            let wanted = Wanted::blocks(&index, &search.blocks());
+            (search, wanted)
         };
-        let (plan, wanted) = self.threads.on_opening(choose, move || delay.end()).outcome().await?;
+        let (search, wanted) = self.threads.on_opening(choose, move || delay.end()).outcome().await?;
 
         // Step 4: fetch them, by steps 3 to 8 of a retrieval.
         let delivery = self.fetch(wanted?).await?;
-        Ok(Some(Fetched { header, plan, delivery }))
+        Ok(Some(Fetched { search, delivery }))
     }
 
     /// A reader that follows the library has it already.
@@ -129,26 +133,47 @@ impl TextDelivery {
 
     /// Decodes, verifies and ranks on this thread. Nothing hides how long that takes.
     pub fn open(&self) -> Result<TextPage, Error> {
-        let Some(Fetched { header, plan, delivery }) = &self.fetched else {
+        let Some(Fetched { search, delivery }) = &self.fetched else {
             return Ok(TextPage::without_index(&self.listing));
         };
 
         // Step 5: decode and verify all the blocks.
         let blocks = delivery.open_blocks()?;
+        let is_wanted = |listed: &Listed| !matches!(&self.about, About::Citing(name) if name.as_str() == listed.name);
+        Ok(search.rank(&blocks, &self.listing, is_wanted, &self.query))
+    }
+}
 
-        // Step 6: rank the documents that they name.
-        let documents: Vec<Listed> = self.listing.iter().collect();
-        let numbering = Numbering::new(header, &blocks, documents.iter().map(|document| document.name));
-        let mut found = plan.rank(header, &blocks, &numbering);
-        if let About::Citing(name) = &self.about {
-            found.retain(|found| documents[found.position as usize].name != name.as_str());
-        }
-        Ok(TextPage {
-            page: search::page_of(found, &documents, &self.listing, &self.query),
+impl TextSearch {
+    /// Step 3: chooses the blocks.
+    pub fn new(header: Arc<Header>, question: &Question) -> Self {
+        Self { plan: SearchPlan::new(&header, question), header }
+    }
+
+    /// Those to fetch.
+    pub fn blocks(&self) -> Vec<BlockNumber> {
+        self.plan.blocks.iter().map(|at| BlockNumber { generation: at.part, block: at.block }).collect()
+    }
+
+    /// Step 6: ranks the wanted documents that those blocks name.
+    pub fn rank(
+        &self,
+        blocks: &[Vec<u8>],
+        listing: &Listing,
+        is_wanted: impl Fn(&Listed) -> bool,
+        query: &SearchRequest,
+    ) -> TextPage {
+        let Self { header, plan } = self;
+        let documents: Vec<Listed> = listing.iter().collect();
+        let numbering = Numbering::new(header, blocks, documents.iter().map(|document| document.name));
+        let mut found = plan.rank(header, blocks, &numbering);
+        found.retain(|found| is_wanted(&documents[found.position as usize]));
+        TextPage {
+            page: search::page_of(found, &documents, listing, query),
             indexed: Some(header.snapshot),
             without_text: header.without_text,
             unsearched: numbering.unnumbered(),
             left_out: plan.left_out.clone(),
-        })
+        }
     }
 }

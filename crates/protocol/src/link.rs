@@ -21,6 +21,16 @@ pub trait Network: Send + Sync {
     fn received_bytes(&self) -> Option<u64> {
         None
     }
+
+    /// Whether its links lead to servers too. A page's lead only to relays and librarians.
+    fn reaches_servers(&self) -> bool {
+        true
+    }
+
+    /// Whoever does a relay's work for this device if the roster lists no relay, as `lanternfold open` does for its page.
+    fn stand_in(&self) -> Option<Node> {
+        None
+    }
 }
 
 /// An authenticated way to one node, which connects when it is used and again after it breaks.

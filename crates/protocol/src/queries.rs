@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Manifest, SnapshotId};
 use crate::messages::Ask;
-use crate::trust::encoding::{Malformed, encode};
+use crate::trust::encoding::{Malformed, decode, encode};
 use crate::trust::{Digest, Mask, MaskSeed, OpeningKey, PublicKey, SealingKey, SealingKeys};
 use crate::{Members, Refusal};
 
@@ -92,6 +92,24 @@ impl Secrets {
         let aim = self.scheme.aim_bundle(self.pads, slots);
         let aimed = digest_of_aim(snapshot, self.span, &aim);
         (aim.into(), self.seeds.iter().map(|seed| seed.mask(&aimed)).collect())
+    }
+
+    /// The stripes that its queries cover.
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    /// Gives them up, to be aimed in a program that shares no memory with this one. Deliver the result once at most.
+    pub fn into_bytes(self) -> Vec<u8> {
+        let pads = Vec::from_iter(self.pads.into_iter().map(Pads::into_parts));
+        encode(&(self.scheme, self.span, pads, Vec::from_iter(self.seeds.iter().map(|seed| *seed.0))))
+    }
+
+    /// The inverse of [`Self::into_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        let (scheme, span, pads, seeds): (_, _, Vec<_>, Vec<[u8; 16]>) = decode(bytes)?;
+        let seeds = seeds.into_iter().map(|seed| MaskSeed(seed.into())).collect();
+        Ok(Self { scheme, span, pads: pads.into_iter().map(Pads::from_parts).collect(), seeds })
     }
 }
 

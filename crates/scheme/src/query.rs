@@ -179,6 +179,18 @@ impl Scheme {
     }
 }
 
+impl Pads {
+    /// Gives them up, to be aimed in a program that shares no memory with this one. Deliver the result once at most.
+    pub fn into_parts(mut self) -> (usize, Vec<u8>, Vec<u8>) {
+        (self.side, std::mem::take(&mut self.rows), std::mem::take(&mut self.polynomials))
+    }
+
+    /// The inverse of [`Self::into_parts`].
+    pub fn from_parts((side, rows, polynomials): (usize, Vec<u8>, Vec<u8>)) -> Self {
+        Self { side, rows: rows.into(), polynomials: polynomials.into() }
+    }
+}
+
 fn cut(bytes: &[u8], side: usize) -> Vec<&[u8]> {
     bytes.chunks_exact(side).collect()
 }

@@ -140,6 +140,11 @@ impl<P: ReadersPart> Mirror<P> {
         }
     }
 
+    /// The manifests that it has applied since the last call, or the newest of them.
+    pub fn take_recent(&self) -> Vec<Arc<Manifest>> {
+        self.trail.lock().replace(VecDeque::new()).unwrap_or_default().into()
+    }
+
     /// Drops the copy, so that the next advance begins from a checkpoint.
     pub async fn forget(&self) {
         let _updating = self.updating.lock().await;

@@ -61,6 +61,9 @@ pub struct Hit {
     /// In a search of the text: whether it is the case of a typed citation, which only other documents' text says.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub inferred: bool,
+    /// In a search of the text: how well it matches. Only the order of scores means anything.
+    #[serde(skip)]
+    pub score: f64,
     /// Those of its details that are known.
     #[serde(flatten)]
     pub details: Fields,
@@ -78,7 +81,7 @@ impl Hit {
         let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
         let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
-        Self { name: name.into(), near, unconfirmed, inferred: false, details, bytes, slots, text }
+        Self { name: name.into(), near, unconfirmed, inferred: false, score: 0.0, details, bytes, slots, text }
     }
 }
 

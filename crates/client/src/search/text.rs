@@ -35,7 +35,8 @@ pub struct TextPage {
 }
 
 impl TextPage {
-    pub(crate) fn without_index(listing: &Listing) -> Self {
+    /// For a library that has no index yet.
+    pub fn without_index(listing: &Listing) -> Self {
         let page = Page { snapshot: listing.snapshot(), total: 0, found: 0, next: None, documents: Vec::new() };
         Self { page, indexed: None, without_text: 0, unsearched: 0, left_out: Vec::new() }
     }
@@ -67,6 +68,7 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
 
     let hit = |found: &Found| Hit {
         inferred: found.identity == Some(Identity::Inferred),
+        score: found.score,
         ..Hit::new(listing, documents[found.position as usize].name, None, false)
     };
     let hits: Vec<Hit> = found.iter().skip(query.offset).take(query.limit).map(hit).collect();

@@ -4,8 +4,8 @@ use std::fmt;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, Limits, Location};
-use lanternfold_protocol::messages::{Fold, Sum};
-use lanternfold_protocol::trust::Mask;
+use lanternfold_protocol::messages::{Fold, Folded, Sum};
+use lanternfold_protocol::trust::{Mask, MaskNonce};
 use lanternfold_scheme::{OfWidth, Scheme};
 
 use crate::handover::{Answers, Course};
@@ -26,6 +26,18 @@ pub struct Opener {
 
 /// Some shares, each with its sum of one width, unmasked.
 type PlainSums = Vec<(usize, Vec<u8>)>;
+
+/// For each slice the shares in each step, and their fold without its masks. `None` if a fold is malformed.
+pub type PlainFolds = Option<Vec<(Vec<Vec<usize>>, Vec<u8>)>>;
+
+/// What the keystream over one sum follows from.
+#[derive(Clone, Copy)]
+pub struct MaskedSum<'a> {
+    pub mask: &'a Mask,
+    pub slice: usize,
+    pub width: usize,
+    pub nonce: &'a MaskNonce,
+}
 
 /// The verified outcome of a retrieval.
 pub struct Retrieved {
@@ -74,25 +86,42 @@ impl Opener {
 
     /// Each slot's outcome, from a relay's fold of each slice's masked answers.
     pub fn open_folds(&self, folds: &[Fold]) -> Vec<Result<Retrieved, Error>> {
-        let Self { scheme, narrow, masks, .. } = self;
+        self.open_plain(
+            &self.unmask(folds, |sum, keystream| sum.mask.apply(sum.slice, sum.width, sum.nonce, keystream)),
+        )
+    }
+
+    /// Takes the masks off, in a time that depends on no name. `fill` writes a sum's keystream over zeros.
+    pub fn unmask(&self, folds: &[Fold], fill: impl Fn(MaskedSum, &mut [u8])) -> PlainFolds {
+        let scheme = &self.scheme;
         let unmask = |(slice, fold): (usize, &Fold)| {
-            let (shares, Fold { steps, masked }) = (fold.shares(), fold);
-            (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
-                let (mut fold, widths) = (masked.to_vec(), scheme.widths_of_steps(&shares));
-                scheme.add_fold(&mut fold, &shares, |step, at, keystream| {
-                    let (share, nonce) = &steps[step].0[at];
-                    masks[*share].apply(slice, widths[step], nonce, keystream)
-                });
-                (shares, fold)
-            })
+            let (shares, mut plain, sums) = (fold.shares(), fold.masked.to_vec(), self.sums_in(slice, fold)?);
+            scheme.add_fold(&mut plain, &shares, |step, at, keystream| fill(sums[step][at], keystream));
+            Some((shares, plain))
         };
         let plain: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unmask).collect();
+        plain.filter(|plain| plain.len() == scheme.slices)
+    }
+
+    /// The sums in each step of a slice's fold, if it has a fold's shape.
+    pub fn sums_in<'a>(&'a self, slice: usize, fold: &'a Fold) -> Option<Vec<Vec<MaskedSum<'a>>>> {
+        let (scheme, shares) = (&self.scheme, fold.shares());
+        (scheme.are_steps(&shares) && fold.masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
+            let sums = |(Folded(sums), width): (&'a Folded, usize)| {
+                sums.iter().map(|(share, nonce)| MaskedSum { mask: &self.masks[*share], slice, width, nonce }).collect()
+            };
+            fold.steps.iter().zip(scheme.widths_of_steps(&shares)).map(sums).collect()
+        })
+    }
+
+    /// Each slot's outcome, from what [`Self::unmask`] gave.
+    pub fn open_plain(&self, plain: &PlainFolds) -> Vec<Result<Retrieved, Error>> {
+        let Self { scheme, narrow, .. } = self;
         let open = |(position, location): (usize, &Location)| {
-            let plain = plain.as_ref().filter(|plain| plain.len() == scheme.slices).ok_or(Refusal::Malformed)?;
             let unfold = |(shares, fold): &(Vec<_>, Vec<u8>)| {
                 narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), location.slot)
             };
-            self.verify(location, &plain.iter().map(unfold).collect::<Vec<_>>())
+            self.verify(location, &plain.as_ref().ok_or(Refusal::Malformed)?.iter().map(unfold).collect::<Vec<_>>())
         };
         self.locations.iter().enumerate().map(open).collect()
     }

@@ -3,7 +3,6 @@
 //! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
 
 use std::collections::VecDeque;
-use std::hint::select_unpredictable;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -11,6 +10,7 @@ use lanternfold_scheme::{Scheme, Slot};
 
 use crate::catalog::checkpoint::{read_header, take, write_header};
 use crate::catalog::seat::empty_digest;
+use crate::catalog::select::Mask;
 use crate::catalog::{
     Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe, TextIndex,
 };
@@ -101,24 +101,26 @@ impl Index {
         let here = |(at, &other): (usize, &u64)| (at as u32 + 1) & u32::from(other == key).wrapping_neg();
         let mut found = self.keys.iter().enumerate().map(here).fold(0, |found, here| found | here);
         for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
-            found = select_unpredictable(after == key, 0, found);
-            found = select_unpredictable(before == key, slot + 1, found);
+            found = Mask::of(after == key).word(0, found);
+            found = Mask::of(before == key).word(slot + 1, found);
         }
         // Only a rogue librarian seats a document outside the library. It then counts as absent.
-        let slot = Slot(found.wrapping_sub(1).min(scheme.slot(stripes, 0).0));
+        let (found, absent) = (found.wrapping_sub(1), scheme.slot(stripes, 0).0);
+        let slot = Slot(Mask::of(found < absent).word(found, absent));
 
         let number = scheme.stripe_and_seat(slot).0 as u32;
         let then = back().flat_map(|step| step.stripes.iter().rev().copied());
         let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
         let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
-        let Bound { width, digest } =
-            versions.fold(Bound::default(), |bound, (at, other)| select_unpredictable(at == number, other, bound));
+        let Bound { width, digest } = versions.fold(Bound::default(), |bound, (at, other)| {
+            let is_it = Mask::of(at == number);
+            Bound { width: is_it.word(other.width, bound.width), digest: is_it.digest(other.digest, bound.digest) }
+        });
         Ok(Some(Found { location: Location { slot, name: *name, width, digest }, stripes }))
     }
 
-    /// The index of the snapshot `pinned` as if it had only the stripes that hold blocks, which is how a search's queries
-    /// number them. `None` as for [`Self::find`]. Nothing here is secret.
-    pub fn of_blocks(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+    /// The index of the snapshot `pinned` alone, without that of the text. `None` as for [`Self::find`].
+    pub fn at(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
         let Some((first, count)) = self.way_back(pinned)? else { return Ok(None) };
         let (mut keys, mut stripes) = (self.keys.clone(), self.stripes.clone());
         stripes.resize(count, Bound::default());
@@ -133,6 +135,13 @@ impl Index {
                 stripes[number as usize] = before;
             }
         }
+        Ok(Some(Self { id: pinned, keys, stripes, empty: self.empty.clone(), ..Self::default() }))
+    }
+
+    /// The same as if it had only the stripes that hold blocks, which is how a search's queries number them. Nothing here
+    /// is secret.
+    pub fn of_blocks(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+        let Some(Self { keys, stripes, .. }) = self.at(scheme, pinned)? else { return Ok(None) };
         let width = scheme.for_blocks().map(|narrow| narrow.answer_bytes() as u32);
         let all = stripes.into_iter().zip(keys.chunks(scheme.seats));
         let (stripes, keys): (_, Vec<_>) = all.filter(|(stripe, _)| Some(stripe.width) == width).unzip();
@@ -195,7 +204,7 @@ impl ReadersPart for Index {
         let mut bytes = write_header(self.id, &[self.stripes.len(), taken]);
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
-        bytes.extend(self.keys[..taken].iter().flat_map(|key| key.to_le_bytes()));
+        bytes.extend(Vec::from_iter(self.keys[..taken].iter().map(|key| key.to_le_bytes())).into_flattened());
         encode_after(bytes, &*self.text_index)
     }
 }

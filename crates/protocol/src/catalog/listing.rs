@@ -10,7 +10,7 @@ use itertools::{Either, EitherOrBoth, Itertools};
 use crate::catalog::name::PART_MARK;
 use crate::catalog::table::{Row, Table};
 use crate::catalog::{Details, Entry, Fork, Manifest, Name, Part, ReadersPart, Section, SnapshotId};
-use crate::trust::encoding::Malformed;
+use crate::trust::encoding::{Malformed, decode, encode};
 
 /// The documents at one snapshot. Clones share all but the latest changes, so they are cheap.
 #[derive(Clone, Default)]
@@ -87,6 +87,27 @@ impl Listing {
             Either::Right(both.map(EitherOrBoth::left_and_right))
         };
         pairs.filter(|(new, old)| new != old).filter_map(|(new, old)| Some((new.or(old)?.name, new)))
+    }
+
+    /// What leads here from `older`, or from any listing, for a copy in another of this program's workers. It is no stored
+    /// format: the table goes as it lies in memory, which is many times quicker than as a checkpoint's section.
+    pub fn update_from(&self, older: Option<&Self>) -> Vec<u8> {
+        let older = older.filter(|older| Arc::ptr_eq(&self.base, &older.base));
+        let is_new = |(name, change): &(&Name, &_)| older.is_none_or(|older| older.changes.get(*name) != Some(change));
+        let changes = Vec::from_iter(self.changes.iter().filter(is_new));
+        encode(&(self.id, older.map(|older| older.id), older.is_none().then_some(&self.base), changes))
+    }
+
+    /// This listing after what [`Self::update_from`] gave. It fails if that leads from another.
+    pub fn updated(&self, update: &[u8]) -> Result<Self, Malformed> {
+        let (id, from, base, changes): (_, Option<SnapshotId>, _, Vec<_>) = decode(update)?;
+        let mut listing = match base {
+            Some(base) => Self { id, base, changes: BTreeMap::new() },
+            None if from == Some(self.id) => Self { id, ..self.clone() },
+            None => return Err(Malformed),
+        };
+        listing.changes.extend(changes);
+        Ok(listing)
     }
 
     pub(crate) fn row(&self, name: &str) -> Option<Row<'_>> {

@@ -108,7 +108,7 @@ pub enum UnpackError {
 }
 
 /// The sizes of the documents that a library takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// What one slot holds.
     pub slot_bytes: usize,
@@ -235,6 +235,11 @@ pub fn unpack(slot_bytes: usize, slots: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, 
     let stored = parts.collect::<Option<Vec<_>>>().ok_or(UnpackError::Damaged)?.concat();
     let document = if compressed == 1 { expand(&stored, length) } else { Some(stored) };
     document.filter(|document| document.len() == length).ok_or(UnpackError::Damaged)
+}
+
+/// How many slots the document lies in whose first slot this is.
+pub fn parts_of(slot: &[u8]) -> usize {
+    slot.get(4).map_or(0, |&parts| parts.into())
 }
 
 /// `None` unless it comes to exactly `length`. It never takes more memory than that.

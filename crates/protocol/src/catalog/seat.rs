@@ -8,11 +8,10 @@
 //! a stripe form a binary hash tree, whose root the catalog holds, and the path lists the siblings from the leaf up.
 //! So one hash in the catalog binds all of a stripe's documents. A free seat is all zeros, and so is its leaf.
 
-use std::hint::select_unpredictable;
-
 use bytes::Bytes;
 use lanternfold_scheme::{Scheme, Slot};
 
+use crate::catalog::select::Mask;
 use crate::catalog::{NameKey, Stripe};
 use crate::trust::{Digest, Forged};
 
@@ -82,6 +81,14 @@ impl Seated {
 }
 
 impl Location {
+    /// `one` if the condition holds, and otherwise `other`, with no branch.
+    pub fn select(condition: bool, one: Self, other: Self) -> Self {
+        let mask = Mask::of(condition);
+        let (slot, width) = (Slot(mask.word(one.slot.0, other.slot.0)), mask.word(one.width, other.width));
+        let [name, digest] = [(one.name.0, other.name.0), (one.digest, other.digest)].map(|(a, b)| mask.digest(a, b));
+        Self { slot, name: NameKey(name), width, digest }
+    }
+
     /// Verifies what each slice unfolded to. Returns the document, or `None` if the snapshot has none of that name.
     ///
     /// Every decoded byte is hashed, in the same time for any document or none: damage aimed at bytes that went
@@ -113,7 +120,8 @@ pub(crate) fn empty_digest(scheme: &Scheme) -> Digest {
 fn climb(scheme: &Scheme, seat: usize, padded: &[u8]) -> Digest {
     let (path, rest) = padded.split_at(32 * scheme.path_levels());
     path.as_chunks().0.iter().enumerate().fold(Digest::of(rest), |node, (height, &sibling)| {
-        let pair = select_unpredictable(seat >> height & 1 == 0, [node.0, sibling], [sibling, node.0]);
+        let (is_left, sibling) = (Mask::of(seat >> height & 1 == 0), Digest(sibling));
+        let pair = [is_left.digest(node, sibling).0, is_left.digest(sibling, node).0];
         Digest::of(pair.as_flattened())
     })
 }

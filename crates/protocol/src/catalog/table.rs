@@ -21,7 +21,7 @@ const MOST_SKIPPED: usize = 15;
 /// The bit of a length that holds [`Entry::is_text`].
 const IS_TEXT: u32 = 1 << 31;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Table {
     /// Each name, and then its details.
     text: String,

@@ -1,0 +1,115 @@
+//! A reader whose halves share no memory, as in a page, where each is an instance of WebAssembly in a worker of its own.
+//!
+//! [`Apart`] is the network half's end, and [`SecretHalf`] the other. What passes between them is bytes, which only the
+//! same build of this crate can read. `crates/wasm` binds both to JavaScript.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Listing, Manifest, ReadersPart, SnapshotId, TextIndex};
+use lanternfold_protocol::queries::Span;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{Network, Refusal};
+use parking_lot::Mutex;
+
+use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies};
+pub use crate::secret::apart::{Opened, Retrieval, SecretHalf, Wish};
+use crate::threads::Threads;
+use crate::{Class, Client, Error, Given, Options};
+
+/// A client that is told no name to read. It runs on the caller's runtime, which must do no secret work.
+pub struct Apart {
+    client: Client,
+    /// The snapshot whose index the secret half has.
+    posted_index: Mutex<Option<SnapshotId>>,
+    /// The listing that the last update led to.
+    posted_listing: Mutex<Option<Listing>>,
+}
+
+impl Apart {
+    /// `network` must not [reach the servers](Network::reaches_servers). Sends nothing yet.
+    pub fn open(given: &Given, options: Options, network: Arc<dyn Network>) -> Result<Self, Error> {
+        let client = Client::build(given, options, Threads::Simulated, network, Arc::default())?;
+        client.network.take_recent();
+        Ok(Self { client, posted_index: Mutex::default(), posted_listing: Mutex::default() })
+    }
+
+    /// For all but reading and searching, which it would do on this thread.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Steps 3 to 8 of a retrieval. `aim` posts an order to [`SecretHalf::take_order`], and brings its aim at a moment that
+    /// was set beforehand. Returns what [`Retrieval::take_replies`] takes.
+    pub async fn fetch(&self, class: Class, aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>) -> Result<Vec<u8>, Error> {
+        self.fetch_for(Purpose::Document(class), aim).await
+    }
+
+    /// Likewise for blocks of the index of the text that was `switched` to at that snapshot.
+    pub async fn fetch_blocks(
+        &self,
+        switched: u64,
+        aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
+    ) -> Result<Vec<u8>, Error> {
+        self.fetch_for(Purpose::Search { switched }, aim).await
+    }
+
+    /// The index of the text. One that is out of date costs a search only a pin, so this sends nothing if it has any.
+    pub async fn text_index(&self) -> Result<Arc<TextIndex>, Error> {
+        let held = self.client.network.index.view().map(|index| index.text_index().clone());
+        match held.filter(|held| held.switched > 0) {
+            Some(held) => Ok(held),
+            None => self.client.text_index().await,
+        }
+    }
+
+    /// The listing's snapshot, and for [`Listing::updated`] what has changed since the last call. Sends nothing.
+    pub async fn update_of_listing(&self) -> Option<(u64, Vec<u8>)> {
+        let listing = self.client.listing()?;
+        let older = self.posted_listing.lock().replace(Listing::clone(&listing));
+        Some((listing.snapshot(), listing.update_from(older.as_ref())))
+    }
+
+    /// Whether there is a listing to be had without sending.
+    pub async fn has_listing(&self) -> bool {
+        self.client.listing().is_some()
+    }
+
+    /// Blobs done and blobs in all, of the index and of the listing, while each is being downloaded.
+    pub fn progress(&self) -> [Option<(u64, u64)>; 2] {
+        self.client.network.progress_of_each()
+    }
+
+    /// The commits that the catalog has taken in since the last call, or the newest of them.
+    pub fn take_recent(&self) -> Vec<Arc<Manifest>> {
+        self.client.network.take_recent()
+    }
+
+    async fn fetch_for(&self, purpose: Purpose, aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>) -> Result<Vec<u8>, Error> {
+        let (aimer, mut orders) = handover::channel();
+        let aim_on_order = async move {
+            let mut number = 0;
+            while let Some((order, aimed)) = orders.recv().await {
+                if !aimed.is_closed() {
+                    let Some(bytes) = aim(self.post(order)).await else { return };
+                    _ = aimed.send(Aim { number, bytes });
+                    number += 1;
+                }
+            }
+        };
+        let (received, ()) =
+            tokio::join!(self.client.network.retrieve(&self.client.newest, purpose, aimer), aim_on_order);
+        let folds = |(set, replies)| match replies {
+            Replies::Folds(folds) => Ok((set, folds)),
+            Replies::Answers(_) => Err(Refusal::Unreachable),
+        };
+        Ok(encode(&received?.replies.into_iter().map(folds).collect::<Result<PostedReplies, _>>()?))
+    }
+
+    fn post(&self, Order { part, head, index, scheme, limits, secrets, .. }: Order) -> Vec<u8> {
+        let is_held = secrets.span() == Span::Documents && self.posted_index.lock().replace(head.id) == Some(head.id);
+        let copy = || index.at(&scheme, head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
+        let index = (!is_held).then(|| copy().into());
+        encode(&PostedOrder { part, head, index, scheme, limits, secrets: secrets.into_bytes().into() })
+    }
+}
