@@ -23,8 +23,8 @@ const RARE_WORDS: f64 = 20e6;
 const COSTLY: &str =
     "\"court held\" state federal evidence district appeal claim right rule judgment question order fact";
 
-/// A [`Text`] as it is serialised, without citations: words, pairs, two absent things, stems, pairs and no mentions.
-type Raw = (u32, u32, bool, bool, Bytes, Bytes, u8);
+/// A [`Text`] as it is serialised, without citations: words, pairs, two absent things, a print, stems, pairs and no mentions.
+type Raw = (u32, u32, bool, bool, u32, Bytes, Bytes, u8);
 
 /// Each stem's term and count, and each pair.
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl Bag {
         let stems = self.stems.iter().map(|&(term, count)| (term << 16 | u64::from(count)).to_le_bytes()).collect_vec();
         let pairs = self.pairs.iter().map(|pair| pair.to_le_bytes()).collect_vec();
         let (stems, pairs) = (stems.into_flattened().into(), pairs.into_flattened().into());
-        let raw: Raw = (self.words(), self.pairs.len() as u32, false, false, stems, pairs, 0);
+        let raw: Raw = (self.words(), self.pairs.len() as u32, false, false, 0, stems, pairs, 0);
         postcard::from_bytes(&postcard::to_stdvec(&raw).unwrap()).unwrap()
     }
 }

@@ -150,12 +150,11 @@ impl<'a> Builder<'a> {
         let (mut cited, mut votes) = (Vec::new(), BTreeSet::new());
         if let Some(text) = text {
             for mention in &text.mentions {
-                // A running head can come between a case's name and its citation, and names the document itself.
-                let case = self.cases.meant_by(mention).filter(|&case| case != name);
-                cited.extend(mention.citation.key().map(|key| Term::citation(&key)));
-                cited.extend(case.map(Term::citing));
-                let vote = case.filter(|_| mention.citation.page.is_some() && !mention.is_guess);
-                votes.extend(vote.map(|case| (case, mention.citation.clone())));
+                let copies = self.cases.meant_by(mention, name);
+                cited.extend(mention.citation.iter().filter_map(Citation::key).map(|key| Term::citation(&key)));
+                cited.extend(copies.iter().map(|copy| Term::citing(copy)));
+                let vote = mention.citation.as_ref().filter(|it| it.page.is_some() && !mention.is_guess);
+                votes.extend(copies.into_iter().filter_map(|copy| Some((copy, vote?.clone()))));
             }
             let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));
             let lacking = text.extent().lacks_text.then(|| (Term::without_text(), 1));
@@ -194,19 +193,21 @@ impl<'a> Builder<'a> {
 
     /// In each reporter, a case gets the citation that most documents give it, unless another is given as often.
     fn infer_citations(&mut self) {
-        let mut inferred = BTreeMap::<String, Vec<u32>>::new();
+        let mut inferred = BTreeMap::<String, Vec<&str>>::new();
         for ((case, _), votes) in &self.votes.iter().chunk_by(|((case, cited), _)| (*case, &cited.volume.reporter)) {
             if let [((_, winner), _)] = votes.max_set_by_key(|(_, count)| **count)[..]
-                && let Some((key, &document)) = winner.key().zip(self.numbers.get(case))
+                && let Some(key) = winner.key()
             {
-                inferred.entry(key).or_default().push(document);
+                inferred.entry(key).or_default().push(case);
             }
         }
-        for (key, documents) in inferred {
-            // What a writer gave comes first, and a citation that two cases claim is left to neither.
-            if let [document] = documents[..] {
-                let (term, posting) = (Term::case(&key), Posting { document, score: INFERRED });
-                self.shards[shard_of(term)].entry(term).or_insert_with(|| Growing::of(posting));
+        // What a writer gave comes first, and a citation that two cases claim is left to neither.
+        for (key, names) in inferred.into_iter().filter(|(_, names)| self.cases.are_copies(names)) {
+            let (term, mut list) = (Term::case(&key), Growing::default());
+            let documents = names.iter().filter_map(|name| self.numbers.get(name)).sorted();
+            documents.for_each(|&document| list.push(Posting { document, score: INFERRED }));
+            if !list.bytes.is_empty() {
+                self.shards[shard_of(term)].entry(term).or_insert(list);
             }
         }
     }
@@ -232,12 +233,6 @@ fn encode_cell(lists: impl Iterator<Item = (Term, Growing)>, documents: u32, lay
 }
 
 impl Growing {
-    fn of(posting: Posting) -> Self {
-        let mut list = Self::default();
-        list.push(posting);
-        list
-    }
-
     fn push(&mut self, Posting { document, score }: Posting) {
         // A citation may be given twice, and very rarely two terms have one hash.
         let Some(gap) = document.checked_sub(self.next) else { return };

@@ -55,14 +55,40 @@ pub fn name_key(name: &str) -> u64 {
     u64::from(hash(FNV_BASIS, name.bytes())) << TAG_BITS | u64::from(tag)
 }
 
-/// The stems of two uncommon words, and of any common ones between them.
-pub fn pair<'a>(stems: impl Iterator<Item = &'a str>) -> u32 {
-    hash(FNV_BASIS, stems.flat_map(|stem| stem.bytes().chain(*b" ")))
+/// The stems of two uncommon words and of any common ones between them, while they are hashed.
+#[derive(Clone, Copy)]
+pub struct Pair(u32);
+
+impl Default for Pair {
+    fn default() -> Self {
+        Self(FNV_BASIS)
+    }
 }
 
-/// FNV-1a, mixed.
+impl Pair {
+    /// Words with more common ones between them are no pair.
+    pub const MOST_BETWEEN: usize = 8;
+
+    pub fn and(self, stem: &str) -> Self {
+        Self(fnv(self.0, stem.bytes().chain(*b" ")))
+    }
+
+    pub fn hash(self) -> u32 {
+        mix(self.0)
+    }
+}
+
+pub fn print(bytes: &[u8]) -> u32 {
+    hash(FNV_BASIS, bytes.iter().copied())
+}
+
 fn hash(basis: u32, bytes: impl Iterator<Item = u8>) -> u32 {
-    mix(bytes.fold(basis, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)))
+    mix(fnv(basis, bytes))
+}
+
+/// FNV-1a.
+fn fnv(basis: u32, bytes: impl Iterator<Item = u8>) -> u32 {
+    bytes.fold(basis, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
 /// The last step of MurmurHash3.

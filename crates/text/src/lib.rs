@@ -8,6 +8,7 @@
 
 #![warn(missing_docs)]
 
+mod asides;
 mod build;
 mod cases;
 mod citations;
@@ -15,17 +16,26 @@ mod hashes;
 mod header;
 mod library;
 mod lists;
+mod mentions;
+mod pages;
 mod pairs;
+mod phrase;
 mod question;
 mod rank;
+mod readings;
 mod roll;
+mod statutes;
 mod text;
 mod words;
 
 pub use build::Layout;
 pub use cases::Case;
+pub use citations::{
+    Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,
+};
 pub use header::{Header, Part, UnknownFormat};
 pub use library::{Built, Document, Library, Main};
+pub use phrase::find_phrase;
 pub use question::Question;
 pub use rank::{Address, Found, Identity, SearchPlan};
 pub use roll::Numbering;
@@ -42,10 +52,6 @@ pub const BLOCKS_PER_SEARCH: usize = 16;
 
 /// The stems of a document's words in order, which is what a reference ranking should be given.
 pub fn stems(text: &str) -> Vec<String> {
-    words::of_document(text).iter().filter(|word| !word.is_blank()).map(|word| words::stem(&word.text)).collect()
-}
-
-/// The citations in a text, each in the form `566 us 156`.
-pub fn citations(text: &str) -> Vec<String> {
-    citations::find(&words::of_document(text)).iter().filter_map(|found| found.citation.key()).collect()
+    let words = words::split(text);
+    readings::Readings::new(&words).likeliest().map(|(_, reading)| words::stem(&reading.text)).collect()
 }

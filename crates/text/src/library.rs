@@ -56,8 +56,7 @@ type Versions = BTreeMap<u64, BTreeSet<u64>>;
 impl<'a> Library<'a> {
     /// The documents may be in any order.
     pub fn new(snapshot: u64, documents: Vec<Document<'a>>) -> Self {
-        let volume = |document: &Document<'a>| document.extent.and_then(|extent| extent.volume.as_ref());
-        let cases = documents.iter().map(|document| (document.case.clone(), volume(document))).collect();
+        let cases = documents.iter().map(|document| (document.case.clone(), document.extent)).collect();
         Self { snapshot, documents, cases }
     }
 

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 
-use crate::citations;
-use crate::hashes::{self, Term};
+use crate::citations::{Citation, find_typed_citations};
+use crate::hashes::{Pair, Term};
+use crate::readings::Readings;
 use crate::words;
 
 /// What is typed beyond this is ignored.
@@ -59,7 +60,8 @@ impl Question {
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
     pub fn citing<'a>(name: &str, citations: impl Iterator<Item = &'a str>) -> Self {
-        let keys = citations.flat_map(crate::citations);
+        let cited = citations.flat_map(find_typed_citations).collect_vec();
+        let keys = cited.iter().flat_map(|cited| cited.citations()).filter_map(Citation::key);
         let by_citation = keys.map(|key| (1, Kind::Word(Term::citation(&key)), key));
         Self::of([(0, Kind::Word(Term::citing(name)), name.into())].into_iter().chain(by_citation).collect())
     }
@@ -80,30 +82,43 @@ impl Question {
 
 /// Adds the needs of the text within one pair of quotation marks, or between two, each with its order of importance.
 fn add_run(needs: &mut Vec<(u8, Kind, String)>, run: &str, is_quoted: bool) {
-    let words = words::split(run);
-    let cited = citations::find(&words);
     let scored = if is_quoted { Kind::Quoted } else { Kind::Word };
-    for key in cited.iter().filter_map(|found| found.citation.key()) {
+    let mut known = Vec::new();
+    for cited in find_typed_citations(run) {
+        let Some((citation, key)) = cited.citation.as_ref().and_then(|it| Some((it, it.key()?))) else { continue };
         needs.push((0, Kind::Case(Term::case(&key)), key.clone()));
-        needs.push((0, scored(Term::citation(&key)), key));
+        // What only looks like a citation keeps its words. So does `10 or 20`.
+        if citation.is_known()
+            && !words::is_common(&cited.written.replace(|one: char| one.is_ascii_digit() || one == ' ', ""))
+        {
+            needs.push((0, scored(Term::citation(&key)), key));
+            known.push(cited.range.start..cited.pinned_end);
+        } else {
+            needs.push((3, Kind::Word(Term::citation(&key)), key));
+        }
     }
 
-    let is_cited = |at: usize| cited.iter().any(|found| found.citation.page.is_some() && found.words.contains(&at));
-    let stems = words.iter().map(|word| words::stem(&word.text)).collect_vec();
-    for (at, word) in words.iter().enumerate().filter(|(at, word)| !word.is_blank() && !is_cited(*at)) {
-        let order = match (words::is_common(&word.text), is_quoted) {
-            (false, true) => 1,
-            (false, false) => 3,
-            (true, _) => 4,
-        };
-        needs.push((order, scored(Term::stem(&stems[at])), word.text.clone()));
-    }
-
-    let uncommon = words.iter().positions(|word| is_quoted && !words::is_common(&word.text));
-    for (from, to) in uncommon.tuple_windows() {
-        if (from..=to).all(|at| !words[at].is_blank() && !is_cited(at)) {
-            let label = format!("\"{}\"", words[from..=to].iter().map(|word| &word.text).join(" "));
-            needs.push((2, Kind::Pair(hashes::pair(stems[from..=to].iter().map(String::as_str))), label));
+    let written = words::split(run);
+    let readings = Readings::new(&written);
+    let is_cited = |at: usize| known.iter().any(|range| range.contains(&written[at].range.start));
+    // A raised mark in a pasted passage is no word of it.
+    let words = readings.likeliest().filter(|(at, _)| !written[*at].is_raised);
+    let words = words.map(|(at, reading)| (!is_cited(at)).then_some(reading.text)).collect_vec();
+    for run in words.split(Option::is_none) {
+        let run = run.iter().flatten().collect_vec();
+        let stems = run.iter().map(|word| words::stem(word)).collect_vec();
+        for (word, stem) in run.iter().zip(&stems) {
+            let order = match (words::is_common(word), is_quoted) {
+                (false, true) => 1,
+                (false, false) => 3,
+                (true, _) => 4,
+            };
+            needs.push((order, scored(Term::stem(stem)), word.to_string()));
+        }
+        let uncommon = run.iter().positions(|word| is_quoted && !words::is_common(word));
+        for (from, to) in uncommon.tuple_windows().filter(|(from, to)| to - from <= Pair::MOST_BETWEEN + 1) {
+            let pair = stems[from..=to].iter().fold(Pair::default(), |pair, stem| pair.and(stem));
+            needs.push((2, Kind::Pair(pair.hash()), format!("\"{}\"", run[from..=to].iter().join(" "))));
         }
     }
 }

@@ -1,14 +1,18 @@
 //! What the index keeps of one document.
 
+use std::collections::VecDeque;
+use std::rc::Rc;
+
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::cases::{self, Mention};
 use crate::citations::Volume;
-use crate::hashes::{self, Term};
-use crate::words::{self, Word};
+use crate::hashes::{self, Pair, Term};
+use crate::mentions::{self, Mention};
+use crate::readings::{Reading, Readings};
+use crate::words;
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
 const LEAST_WORDS_A_PAGE: usize = 30;
@@ -16,6 +20,8 @@ const LEAST_WORDS_A_PAGE: usize = 30;
 /// for one word to each of its bytes, and a different one to every four. The smallest have room for this many.
 const LEAST_ROOM_FOR_WORDS: usize = 500_000;
 const LEAST_ROOM_FOR_STEMS: usize = 50_000;
+/// So many ways on from one word are tried. Only a text that was made for it has more.
+const MOST_STEPS: usize = 200;
 
 /// A document's stems, pairs of stems and citations.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +45,8 @@ pub struct Extent {
     pub lacks_text: bool,
     /// As in `Cite as: 566 U. S. ____`.
     pub(crate) volume: Option<Volume>,
+    /// The same for two copies of one text.
+    pub(crate) print: u32,
 }
 
 impl Text {
@@ -64,36 +72,17 @@ impl Text {
 
     fn of_file(text: &str, other: Option<&str>, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
-        let mut words = words::of_document(text);
-        let has_too_many = words.len() > most_words;
-        words.truncate(most_words);
-        let (volume, mut mentions) = cases::read(&words);
-        let unmarked = words::without_raised_marks(text).filter(|words| words.len() <= most_words);
-        cases::add_guesses(&mut mentions, &words, unmarked.as_deref());
-        let with_blanks = words.clone();
-        words.retain(|word| !word.is_blank());
-
-        // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
-        let mut terms = Terms { most_stems, ..Terms::default() };
-        terms.add(&words, 1);
-        for mut seam in words::seams(&with_blanks, words::SEAM_WORDS) {
-            seam.retain(|word| !word.is_blank());
-            terms.add(&seam, 0);
-        }
-        let all_readings = |text| std::iter::once(words::of_document(text)).chain(words::other_readings(text));
-        for mut reading in words::other_readings(text).chain(other.into_iter().flat_map(all_readings)) {
-            terms.is_cut |= reading.len() > most_words;
-            reading.truncate(most_words);
-            reading.retain(|word| !word.is_blank());
-            terms.add(&reading, 0);
-        }
+        let mut terms = Terms { most_words, most_stems, ..Terms::default() };
+        let (words, volume, mentions) = terms.add(text, 1);
+        other.into_iter().for_each(|other| _ = terms.add(other, 0));
         let counts = terms.counts.into_iter().sorted_unstable();
-        let stems = counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
+        let stems: Bytes =
+            counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
         let pairs: Bytes = terms.pairs.into_iter().sorted_unstable().flat_map(u32::to_le_bytes).collect();
 
-        let is_cut = has_too_many || terms.is_cut;
-        let lacks_text = is_cut || words.is_empty() || words.len() < pages * LEAST_WORDS_A_PAGE;
-        let extent = Extent { words: words.len() as u32, pairs: pairs.len() as u32 / 4, lacks_text, volume };
+        let lacks_text = terms.is_cut || words == 0 || words < pages * LEAST_WORDS_A_PAGE;
+        let print = hashes::print(&stems);
+        let extent = Extent { words: words as u32, pairs: pairs.len() as u32 / 4, lacks_text, volume, print };
         Self { extent, stems, pairs, mentions }
     }
 
@@ -118,29 +107,77 @@ impl Text {
 /// The stems and pairs of a document's readings so far.
 #[derive(Default)]
 struct Terms {
+    most_words: usize,
     most_stems: usize,
     is_cut: bool,
-    stem_of: HashMap<String, String>,
     counts: HashMap<Term, u64>,
     pairs: HashSet<u32>,
 }
 
+/// A reading, as the index needs it.
+struct Stemmed {
+    stem: Rc<str>,
+    is_common: bool,
+    /// The places that may follow it.
+    after: Vec<usize>,
+}
+
 impl Terms {
-    fn add(&mut self, words: &[Word], weight: u64) {
-        for word in words {
-            if self.stem_of.len() < self.most_stems && !self.stem_of.contains_key(&word.text) {
-                self.stem_of.insert(word.text.clone(), words::stem(&word.text));
+    /// Returns how many words the text has, its own volume, and what it cites.
+    fn add(&mut self, text: &str, weight: u64) -> (usize, Option<Volume>, Vec<Mention>) {
+        let mut words = words::split(text);
+        let text = &text[..words.get(self.most_words).map_or(text.len(), |word| word.range.start)];
+        self.is_cut |= words.len() > self.most_words;
+        words.truncate(self.most_words);
+        let readings = Readings::new(&words);
+
+        let mut stems = HashMap::<String, Rc<str>>::default();
+        let mut stem = |word: &str| {
+            if !stems.contains_key(word) && stems.len() < self.most_stems {
+                stems.insert(word.into(), words::stem(word).into());
+            }
+            self.is_cut |= !stems.contains_key(word);
+            stems.get(word).cloned()
+        };
+        // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
+        let mut length = 0;
+        for (_, reading) in readings.likeliest() {
+            stem(&reading.text)
+                .into_iter()
+                .for_each(|stem| *self.counts.entry(Term::stem(&stem)).or_default() += weight);
+            length += 1;
+        }
+        let mut stemmed = |Reading { text, last }| {
+            Some(Stemmed { stem: stem(&text)?, is_common: words::is_common(&text), after: readings.after(last) })
+        };
+        let at = |at| if readings.may_begin(at) { readings.at(at) } else { Vec::new() };
+        let graph =
+            (0..words.len()).map(|place| at(place).into_iter().filter_map(&mut stemmed).collect_vec()).collect_vec();
+        for first in graph.iter().flatten() {
+            self.counts.entry(Term::stem(&first.stem)).or_default();
+            if !first.is_common {
+                self.add_pairs(&graph, first);
             }
         }
-        let stemmed =
-            words.iter().filter_map(|word| Some((&*word.text, &**self.stem_of.get(&word.text)?))).collect_vec();
-        self.is_cut |= stemmed.len() < words.len();
-        for (_, stem) in &stemmed {
-            *self.counts.entry(Term::stem(stem)).or_default() += weight;
+        let (volume, mentions) = mentions::read(text, &words, readings.seams());
+        (length, volume, mentions)
+    }
+
+    /// Those that begin with `first`, the shortest first.
+    fn add_pairs(&mut self, graph: &[Vec<Stemmed>], first: &Stemmed) {
+        let (mut paths, mut steps) = (VecDeque::from([(Pair::default().and(&first.stem), first, 0)]), 0);
+        while let Some((pair, last, between)) = paths.pop_front() {
+            for next in last.after.iter().flat_map(|&at| &graph[at]) {
+                steps += 1;
+                if steps > MOST_STEPS || self.pairs.len() >= self.most_words {
+                    return self.is_cut |= steps <= MOST_STEPS;
+                } else if !next.is_common {
+                    self.pairs.insert(pair.and(&next.stem).hash());
+                } else if between < Pair::MOST_BETWEEN {
+                    paths.push_back((pair.and(&next.stem), next, between + 1));
+                }
+            }
         }
-        let uncommon = stemmed.iter().positions(|(word, _)| !words::is_common(word));
-        let pairs = uncommon.tuple_windows().map(|(from, to)| hashes::pair(stemmed[from..=to].iter().map(|it| it.1)));
-        self.pairs.extend(pairs);
     }
 }
 

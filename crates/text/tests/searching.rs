@@ -6,7 +6,7 @@ use std::convert::Infallible;
 
 use lanternfold_text::{
     BLOCKS_PER_SEARCH, Built, Case, Document, Header, Identity, Layout, Library, Main, Numbering, Question, SearchPlan,
-    Text, citations, stems,
+    Text, find_citations, find_phrase, stems,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -41,7 +41,13 @@ impl Shelf {
     }
 
     fn put_case(&mut self, name: &str, title: &'static str, year: u16, citations: &[&'static str], text: &str) {
-        let case = Case { name: "", title: Some(title), court: SUPREME, year: Some(year), citations: citations.into() };
+        let case = Case {
+            title: Some(title),
+            court: SUPREME,
+            year: Some(year),
+            citations: citations.into(),
+            ..Case::default()
+        };
         self.0.insert(name.into(), (case, text.into()));
     }
 
@@ -144,7 +150,9 @@ fn missed<'a>(texts_and_phrases: &[(&str, &'a str)]) -> Vec<&'a str> {
     let is_missed = |(text, phrase): &&(&str, &str)| {
         let mut shelf = opinions();
         shelf.put("paper", text);
-        shelf.search(&shelf.index(LAYOUT), &format!("\"{phrase}\"")) != ["paper"]
+        let is_missed = shelf.search(&shelf.index(LAYOUT), &format!("\"{phrase}\"")) != ["paper"];
+        assert_eq!(find_phrase(text, phrase).is_empty(), is_missed, "the index and the text disagree on {phrase}");
+        is_missed
     };
     texts_and_phrases.iter().filter(is_missed).map(|(_, phrase)| *phrase).collect()
 }
@@ -277,10 +285,8 @@ fn a_phrase_is_found_from_the_first_word_of_a_footnote() {
     assert_eq!(missed(&cases), [""; 0]);
 }
 
-/// Bug 400, which is open for these.
 #[test]
-#[should_panic(expected = r#"missed ["Miranda v. Arizona", "custodial interrogation"]"#)]
-fn known_bug_400_a_phrase_is_found_across_markup_and_a_star_page() {
+fn a_phrase_is_found_across_markup_and_a_star_page() {
     let missed = missed(&[
         ("<p>See <i>Miranda</i> v. <em>Arizona</em>.</p>", "Miranda v. Arizona"),
         ("It was a custodial *445 interrogation.", "custodial interrogation"),
@@ -289,15 +295,13 @@ fn known_bug_400_a_phrase_is_found_across_markup_and_a_star_page() {
 }
 
 #[test]
-#[should_panic(expected = "the citation is misread")]
-fn known_bug_400_a_lines_number_is_not_taken_for_a_citations_page() {
+fn a_lines_number_is_not_taken_for_a_citations_page() {
     let pleading = "12 See Quagga v. Zebra, 384 U.S.\n13 436 (1966).";
     assert!(is_found_by(pleading, "384 U.S. 436") && !is_found_by(pleading, "384 U.S. 13"), "the citation is misread");
 }
 
 #[test]
-#[should_panic(expected = "the citation is missed")]
-fn known_bug_400_a_lines_number_is_not_taken_for_a_citations_volume() {
+fn a_lines_number_is_not_taken_for_a_citations_volume() {
     assert!(is_found_by("12 See Quagga v. Zebra, 384\n13 U.S. 436 (1966).", "384 U.S. 436"), "the citation is missed");
 }
 
@@ -478,7 +482,9 @@ fn the_shared_cases_hold() {
         case["stems"] = json!(stems(case["text"].as_str().unwrap()).join(" "));
     }
     for case in cases["citations"].as_array_mut().unwrap() {
-        case["citations"] = json!(citations(case["text"].as_str().unwrap()));
+        case["citations"] = json!(Vec::from_iter(
+            find_citations(case["text"].as_str().unwrap()).into_iter().filter_map(|it| it.citation?.key())
+        ));
     }
 
     // The list of `the` is cut short. There is a recent part, and the listing has moved on since that too.

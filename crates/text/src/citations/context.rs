@@ -1,0 +1,118 @@
+//! Reads the name of a case before its citation, and its year after it.
+
+use super::tokens::has_only;
+use super::{Cited, Parties};
+
+/// A name begins no further before its citation, and a parenthesis with the year is no longer.
+const MOST_NAME_BYTES: usize = 240;
+const MOST_PARENTHESIS_BYTES: usize = 60;
+const CONNECTIVES: [&str; 14] =
+    ["of", "the", "and", "for", "de", "del", "van", "von", "ex", "rel.", "&", "et", "al.", "al.,"];
+const VERSUS: [&str; 4] = ["v.", "v", "vs.", "vs"];
+const OPENINGS: [[&str; 2]; 3] = [["In", "re"], ["Ex", "parte"], ["Matter", "of"]];
+const SIGNALS: [&str; 20] = [
+    "See", "Cf.", "Compare", "But", "Accord", "In", "Under", "Like", "As", "Since", "Although", "Because", "After",
+    "Before", "When", "While", "And", "Thus,", "Id.", "Ibid.",
+];
+/// What may follow a comma within a party's name.
+const COMPANIES: [&str; 7] = ["Inc", "LLC", "LLP", "Ltd", "L.", "N.", "P."];
+
+/// Gives each its parties and year, and drops an `ante` or `post` that follows no name.
+pub fn add(text: &str, found: &mut Vec<Cited>) {
+    let mut from = 0;
+    // Parallel citations follow one another with only a comma, or California's bracket, between them.
+    let ends: Vec<_> = found.iter().map(|cited| cited.citation.is_some()).collect();
+    let mut has_citation = ends.array_windows().map(|[one, next]| *one && *next);
+    let is_parallel = |one: &Cited, next: &Cited| {
+        has_citation.next() == Some(true) && has_only(&text[one.pinned_end..next.range.start], ",[(")
+    };
+    for parallel in found.chunk_by_mut(is_parallel) {
+        let (start, end) = (parallel[0].range.start, parallel[parallel.len() - 1].pinned_end);
+        from = text.ceil_char_boundary(start.saturating_sub(MOST_NAME_BYTES)).max(from);
+        let (before, year_before) = year_ending(&text[from..start]);
+        let own_year = parallel.iter().flat_map(Cited::citations).map(|it| it.volume.number).find(|&it| is_year(it));
+        let year = year_after(&text[end..]).or(year_before).or(own_year).map(|year| year as u16);
+        let parties = parties_ending(before)
+            .map(|at| Parties { range: from + at..from + before.len(), text: tidy(&before[at..]) });
+        parallel.iter_mut().for_each(|cited| (cited.parties, cited.year) = (parties.clone(), year));
+        from = end;
+    }
+    found.retain(|cited| cited.citation.is_some() || cited.parties.is_some());
+}
+
+fn is_year(number: u32) -> bool {
+    (1750..2100).contains(&number)
+}
+
+/// The words of a text and where each begins, without star pages and the numbers of lines.
+fn words(text: &str) -> impl DoubleEndedIterator<Item = (usize, &str)> {
+    let words = text.split(|one: char| one.is_whitespace() || "([—“\"".contains(one)).filter(|word| !word.is_empty());
+    words.map(|word| (word.as_ptr().addr() - text.as_ptr().addr(), word)).filter(|&(at, word)| {
+        let is_aside = word.starts_with('*') || word.len() <= 2 && text[..at].trim_end_matches(' ').ends_with('\n');
+        !(is_aside && word.trim_matches([']', '*']).parse::<u32>().is_ok())
+    })
+}
+
+/// On one line, with broken words mended.
+fn tidy(name: &str) -> String {
+    let mut tidy = String::new();
+    for (_, word) in words(name) {
+        if !tidy.ends_with(['-', '\u{ad}']) {
+            tidy.push(' ');
+        } else if word.starts_with(char::is_lowercase) {
+            tidy.pop();
+        }
+        tidy += word;
+    }
+    tidy.trim_start().replace(['\u{ad}', '*'], "")
+}
+
+/// The year that ends a parenthesis at the start of `text`.
+fn year_after(text: &str) -> Option<u32> {
+    let text = &text[..text.floor_char_boundary(MOST_PARENTHESIS_BYTES)];
+    let (gap, rest) = text.split_once(['(', '['])?;
+    let year = rest.split_once([')', ']'])?.0.rsplit(|one: char| !one.is_ascii_digit()).next()?.parse().ok()?;
+    (has_only(gap, ",]_*0123456789") && is_year(year)).then_some(year)
+}
+
+/// The text without its last comma, or without the year that ends it as in `People v. Ames (1999)`.
+fn year_ending(text: &str) -> (&str, Option<u32>) {
+    let text = text.trim_end_matches(|one: char| one.is_whitespace() || one == ',');
+    let dated = text.rfind('(').filter(|_| text.ends_with(')')).and_then(|at| Some((at, year_after(&text[at..])?)));
+    dated.map_or((text, None), |(at, year)| (text[..at].trim_end(), Some(year)))
+}
+
+/// Where the name of a case begins that ends `text`. It takes words from the end for as long as they could be one.
+fn parties_ending(text: &str) -> Option<usize> {
+    let mut words = words(text).rev().peekable();
+    let (mut start, mut has_versus, mut next) = (None, false, "");
+    while let Some((at, word)) = words.next() {
+        if OPENINGS.contains(&[word, next]) {
+            return Some(at);
+        }
+        let is_broken = words.peek().is_some_and(|(_, before)| before.ends_with(['-', '\u{ad}']));
+        let is_name = word.chars().take(5).any(char::is_uppercase) || !has_versus && word.starts_with(char::is_numeric);
+        let is_versus = VERSUS.contains(&word);
+        let is_joining =
+            is_versus || is_broken || CONNECTIVES.contains(&word) || OPENINGS.iter().any(|it| it[1] == word);
+        // A long word with a period ends a sentence, and a short one is an abbreviation.
+        let is_last =
+            word.strip_suffix('.').is_some_and(|it| it.chars().rev().take_while(char::is_ascii_lowercase).count() > 6);
+        let ends_something = word.ends_with([';', ':', '”'])
+            || is_last
+            || has_versus && word.ends_with(',') && !COMPANIES.iter().any(|company| next.starts_with(company));
+        let is_first_of_party = VERSUS.contains(&next);
+        if !is_name && !is_joining
+            || !is_first_of_party && (ends_something || has_versus && SIGNALS.contains(&word))
+            || is_versus && has_versus
+        {
+            break;
+        }
+        if has_versus && is_name {
+            start = Some(at);
+        }
+        has_versus |= is_versus;
+        next = word;
+    }
+    start
+}

@@ -1,0 +1,355 @@
+//! The forms that a citation takes, read from tokens. Each looks only a few tokens ahead, so the work is linear.
+
+use super::tokens::{Kind, Token, has_only};
+use super::{Citation, Cited, Volume, dockets, reporters};
+use crate::statutes;
+
+/// As in `U. S. Dist. LEXIS` or `Fed. Sec. L. Rep. (CCH)`.
+const MOST_REPORTER_TOKENS: usize = 9;
+const MOST_UNKNOWN_TOKENS: usize = 5;
+/// Star pages and lines' numbers in a row.
+const MOST_INTERRUPTIONS: usize = 3;
+/// The numbers of two lines are no further apart than so many tokens.
+const MOST_LINE_TOKENS: usize = 60;
+const YEARS: std::ops::Range<u32> = 1600..2100;
+const DASHES: &str = "-‐‑‒–—";
+const MONTHS: [&str; 13] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "sept", "oct", "nov", "dec"];
+/// No reporter has these words.
+const OTHER_WORDS: [&str; 10] = ["v", "vs", "no", "nos", "at", "id", "ibid", "see", "cf", "the"];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Style {
+    Prose,
+    Typed,
+}
+
+pub struct Parser<'a> {
+    pub tokens: &'a [Token<'a>],
+    pub style: Style,
+}
+
+/// A citation as it was read.
+struct Form {
+    citation: Option<Citation>,
+    other_half: Option<Citation>,
+    suffix: Option<String>,
+    /// The place of its last token.
+    last: usize,
+}
+
+struct Reporter {
+    name: String,
+    is_known: bool,
+    last: usize,
+}
+
+impl Reporter {
+    fn at(&self, number: u32, page: Option<u32>) -> Citation {
+        Citation { volume: Volume { reporter: self.name.clone(), number }, page, is_known: self.is_known }
+    }
+}
+
+impl Parser<'_> {
+    pub fn all(&self) -> Vec<Cited> {
+        let (mut found, mut at) = (Vec::new(), 0);
+        while at < self.tokens.len() {
+            let Some(Form { citation, other_half, suffix, last }) = self.form(at) else {
+                at += 1;
+                continue;
+            };
+            let (written, end) = self.written(at, last);
+            let pinned = self.pins(last);
+            let is_own = matches!(&self.tokens[..at], [.., cite, r#as] if cite.is(&["cite"]) && r#as.is(&["as"]));
+            let (range, pinned_end) = (self.tokens[at].start..end, end.max(self.tokens[pinned].end()));
+            found.push(Cited {
+                range,
+                pinned_end,
+                written,
+                citation,
+                other_half,
+                suffix,
+                parties: None,
+                year: None,
+                is_own,
+            });
+            at = pinned + 1;
+        }
+        found
+    }
+
+    fn form(&self, at: usize) -> Option<Form> {
+        match self.tokens[at].kind {
+            Kind::Number(volume) => self.volume_first(at, volume).or_else(|| self.louisiana(at, volume)),
+            Kind::Letters => self.tax_court(at).or_else(|| self.companion(at)),
+            _ => None,
+        }
+    }
+
+    /// `566 U.S. 156`, `5 U.S. (1 Cranch) 137` and `2015-NMSC-031`.
+    fn volume_first(&self, at: usize, volume: u32) -> Option<Form> {
+        let (token, is_typed) = (&self.tokens[at], self.style == Style::Typed);
+        let is_dashed = token.after.contains(|one| DASHES.contains(one));
+        let is_part = token.before.ends_with(['$', '§'])
+            || at > 0 && token.before == "." && self.tokens[at - 1].number().is_some();
+        if is_part || volume == 0 || volume > 9999 || is_dashed && !is_typed && !YEARS.contains(&volume) {
+            return None;
+        }
+        // In a text, `1A. 4` and `ED5C` are no citations. Typed, `566US134` is one.
+        if !is_typed && (token.after.is_empty() || at > 0 && token.before.is_empty()) {
+            return None;
+        }
+        let signs = if is_dashed {
+            DASHES
+        } else if is_typed {
+            "_"
+        } else {
+            ""
+        };
+        let first = self.next(at, signs)?;
+        if dockets::at(self.tokens, at).is_some() {
+            return None;
+        }
+        // The longest name wins: `F. Supp. 2d` is not `F. Supp.`
+        self.reporters(first, signs).into_iter().rev().find_map(|reporter| {
+            if !reporter.is_known && (is_dashed && !YEARS.contains(&volume) || token.after.is_empty()) {
+                return None;
+            }
+            let old = self.nominative(reporter.last);
+            let before_page = old.as_ref().map_or(reporter.last, |(_, old)| old.last);
+            let (page, last) = match self.page(before_page, signs) {
+                Some((page, _)) if page.is_none() && !reporter.is_known => return None,
+                Some(page) => page,
+                None if is_typed && self.may_stand_alone(&reporter, old.is_some()) => (None, before_page),
+                None => return None,
+            };
+            let official = reporters::volume_of_us_reports(&reporter.name, volume);
+            let official = official.map(|number| (number, Reporter { name: "us".into(), is_known: true, last }));
+            let other_half = old.or(official).map(|(number, other)| other.at(number, page));
+            let suffix = page.and_then(|_| self.suffix(last));
+            let (citation, last) = (Some(reporter.at(volume, page)), last + usize::from(suffix.is_some()));
+            Some(Form { citation, other_half, suffix, last })
+        })
+    }
+
+    /// `T.C. Memo. 2017-141`.
+    fn tax_court(&self, at: usize) -> Option<Form> {
+        self.tokens[at].is(&["t", "tc"]).then_some(())?;
+        let reporter = self.reporters(at, "").into_iter().rfind(|it| it.is_known && it.name.len() > "tcm".len())?;
+        let year_at = self.next(reporter.last, ".,")?;
+        let year = self.tokens[year_at].number().filter(|year| YEARS.contains(year))?;
+        let last = self.next(year_at, DASHES)?;
+        let citation = Some(reporter.at(year, Some(self.tokens[last].number()?)));
+        Some(Form { citation, other_half: None, suffix: None, last })
+    }
+
+    /// `2009-1359 (La. App. 1 Cir. 5/10/10)`. The day is a part of it, but seldom tells two rulings apart.
+    fn louisiana(&self, at: usize, year: u32) -> Option<Form> {
+        let [_, number, state, rest @ ..] = &self.tokens[at..] else { return None };
+        (state.is(&["la"]) && state.before.trim() == "(" && has_only(number.before, DASHES)).then_some(())?;
+        let length = rest.iter().take(MOST_REPORTER_TOKENS).position(|token| token.after.contains(')'))?;
+        let [court @ .., _, day, _] = &rest[..=length] else { return None };
+        (self.tokens[at].text.len() > 1 && day.before == "/" && day.after == "/").then_some(())?;
+        let circuit = court.iter().find_map(|token| token.text.chars().next().filter(char::is_ascii_digit));
+        let name = circuit.map_or("la".into(), |circuit| format!("laapp{circuit}cir"));
+        let year = match year {
+            ..50 => year + 2000,
+            50..100 => year + 1900,
+            _ => year,
+        };
+        let last = at + 3 + length;
+        let citation = Some(Reporter { name, is_known: true, last }.at(year, Some(number.number()?)));
+        Some(Form { citation, other_half: None, suffix: None, last })
+    }
+
+    /// `Missouri v. Frye, ante`. It counts only if a name is found before it.
+    fn companion(&self, at: usize) -> Option<Form> {
+        let token = &self.tokens[at];
+        let is_one =
+            matches!(token.text, "ante" | "post") && token.before.contains(',') && !token.after.starts_with('-');
+        (is_one && self.style == Style::Prose).then_some(Form {
+            citation: None,
+            other_half: None,
+            suffix: None,
+            last: at,
+        })
+    }
+
+    /// Each run of tokens from `first` that is a reporter's name, or has the shape of one, shortest first.
+    fn reporters(&self, first: usize, signs: &str) -> Vec<Reporter> {
+        let (mut found, mut letters, mut series, mut at) = (Vec::new(), String::new(), String::new(), first);
+        let (mut is_shaped, mut is_abbreviated) = (true, false);
+        if self.style == Style::Prose && !self.tokens[first].is_capitalised() {
+            return found;
+        }
+        for count in 1..=MOST_REPORTER_TOKENS {
+            let token = &self.tokens[at];
+            match token.kind {
+                Kind::Letters => letters.extend(token.text.chars().flat_map(char::to_lowercase)),
+                Kind::Ordinal(number) if count > 1 && series.is_empty() => {
+                    series = format!("{number}{}", ["st", "d", "d", "th"][number.min(4) as usize - 1]);
+                }
+                _ => break,
+            }
+            // Alone and bare, a letter is far likelier to head a list or a column.
+            let is_bare =
+                self.style == Style::Prose && count == 1 && letters.len() == 1 && !token.after.starts_with('.');
+            let name = reporters::known(&letters, &series).filter(|_| !is_bare);
+            let is_contracted = token.before.ends_with(['\'', '’']);
+            is_shaped &= (token.kind != Kind::Letters || token.is_capitalised() || is_contracted)
+                && !token.is(&OTHER_WORDS)
+                && !(count == 1 && token.is(&MONTHS));
+            is_abbreviated |= token.after.starts_with('.') && token.text.len() <= 6
+                || (2..=6).contains(&token.text.len()) && token.text.bytes().all(|byte| byte.is_ascii_uppercase());
+            is_shaped &= !statutes::is_code(&letters);
+            match name {
+                Some(name) => found.push(Reporter { name, is_known: true, last: at }),
+                None if is_shaped && is_abbreviated && count <= MOST_UNKNOWN_TOKENS && letters.len() > 1 => {
+                    found.push(Reporter { name: [&*letters, &series].concat(), is_known: false, last: at });
+                }
+                None => {}
+            }
+            let Some(next) = self.next(at, &[".&'’()", signs].concat()) else { break };
+            is_shaped &= !token.after.contains(['(', ')']) || matches!(self.tokens[next].kind, Kind::Ordinal(_));
+            at = next;
+        }
+        found
+    }
+
+    /// The `(1 Cranch)` after a reporter, as a volume and a reporter.
+    fn nominative(&self, reporter_last: usize) -> Option<(u32, Reporter)> {
+        let at = self.next(reporter_last, ".(").filter(|&at| self.tokens[at].before.contains('('))?;
+        let volume = self.tokens[at].number();
+        let first = if volume.is_some() { self.next(at, "")? } else { at };
+        let words =
+            self.tokens[first..].iter().take(MOST_UNKNOWN_TOKENS).take_while(|token| token.kind == Kind::Letters);
+        let last = first + words.clone().position(|token| token.after.contains(')'))?;
+        let letters: String = words.take(last + 1 - first).map(|token| token.text.to_lowercase()).collect();
+        let name = reporters::known(&letters, "");
+        let is_known = name.is_some();
+        (is_known || volume.is_some())
+            .then(|| (volume.unwrap_or(1), Reporter { name: name.unwrap_or(letters), is_known, last }))
+    }
+
+    /// The page after the token at `before`, or `None` for a blank, and the place of its last token.
+    fn page(&self, before: usize, signs: &str) -> Option<(Option<u32>, usize)> {
+        let is_paragraph = self.tokens[before].after.contains('¶');
+        let signs = [".)¶", signs].concat();
+        // What looks like a line's number is the page after all, if words follow it.
+        let at = self.following(before, &signs).filter(|&at| self.tokens[at].kind != Kind::Letters).last()?;
+        let token = &self.tokens[at];
+        match (token.kind, self.tokens.get(at + 1)) {
+            (Kind::Blank, _) => Some((None, at)),
+            (Kind::Number(_), _) if token.is_star_page() => None,
+            // `111 S.W. 12th St.`
+            (Kind::Number(_), Some(next)) if token.after.is_empty() && next.is(&["st", "nd", "rd", "th"]) => None,
+            // The number of the document's own next page.
+            (Kind::Number(_), _) if token.before.contains('\x0c') && has_only(token.after, "") => None,
+            // A loose-leaf service's `¶ 64,689`.
+            (Kind::Number(high), Some(low)) if is_paragraph && token.after == "," && low.text.len() == 3 => {
+                Some((Some(high.checked_mul(1000)?.checked_add(low.number()?)?), at + 1))
+            }
+            (Kind::Number(page), _) => Some((Some(page), at)),
+            _ => None,
+        }
+    }
+
+    /// As in `566 U.S.` and `372 U.S. at 344`. After `2019 Ohio` there may never come a page.
+    fn may_stand_alone(&self, reporter: &Reporter, has_nominative: bool) -> bool {
+        let next = self.tokens.get(reporter.last + 1);
+        let is_plain =
+            ["us", "sct"].contains(&&*reporter.name) || reporter.name.contains(|one: char| one.is_ascii_digit());
+        let is_end = next.is_none_or(|next| next.kind != Kind::Letters || !has_only(next.before, "."));
+        reporter.is_known && (has_nominative || is_plain && is_end || next.is_some_and(|next| next.is(&["at"])))
+    }
+
+    fn suffix(&self, page_at: usize) -> Option<String> {
+        let token = self.tokens.get(page_at + 1).filter(|token| token.kind == Kind::Letters)?;
+        let is_close = match token.before.trim_start_matches(' ') {
+            "(" | "[" => token.text.len() == 1 && token.after.starts_with([')', ']']),
+            _ => token.before.is_empty() && token.text.len() <= 2 || token.before == "-" && token.text.len() == 1,
+        };
+        (is_close && !token.is(&["n", "v"])).then(|| token.text.to_lowercase())
+    }
+
+    /// The place of the last token of the pages, paragraphs and notes that a citation points at.
+    fn pins(&self, last: usize) -> usize {
+        let (mut pinned, mut at) = (last, last + 1);
+        while let Some(token) = self.tokens.get(at).filter(|token| has_only(token.before, ",.¶*&)]-‐‑‒–—")) {
+            let is_led = at > pinned + 1 || !has_only(token.before, ".)]") || self.is_interruption(at);
+            match token.kind {
+                Kind::Letters
+                    if at < pinned + 4 && token.is(&["at", "n", "nn", "fn", "p", "pp", "para", "paras", "and"]) => {}
+                Kind::Number(_) if self.form(at).is_some() => break,
+                Kind::Number(_) | Kind::Blank if is_led => pinned = at,
+                _ => break,
+            }
+            at += 1;
+        }
+        pinned
+    }
+
+    /// The place of the next token of a citation, if only these signs, star pages and lines' numbers come before it.
+    fn next(&self, from: usize, signs: &str) -> Option<usize> {
+        self.following(from, signs).last()
+    }
+
+    /// The places of any interruptions after a token, and then that of the token after them.
+    fn following(&self, from: usize, signs: &str) -> impl Iterator<Item = usize> {
+        let places = (from + 1..self.tokens.len()).take(MOST_INTERRUPTIONS + 1);
+        places.take_while(move |&at| {
+            let token = &self.tokens[at];
+            let gap = if token.is_star_page() { token.before.trim_end_matches(['*', '[', '{']) } else { token.before };
+            // Only space may follow one, or the 1 of `392 U.S. 1 (1968)` would be one whenever it begins a line.
+            if at == from + 1 { has_only(gap, signs) } else { has_only(gap, "]}|") && self.is_interruption(at - 1) }
+        })
+    }
+
+    fn is_interruption(&self, at: usize) -> bool {
+        let token = &self.tokens[at];
+        let Some(number) = token.as_line_number() else { return token.is_star_page() };
+        // In a list of citations, each line may begin with the next volume.
+        let counts = |other: usize, wanted: u32| {
+            let next = self.tokens.get(other + 1).filter(|next| next.after.starts_with('.') && next.text.len() == 1);
+            self.tokens[other].as_line_number() == Some(wanted)
+                && next.is_none_or(|next| next.text != self.tokens.get(at + 1).map_or("", |own| own.text))
+        };
+        let starts_line = |&other: &usize| self.tokens[other].starts_line();
+        let mut above = (0..at).rev().take(MOST_LINE_TOKENS).filter(starts_line).take(2);
+        let mut below = (at + 1..self.tokens.len()).take(MOST_LINE_TOKENS).filter(starts_line).take(2);
+        above.any(|other| counts(other, number.wrapping_sub(1))) || below.any(|other| counts(other, number + 1))
+    }
+
+    /// The tokens' text, tidied, and where it ends.
+    fn written(&self, first: usize, last: usize) -> (String, usize) {
+        let (mut written, mut end) = (String::new(), 0);
+        for at in (first..=last).filter(|&at| at == first || at == last || !self.is_interruption(at)) {
+            let token = &self.tokens[at];
+            let after = if at < last { token.after } else { closing(&written, token) };
+            let signs = after.chars().filter(|one| at == last || !"*[{|".contains(*one) || after.len() == 1);
+            written.extend(token.text.chars().chain(signs).map(|one| if one.is_whitespace() { ' ' } else { one }));
+            end = token.end() + after.len();
+        }
+        // `U. S.` and `F. 3d` are closed up, and `S. Ct.` is not.
+        let is_letter = |word: &str| word.len() == 2 && word.ends_with('.');
+        let is_short = |word: &str| {
+            is_letter(word) || word.len() <= 3 && word.ends_with(['d', 'h']) && word.starts_with(char::is_numeric)
+        };
+        let (mut tidy, mut previous) = (String::new(), "");
+        for word in written.split_whitespace() {
+            if !(tidy.is_empty() || is_letter(previous) && is_short(word)) {
+                tidy.push(' ');
+            }
+            tidy += word;
+            previous = word;
+        }
+        (tidy, end)
+    }
+}
+
+/// What follows a citation's last token and belongs to it: an abbreviation's period, and the end of an open parenthesis.
+fn closing<'a>(so_far: &str, last: &Token<'a>) -> &'a str {
+    let is_open = so_far.rfind(['(', '[']) > so_far.rfind([')', ']']);
+    let bracket = last.after.find([')', ']']).filter(|&at| is_open && at <= 1).map(|at| at + 1);
+    let is_abbreviation = last.kind == Kind::Letters && last.is_capitalised() && last.before.contains([' ', '.']);
+    &last.after[..bracket.unwrap_or(usize::from(is_abbreviation && last.after.starts_with('.')))]
+}

@@ -1,0 +1,110 @@
+//! Cuts text into the pieces of citations. Unlike words, they part letters from digits, as in `146 AD2d 901`.
+
+/// Pleading paper counts its lines up to this.
+const MOST_LINES: u32 = 99;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Letters,
+    Number(u32),
+    /// `2d`, `2nd` or `4th`.
+    Ordinal(u32),
+    /// `___`, where a page is not yet known.
+    Blank,
+}
+
+#[derive(Clone, Copy)]
+pub struct Token<'a> {
+    pub kind: Kind,
+    pub text: &'a str,
+    pub start: usize,
+    /// What lies between it and the token before.
+    pub before: &'a str,
+    /// What lies between it and the next.
+    pub after: &'a str,
+}
+
+impl Token<'_> {
+    pub fn end(&self) -> usize {
+        self.start + self.text.len()
+    }
+
+    pub fn number(&self) -> Option<u32> {
+        if let Kind::Number(number) = self.kind { Some(number) } else { None }
+    }
+
+    pub fn is(&self, words: &[&str]) -> bool {
+        words.iter().any(|word| self.text.eq_ignore_ascii_case(word))
+    }
+
+    pub fn is_capitalised(&self) -> bool {
+        self.text.starts_with(char::is_uppercase)
+    }
+
+    /// As in `*445`, where a printed report began another page.
+    pub fn is_star_page(&self) -> bool {
+        self.number().is_some() && self.before.ends_with('*')
+    }
+
+    pub fn starts_line(&self) -> bool {
+        self.start == self.before.len() || self.before.contains(['\n', '\r', '\x0c'])
+    }
+
+    /// Its number, if it stands where a line's would.
+    pub fn as_line_number(&self) -> Option<u32> {
+        let is_bare = self.after.chars().next().is_none_or(char::is_whitespace);
+        self.number().filter(|&number| number <= MOST_LINES && is_bare && self.starts_line())
+    }
+}
+
+pub fn of(text: &str) -> Vec<Token<'_>> {
+    let end_of = |start: usize, is_in: fn(char) -> bool| {
+        text[start..].find(|one| !is_in(one)).map_or(text.len(), |at| start + at)
+    };
+    let (mut tokens, mut at, mut last_end) = (Vec::<Token>::new(), 0, 0);
+    while let Some(first) = text[at..].chars().next() {
+        let start = at;
+        let kind = if first.is_ascii_digit() {
+            at = end_of(start, |one| one.is_ascii_digit());
+            let (number, letters) = (text[start..at].parse().ok(), &text[at..end_of(at, char::is_alphabetic)]);
+            match number {
+                Some(number @ 1..=9)
+                    if ["st", "d", "nd", "rd", "th"].iter().any(|it| letters.eq_ignore_ascii_case(it)) =>
+                {
+                    at += letters.len();
+                    Kind::Ordinal(number)
+                }
+                Some(number) => Kind::Number(number),
+                None => Kind::Letters,
+            }
+        } else if first.is_alphabetic() {
+            at = end_of(start, char::is_alphabetic);
+            Kind::Letters
+        } else if let Some(blank) = blank(&text[start..]) {
+            at += blank;
+            Kind::Blank
+        } else {
+            at += first.len_utf8();
+            continue;
+        };
+        let before = &text[last_end..start];
+        if let Some(last) = tokens.last_mut() {
+            last.after = before;
+        }
+        tokens.push(Token { kind, text: &text[start..at], start, before, after: &text[at..] });
+        last_end = at;
+    }
+    tokens
+}
+
+/// The length of the blank that `text` begins with: two underscores or more, or as many dashes as Westlaw prints.
+fn blank(text: &str) -> Option<usize> {
+    let (stroke, _) =
+        [("_", "__"), ("-", "---"), ("–", "–––")].into_iter().find(|(_, least)| text.starts_with(least))?;
+    Some(text.len() - text.trim_start_matches(stroke).len())
+}
+
+/// Whether a gap has only spaces and these signs.
+pub fn has_only(gap: &str, signs: &str) -> bool {
+    gap.chars().all(|one| one.is_whitespace() || signs.contains(one))
+}

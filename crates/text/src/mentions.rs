@@ -1,0 +1,89 @@
+//! What a document cites, as the index keeps it.
+
+use foldhash::HashSet;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::citations::{Citation, Cited, Volume, find_citations};
+use crate::words::{self, Word};
+
+/// On each side of a page's end, to hold a case's name, its citations and its year.
+const SEAM_WORDS: usize = 30;
+/// A year ends no further after the pages that a citation points at.
+const MOST_BYTES_TO_YEAR: usize = 40;
+/// They end many parties' names, and tell none from another.
+const ENDINGS: [&str; 14] = ["inc", "co", "corp", "llc", "llp", "ltd", "et", "al", "l", "p", "c", "n", "a", "s"];
+
+/// A place where a document cites a case.
+#[derive(Serialize, Deserialize)]
+pub struct Mention {
+    /// `None` for a companion case, which is cited as `ante` or `post`.
+    pub citation: Option<Citation>,
+    pub caption: Option<Caption>,
+    pub year: Option<u16>,
+    /// It is not in the text as that stands. It finds the document, but says nothing of whose citation it is.
+    pub is_guess: bool,
+}
+
+/// Enough of a case's name to look it up: the words on each side of the `v.`, or of the `re`.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Caption {
+    before: String,
+    after: String,
+}
+
+impl Caption {
+    /// Those that a title may be cited by, the likeliest last. A citation may shorten the first party to any of its words.
+    pub fn all_of(title: &str) -> Vec<Self> {
+        let words = words::split(title);
+        let position = |among: [&str; 2]| words.iter().position(|word| among.contains(&&*word.text));
+        let Some(versus) = position(["v", "vs"]).or_else(|| position(["re", "parte"])) else { return Vec::new() };
+        let Some(after) = words.get(versus + 1) else { return Vec::new() };
+        let before =
+            words[..versus].iter().map(|word| &word.text).sorted_by_key(|word| !ENDINGS.contains(&word.as_str()));
+        before.map(|before| Self { before: before.clone(), after: after.text.clone() }).collect()
+    }
+}
+
+/// The volume in which a document says that it will appear, and all that it cites, also across the ends of its pages.
+pub fn read(text: &str, words: &[Word], seams: &[(usize, usize)]) -> (Option<Volume>, Vec<Mention>) {
+    let (own, others): (Vec<_>, Vec<_>) = find_citations(text).into_iter().partition(|cited| cited.is_own);
+    let mut mentions = others.iter().flat_map(|cited| of(cited, false)).collect_vec();
+    let forms =
+        |it: &Mention| [None, it.caption.clone().map(|name| (name, it.year))].map(|named| (it.citation.clone(), named));
+    let mut known: HashSet<_> = mentions.iter().flat_map(forms).collect();
+    for cited in seams.iter().flat_map(|&(end, start)| across(text, words, end, start)) {
+        for guess in of(&cited, true) {
+            let before = known.len();
+            known.extend(forms(&guess));
+            // However its pages are cut, it adds no more to the index than it has words.
+            if known.len() > before && mentions.len() < words.len() {
+                mentions.push(guess);
+            }
+        }
+    }
+    (own.into_iter().find_map(|cited| Some(cited.citation?.volume)), mentions)
+}
+
+fn of(cited: &Cited, is_guess: bool) -> Vec<Mention> {
+    let caption = cited.parties.as_ref().and_then(|parties| Caption::all_of(&parties.text).pop());
+    let citations = [cited.citation.clone()].into_iter().chain(cited.other_half.clone().map(Some));
+    citations.map(|citation| Mention { citation, caption: caption.clone(), year: cited.year, is_guess }).collect()
+}
+
+/// What is cited where the word at `start` follows the one at `end`.
+fn across(text: &str, words: &[Word], end: usize, start: usize) -> Vec<Cited> {
+    let (first, last) = (&words[end.saturating_sub(SEAM_WORDS)], &words[(start + SEAM_WORDS).min(words.len() - 1)]);
+    let lines = ['\n', '\r', '\x0c'];
+    let closing = words[end].gap.split(lines).next().unwrap_or_default();
+    let opening = words[start].before.rsplit(lines).next().unwrap_or_default();
+    let before = &text[first.range.start..words[end].range.end + closing.len()];
+    let joined = [before, " ", opening, &text[words[start].range.start..last.range.end + last.gap.len()]].concat();
+    let is_likely = |cited: &Cited| {
+        let from = cited.parties.as_ref().map_or(cited.range.start, |parties| parties.range.start);
+        // A page's own number is no page of a report.
+        let is_closed = joined[cited.range.end..].trim_start().starts_with(['.', ',', ';', ':', '(', ')', '[', ']']);
+        (from..cited.pinned_end + MOST_BYTES_TO_YEAR).contains(&before.len()) && is_closed && !cited.is_own
+    };
+    find_citations(&joined).into_iter().filter(is_likely).collect()
+}
