@@ -81,7 +81,7 @@ impl Log {
         let versions = archive.volumes().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
         let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
-        let pages = Vec::from_iter(pages);
+        let pages = Vec::from_iter(pages.filter(|item| item.entry != Item::AFTER_A_MOVE));
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
         for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
             if entry == Item::AFTER_A_LOSS {

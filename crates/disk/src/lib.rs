@@ -124,6 +124,11 @@ pub fn create_private_folder(path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
+/// Makes all that was written to this folder's file system durable.
+pub fn sync_everything(folder: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(folder)?)?)
+}
+
 /// Holds `folder` for this process until the result is dropped, or fails at once if another holds it.
 pub fn claim(folder: &Path) -> io::Result<File> {
     let handle = File::open(folder)?;

@@ -7,6 +7,7 @@ mod export;
 mod get;
 mod give_up;
 mod index;
+mod migrate;
 mod node;
 mod open;
 mod passphrase;
@@ -82,6 +83,9 @@ enum Command {
     /// For an operator: set up a server, relay or librarian
     #[command(subcommand)]
     Node(node::Node),
+    /// Move a library from the format before to this version's
+    #[command(subcommand)]
+    Migrate(migrate::Migrate),
     /// Run one server, relay or librarian
     Serve(serve::Serve),
     /// Print a script that completes these commands in a shell
@@ -117,6 +121,7 @@ fn main() -> ExitCode {
         Command::Profile(profile) => profile.run(),
         Command::Tenant(tenant) => tenant.run(),
         Command::Node(node) => node.run(),
+        Command::Migrate(migrate) => migrate.run(),
         Command::Completions { shell } => completions(shell),
         Command::Manuals { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),
         Command::RecoverRegister(recover) => recover.run(),

@@ -1,10 +1,10 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lanternfold_node::require;
 use lanternfold_node::settings::{read_binary, read_secret_toml, read_toml, write, write_toml};
 use lanternfold_operations::tenant::Grant;
-use lanternfold_protocol::trust::{Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{self, ProfileError, Roster, Signed, SigningKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(clap::Subcommand)]
@@ -13,7 +13,7 @@ pub enum Profile {
     New { file: PathBuf },
     /// Complete or renew a profile with the grant that the tenant sent back
     Accept { file: PathBuf, grant: PathBuf },
-    /// Give a profile a newer roster, from the tenant or any node, if the nodes that it knows are all gone
+    /// Give a profile a newer roster, from the tenant or any node, after a migration or if the nodes that it knows are all gone
     Update { file: PathBuf, roster: PathBuf },
 }
 
@@ -40,16 +40,26 @@ impl Profile {
                 println!("Check with the tenant that this is its library's key: {}", profile.library);
             }
             Self::Update { file, roster } => {
-                let (old, new): (_, Signed<Roster>) =
-                    (lanternfold_protocol::trust::Profile::load(&file)?, read_binary(&roster)?);
-                let Roster { version: had, charters, .. } = old.roster.open(&old.library)?;
+                let (old, new): (_, Signed<Roster>) = (load_in_any_format(&file)?, read_binary(&roster)?);
+                // A roster from before a migration does not open, and is older than any that does.
+                let (had, charters) = match old.roster.open(&old.library) {
+                    Ok(Roster { version, charters, .. }) => (version, charters),
+                    Err(_) => (0, old.credential.open(&old.library)?.charters),
+                };
                 let is_newer = new
                     .open(&old.library)
                     .is_ok_and(|new| new.version >= had && !new.is_draft && new.charters.follow(&charters));
                 require!(is_newer, "{} is older, a draft, or another library's", roster.display());
-                write(&file, lanternfold_protocol::trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
+                write(&file, trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
             }
         }
         Ok(())
+    }
+}
+
+fn load_in_any_format(file: &Path) -> Result<trust::Profile> {
+    match trust::Profile::load(file) {
+        Err(ProfileError::Format(..)) => read_toml(file),
+        loaded => Ok(loaded?),
     }
 }

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lanternfold_export::Export;
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft};
@@ -10,6 +11,7 @@ use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::passphrase;
 use crate::session::online;
+use crate::terminal::bar;
 
 #[derive(clap::Args)]
 pub struct TenantArgs {
@@ -76,7 +78,11 @@ enum Action {
     /// Let writers store documents of up to 16 slots, from the next roster on. It cannot be undone
     AllowLongDocuments,
     /// Sign a roster from the description and the operators' cards, and show what it changes
-    Sign,
+    Sign {
+        /// For the first roster: begin with all that this export holds, its log and its earlier versions too
+        #[arg(long, value_name = "EXPORT")]
+        from: Option<PathBuf>,
+    },
     /// Put the signed roster in force on the running nodes
     Publish {
         // It lets a roster go out with 24 servers in place of 34; there is no gain to measure. Off because such
@@ -205,7 +211,7 @@ impl TenantArgs {
                 eprintln!("warning: servers can tell `get --long` from a plain `get`, though not what it was for");
                 Ok(())
             }
-            Action::Sign => sign(&tenant()?, &self.dir),
+            Action::Sign { from } => sign(&tenant()?, &self.dir, from.as_deref()),
             Action::Publish { gone, accept_losses } => {
                 let tenant = tenant()?.accepting_losses(accept_losses);
                 if tenant.pending_draft()?.is_none() {
@@ -283,8 +289,11 @@ fn report(Replaced { kept, dropped, undone, retained }: &Replaced) {
     }
 }
 
-fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
-    let (roster, changes) = tenant.sign()?;
+fn sign(tenant: &Tenant, dir: &Path, from: Option<&Path>) -> Result<()> {
+    let (roster, changes) = match from.map(Export::open).transpose()? {
+        Some(export) => (tenant.sign_with(&export, &bar("Coding", "{human_pos} of {human_len}", 0))?, Vec::new()),
+        None => tenant.sign()?,
+    };
     for (operator, shares) in roster.operators_of_several_shares() {
         let limit = roster.scheme.colluders;
         eprintln!("warning: {operator} runs {shares} shares, and any {} together can tell what is read", limit + 1);
@@ -296,6 +305,7 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
     let (version, file) = (roster.version, dir.join("roster"));
     print!("Roster {version} is in {}. ", file.display());
     match version {
+        1 if from.is_some() => println!("Send it to every operator, with genesis and its own folder of shards."),
         1 => println!("Send it to every operator, with {}.", dir.join("genesis").display()),
         _ if changes.is_empty() => println!("It changes nothing."),
         _ => println!("Send it to the operators of new nodes. Once those run, `lanternfold tenant publish`."),

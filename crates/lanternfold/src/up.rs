@@ -16,9 +16,12 @@ use crate::terminal::bar;
 
 #[derive(clap::Args)]
 pub struct Up {
-    /// The library's folder. An old one resumes as it was made [default: in your data folder]
+    /// The library's folder. An old one resumes as it was made, and is migrated if it is in the format before [default: in your data folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Begin a new library with all that this export holds: its documents, its log and its earlier versions
+    #[arg(long, value_name = "EXPORT", conflicts_with = "documents")]
+    from: Option<PathBuf>,
     /// The first of the nodes' ports [default: as last time, or 7400]
     #[arg(long)]
     port: Option<u16>,
@@ -68,6 +71,7 @@ impl Up {
             dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
             generated: self.shape.generated(rand::random()),
+            from: self.from,
             scheme: self.shape.scheme()?,
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
@@ -85,6 +89,8 @@ impl Up {
 }
 
 async fn run(plan: Plan, has_indexer: bool) -> Result<()> {
+    // Ctrl-C still ends the process here, which a migration survives at any step.
+    crate::migrate::local(&plan.dir).await?;
     let (mut stop, program) = (std::pin::pin!(stop_signal()?), std::env::current_exe()?);
     let progress = bar("Generating", "{human_pos} of {human_len} documents", 0);
     let mut library = tokio::select! {

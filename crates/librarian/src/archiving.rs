@@ -77,7 +77,8 @@ struct Draft<'a> {
 
 impl Archivist {
     pub fn new(calendar: Calendar, scheme: &Scheme) -> Self {
-        let bytes = (FULL_VOLUMES_CACHED * Shelving::full_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
+        let bytes =
+            (FULL_VOLUMES_CACHED * Archive::full_volume_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
         Self { calendar, anchor: None, cache: Mutex::new(Recent::new(bytes)) }
     }
 
@@ -316,7 +317,7 @@ mod tests {
     fn volumes_that_lie_still_do_not_pile_up_in_memory() {
         for (slot_bytes, most_bytes) in [(16 << 10, 8 << 20), (256 << 10, 24 << 20)] {
             let scheme = Settings { slot_bytes, ..Settings::default() }.try_into().unwrap();
-            let (archivist, full) = (Archivist::new(Box::new(|| 0), &scheme), Shelving::full_bytes(&scheme));
+            let (archivist, full) = (Archivist::new(Box::new(|| 0), &scheme), Archive::full_volume_bytes(&scheme));
             let item = Item { entry: 1, bytes: vec![0; full].into() };
             let roots = Vec::from_iter((0..1000_u32).map(|nth| Digest::of(&nth.to_le_bytes())));
             for &root in &roots {

@@ -4,6 +4,8 @@
 //! library begins by an operator's explicit act: installing the genesis.
 
 use std::collections::BTreeSet;
+use std::fs::{self, DirEntry};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -11,15 +13,21 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::Members;
-use lanternfold_protocol::catalog::{Catalog, Commit, Details, Entry, Head, Manifest, Name, Piece, Stripe};
+use lanternfold_protocol::catalog::{
+    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Manifest, Name, Piece, Seated, Stripe,
+};
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
-use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
+use lanternfold_protocol::trust::{Digest, Place, PublicKey, Role, SigningKey};
+use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::require;
 use crate::settings::NodeSettings;
+
+const PIECES_AT_ONCE: usize = 256;
 
 /// Snapshot 1 of a library, which every server starts from.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +36,8 @@ pub struct Genesis {
     pub head: Head,
     manifest: Bytes,
     blobs: Vec<(Digest, Bytes)>,
+    /// Whether it holds anything, so that each server needs pieces too.
+    has_pieces: bool,
 }
 
 impl Genesis {
@@ -38,14 +48,21 @@ impl Genesis {
         documents: Vec<(Name, (Entry, Details))>,
         stripes: Vec<Stripe>,
     ) -> Self {
-        let stripe_count = stripes.len() as u32;
-        let (checkpoint, blobs) =
-            Catalog::founding(documents.into_iter().collect(), stripes).to_checkpoint().to_blobs();
-        let manifest = Manifest::new(Commit { number: 1, roster: 1, checkpoint, stripe_count, ..Commit::default() });
+        Self::of(library, root, 1, &Catalog::founding(documents.into_iter().collect(), stripes))
+    }
+
+    /// The first snapshot of a library that begins with this catalog, and under this version of the roster.
+    pub fn of(library: &PublicKey, root: &SigningKey, roster: u64, catalog: &Catalog) -> Self {
+        let (checkpoint, blobs) = catalog.to_checkpoint().to_blobs();
+        let (stripe_count, age_ms) = (catalog.stripes().len() as u32, catalog.archive().age_ms);
+        let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };
+        let commit = Commit { number: 1, roster, checkpoint, stripe_count, archive, ..Commit::default() };
+        let manifest = Manifest::new(commit);
         Self {
             head: Head::sign(library, &manifest, root),
             manifest: manifest.bytes().clone(),
             blobs: blobs.into_iter().map(|blob| (blob.digest, blob.compressed)).collect(),
+            has_pieces: stripe_count > 0 || catalog.archive().volumes().next().is_some(),
         }
     }
 
@@ -55,6 +72,26 @@ impl Genesis {
         let rest = [(File::Manifest(self.head.id), self.manifest.clone()), (File::Head(false), head_file(&self.head))];
         blobs.chain(rest).map(|(file, bytes)| (file.to_string(), bytes)).collect()
     }
+}
+
+/// Takes the pieces of one slice of one stripe, by share.
+pub type Sink<'a> = dyn Fn(usize, &[Piece]) -> Result<()> + Sync + 'a;
+
+/// Codes one of a new library's stripes, and hands `sink` its pieces in these slices.
+pub fn code_stripe(
+    scheme: &Scheme,
+    number: usize,
+    width: u32,
+    seats: &[Option<Seated>],
+    slices: &[usize],
+    sink: &Sink,
+) -> Result<Stripe> {
+    let (digest, seats) = Seated::lay_out(scheme, width, seats);
+    let root = |&slice: &usize| {
+        let pieces = Piece::encode(scheme, CommitAttempt::default(), number as u32, slice, width, &seats);
+        sink(slice, &pieces).map(|()| pieces[0].label.root())
+    };
+    Ok(Stripe { width, digest, roots: slices.iter().map(root).collect::<Result<_>>()? })
 }
 
 /// The nodes of one machine that are to begin a library.
@@ -84,9 +121,48 @@ impl Founders {
         Ok(founders)
     }
 
+    /// Stands in for servers on other machines. Each one's pieces go into a folder beside the file of the genesis.
+    pub fn elsewhere(genesis_file: &Path, scheme: &Scheme) -> Result<Self> {
+        let places = (0..scheme.slices).flat_map(|slice| (0..scheme.servers).map(move |share| (slice, share)));
+        let open = |(slice, share)| Ok((slice, share, Arc::new(Folder::open(&shard(genesis_file, slice, share))?)));
+        Ok(Self { servers: places.map(open).collect::<Result<_>>()?, librarians: Vec::new() })
+    }
+
+    /// The folder beside the file of the genesis with the pieces for this place, if the genesis holds anything.
+    pub fn shard_for(genesis: &Genesis, file: &Path, Place { slice, share, .. }: Place) -> Result<Option<PathBuf>> {
+        let folder = shard(file, slice, share);
+        let why = "is missing. This library begins with documents, so ask the tenant for that folder too";
+        require!(folder.is_dir() || !genesis.has_pieces, "{} {why}", folder.display());
+        Ok(genesis.has_pieces.then_some(folder))
+    }
+
+    /// Gives these servers the pieces in [such a folder](Self::shard_for).
+    pub async fn copy_pieces(&self, shard: &Path) -> Result<()> {
+        let read = |file: &DirEntry| Ok((file.file_name().to_string_lossy().into(), fs::read(file.path())?.into()));
+        let mut files = fs::read_dir(shard)?.collect::<Result<Vec<_>, _>>()?;
+        files.retain(|file| {
+            matches!(file.file_name().to_str().and_then(File::parse), Some(File::Piece(_) | File::Volume(_)))
+        });
+        for (_, _, folder) in &self.servers {
+            for batch in files.chunks(PIECES_AT_ONCE) {
+                folder.write(batch.iter().map(read).collect::<Result<_>>()?).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes one slice of one stripe, given by share, into the folders of the servers that hold it.
     pub fn keep(&self, slice: usize, pieces: &[Piece]) -> Result<()> {
-        let name = File::Piece(pieces[0].label.root()).to_string();
+        self.keep_as(File::Piece, slice, pieces)
+    }
+
+    /// The same for one of the archive's volumes.
+    pub fn keep_volume(&self, slice: usize, pieces: &[Piece]) -> Result<()> {
+        self.keep_as(File::Volume, slice, pieces)
+    }
+
+    fn keep_as(&self, file: fn(Digest) -> File, slice: usize, pieces: &[Piece]) -> Result<()> {
+        let name = file(pieces[0].label.root()).to_string();
         for (_, share, folder) in self.servers.iter().filter(|&&(own, ..)| own == slice) {
             folder.write_unsynced(&name, &piece_file(&pieces[*share])).context("cannot write a piece")?;
         }
@@ -110,6 +186,10 @@ impl Founders {
         }
         Ok(())
     }
+}
+
+fn shard(genesis_file: &Path, slice: usize, share: usize) -> PathBuf {
+    genesis_file.with_file_name("shards").join(format!("slice-{slice}-share-{share}"))
 }
 
 /// Whether a server of the cell of the node `me`, or of the first cell, holds more than the genesis.

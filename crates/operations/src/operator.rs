@@ -97,14 +97,19 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
         keep(&settings.roster)?;
     }
 
-    let Some(genesis) = genesis else { return Ok(role) };
-    let (genesis, members): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.members());
+    let Some(file) = genesis else { return Ok(role) };
+    let (genesis, members): (Genesis, _) = (read_binary(file)?, membership(settings, &keys)?.members());
     require!(members.verify(&genesis.head).is_ok(), "this is another library's genesis");
     require!(
         !has_moved_on(&members, &key).await,
         "the library has begun already; join without --genesis, and the node will catch up"
     );
-    Founders::open(std::slice::from_ref(settings)).await?.install(&genesis).await?;
+    let shard = new.place_of(&key).map(|place| Founders::shard_for(&genesis, file, place)).transpose()?;
+    let founders = Founders::open(std::slice::from_ref(settings)).await?;
+    if let Some(shard) = shard.flatten() {
+        founders.copy_pieces(&shard).await?;
+    }
+    founders.install(&genesis).await?;
     Ok(role)
 }
 

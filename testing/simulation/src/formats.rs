@@ -68,11 +68,6 @@ fn a_server_reads_a_folder_in_format_3_and_writes_its_heads_in_format_4() {
 }
 
 #[test]
-fn a_folder_in_the_first_format_is_refused_untouched() {
-    is_refused_untouched("head", "format 1", |_| [&[1], &Digest::of(b"head").0[..], b"\x04head\0\0\0"].concat());
-}
-
-#[test]
 fn a_folder_whose_pieces_all_claim_a_later_format_is_refused_untouched() {
     holds(Shape { documents: 20, ..Shape::small() }, async |load| {
         let before = restart_with(load, "piece", |file| [&[5], &file[1..]].concat()).await;

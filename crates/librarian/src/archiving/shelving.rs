@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Item, Keeping, Volume};
+use lanternfold_protocol::catalog::{Archive, Item, Keeping, Volume};
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_scheme::Scheme;
 
@@ -17,7 +17,6 @@ const SHORTEST_GRAIN_MS: u64 = 2 * CHORE_PAUSE.as_millis() as u64;
 
 #[derive(Clone, Copy)]
 pub struct Shelving {
-    /// A volume of this size is left alone. Few are over twice as large, which is a full stripe.
     full_bytes: usize,
     keep_ms: u64,
     /// The library's age at this commit.
@@ -26,11 +25,7 @@ pub struct Shelving {
 
 impl Shelving {
     pub fn new(scheme: &Scheme, keeping: Keeping, now_ms: u64) -> Self {
-        Self { full_bytes: Self::full_bytes(scheme), keep_ms: keeping.seconds.saturating_mul(1000), now_ms }
-    }
-
-    pub fn full_bytes(scheme: &Scheme) -> usize {
-        scheme.seats * scheme.slot_bytes.max(1024) / 2
+        Self { full_bytes: Archive::full_volume_bytes(scheme), keep_ms: keeping.seconds.saturating_mul(1000), now_ms }
     }
 
     /// How many of the first volumes of versions have expired.

@@ -44,6 +44,9 @@ impl Archivist {
                 return Written { beyond: unreadable(), ..written };
             };
             for item in items.iter().rev() {
+                if item.entry == Item::AFTER_A_MOVE {
+                    return Written { since: 0, ..written };
+                }
                 // What came before this may be among the pages that were given up.
                 if item.entry == Item::AFTER_A_LOSS {
                     let since = decode(&item.bytes).map_or(written.since, |loss: Loss| loss.snapshot);

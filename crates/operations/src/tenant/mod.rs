@@ -7,6 +7,7 @@
 mod credentials;
 mod departures;
 mod description;
+mod founding;
 mod invitations;
 mod key_file;
 mod new_root;
@@ -37,6 +38,8 @@ use self::key_file::KeyFile;
 const KEYS: &str = "tenant.toml";
 /// The newest signed roster, for operators.
 const ROSTER: &str = "roster";
+/// What the first operators begin with.
+const GENESIS: &str = "genesis";
 /// The roster that `sign` made last, unsigned.
 const INTENDED: &str = "intended";
 /// A hash of the draft together with the published roster that it was worked out from.
@@ -120,23 +123,11 @@ impl Tenant {
     /// Signs the roster that the description and its cards now add up to. Returns it, and how it differs from the one
     /// in force. The first comes with the genesis, and is in force from the start.
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
-        let (published, described) = (self.published()?, Description::load(&self.dir)?);
-        let described = described.roster(&self.dir).map_err(|error| bad_input!("{error:#}"))?;
-        self.refuse_peoples_keys(&described)?;
-        let described = Roster {
-            version: self.charters.era() * Charters::VERSIONS + 1,
-            charters: self.charters.clone(),
-            ..described
-        };
+        let (published, described) = (self.published()?, self.described()?);
         let Some((_, in_force)) = published.last() else {
-            require!(
-                !self.dir.join(ROSTER).exists() && self.charters.era() == 0,
-                "this folder has signed before, but {} is empty, and signing now would found a second library under \
-                     the same key; restore it from your backup, or copy a node's `roster` file into it",
-                self.dir.join(PUBLISHED).display()
-            );
+            self.require_new()?;
             let genesis = Genesis::new(&self.library, self.key(), Vec::new(), Vec::new());
-            write_binary(&self.dir.join("genesis"), &genesis)?;
+            write_binary(&self.dir.join(GENESIS), &genesis)?;
             self.release(&described)?;
             return Ok((described, Vec::new()));
         };

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Name, NameKey};
@@ -151,6 +152,11 @@ impl Keeping {
 impl Archive {
     /// What a version weighs beyond its bytes. It bounds their number, and so the memory that nodes list them in.
     pub const VERSION_WEIGHT: u64 = 64_000;
+
+    /// A volume of this size is left alone. Few are over twice as large, which is a full stripe.
+    pub fn full_volume_bytes(scheme: &Scheme) -> usize {
+        scheme.seats * scheme.slot_bytes.max(1024) / 2
+    }
 
     /// The volumes of one kind, oldest first.
     pub fn shelf(&self, shelf: Shelf) -> &[Arc<Volume>] {

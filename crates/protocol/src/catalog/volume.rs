@@ -21,6 +21,9 @@ impl Item {
     /// In place of an entry's number, marks an item of the log that is no page. Some pages before it were lost, and its
     /// bytes are a [`Loss`].
     pub const AFTER_A_LOSS: u64 = u64::MAX;
+    /// Likewise marks an empty item that is no page. The pages before it came from an export, and their snapshots are
+    /// another library's.
+    pub const AFTER_A_MOVE: u64 = u64::MAX - 1;
 }
 
 /// Where the log stood when some of its pages were given up.

@@ -56,6 +56,12 @@ impl Catalog {
         Self::new(Listing::new((summary.id, Table::new(rows))), summary)
     }
 
+    /// The same, for a library that begins with another's log and earlier versions.
+    pub fn with_archive(mut self, archive: Archive) -> Self {
+        self.summary.archive = archive;
+        self
+    }
+
     fn new(listing: Listing, summary: Summary) -> Self {
         Self { listed_bytes: listing.rows("").map(bytes_of).sum(), listing, summary }
     }

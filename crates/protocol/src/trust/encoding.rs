@@ -25,8 +25,8 @@ pub const FORMAT: u8 = 3;
 )]
 pub struct OtherFormat(pub u8);
 
-const MOVING: &str = "Run the earlier version that wrote it. To move a library to this version, `lanternfold export` it with \
-    that one and `lanternfold put` the documents into a new library: see \"Formats\" in the operators' guide";
+const MOVING: &str = "Run the earlier version that wrote it, or migrate the library as docs/migrating.md says. Once that is \
+    done, a profile needs only the new roster: `lanternfold profile update PROFILE ROSTER`";
 
 impl From<OtherFormat> for std::io::Error {
     fn from(other: OtherFormat) -> Self {

@@ -4,16 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use lanternfold_node::genesis::{Founders, Genesis};
-use lanternfold_protocol::catalog::{CommitAttempt, Entry, Packed, Piece, Seated, Stripe};
+use lanternfold_node::genesis::{Founders, Genesis, Sink, code_stripe};
+use lanternfold_protocol::catalog::{Entry, Packed, Seated, Stripe};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_scheme::Scheme;
 use rayon::prelude::*;
 
 use super::Generated;
-
-/// Takes the pieces of one slice of one stripe, by share.
-type Sink<'a> = dyn Fn(usize, &[Piece]) -> Result<()> + Sync + 'a;
 
 impl Generated {
     /// Codes the generated documents, hands their pieces to `sink`, and signs the result as the tenant.
@@ -81,10 +78,5 @@ fn encode(
     };
     let documents: Vec<_> = (0..scheme.seats).map(|seat| seated.get(seat).map(document)).collect();
     let width = scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, seated[0])) as u32;
-    let (digest, seats) = Seated::lay_out(scheme, width, &documents);
-    let root = |&slice: &usize| {
-        let pieces = Piece::encode(scheme, CommitAttempt::default(), number as u32, slice, width, &seats);
-        sink(slice, &pieces).map(|()| pieces[0].label.root())
-    };
-    Ok(Stripe { width, digest, roots: slices.iter().map(root).collect::<Result<_>>()? })
+    code_stripe(scheme, number, width, &documents, slices, sink)
 }

@@ -7,9 +7,10 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
+use lanternfold_export::Export;
 use lanternfold_front::FrontSettings;
 use lanternfold_node::cores;
-use lanternfold_node::genesis::Founders;
+use lanternfold_node::genesis::{Founders, Genesis};
 use lanternfold_node::settings::{
     NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml,
 };
@@ -39,6 +40,8 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
         return Err(other.into());
     }
     let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
+    let why = "holds a library already; choose another --dir, or leave out --from";
+    ensure!(old.is_none() || plan.from.is_none(), bad_input!("{} {why}", dir.display()));
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
     plan = Plan {
@@ -66,7 +69,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
         write_toml(&server.settings, &NodeSettings { scan: plan.scan, ..read_toml(&server.settings)? })?;
     }
     create_private_folder(&dir.join("logs"))?;
-    write_toml(&dir.join(PLAN), &plan)?;
+    let mut saved = toml::Table::try_from(&plan)?;
+    saved.insert("format".into(), lanternfold_protocol::trust::encoding::FORMAT.into());
+    write_toml(&dir.join(PLAN), &saved)?;
     if dir.join(UNFINISHED).exists() {
         fs::remove_file(dir.join(UNFINISHED))?;
     }
@@ -123,6 +128,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
             fs::remove_dir_all(own)?;
         }
     }
+    let export = plan.from.as_deref().map(Export::open).transpose()?;
     write(&plan.dir.join(UNFINISHED), b"")?;
     let tenant = SigningKey::generate();
     write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone() })?;
@@ -144,13 +150,19 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
         node.furnish(&settings, keys)
     };
     let all_settings = nodes.iter().zip(&keys).map(furnish).collect::<Result<Vec<_>>>()?;
-    hand_out(plan, nodes, &tenant, roster)?;
+    hand_out(plan, nodes, &tenant, roster.clone())?;
 
     let founders = Founders::open(&all_settings).await?;
     progress.set_length(plan.generated.documents as u64);
     let (generated, progress) = (plan.generated, progress.clone());
     let generate = move || {
-        let genesis = generated.genesis(&tenant, &scheme, &|slice, pieces| founders.keep(slice, pieces), &progress);
+        let genesis = match export {
+            None => generated.genesis(&tenant, &scheme, &|slice, pieces| founders.keep(slice, pieces), &progress),
+            Some(export) => {
+                let catalog = export.found(&roster, &founders, &progress);
+                catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, &catalog))
+            }
+        };
         genesis.map(|genesis| (genesis, founders))
     };
     let (genesis, founders) = tokio::task::spawn_blocking(generate).await??;

@@ -40,6 +40,9 @@ pub struct Plan {
     pub port: Option<u16>,
     /// The documents that it starts with.
     pub generated: Generated,
+    /// An export that it starts with instead.
+    #[serde(skip)]
+    pub from: Option<PathBuf>,
     /// The library's parameters.
     pub scheme: Scheme,
     /// Whether a document may take several slots.
@@ -96,6 +99,7 @@ impl Plan {
                 seed: rand::random::<u32>().into(),
                 case_names: false,
             },
+            from: None,
             scheme: Scheme::default(),
             long_documents: false,
             settling_ms: 0,

@@ -161,7 +161,8 @@ async fn one_of_many_swaps_wins_and_every_member_shows_it_at_once() {
     }
     assert_eq!(new_register(&etcd.settings).read().await.unwrap(), None, "each library has a key of its own");
 
-    let key = BASE64.encode(format!("lanternfold/{library}/register"));
+    let key =
+        BASE64.encode(format!("lanternfold/{library}/register-{}", lanternfold_protocol::trust::encoding::FORMAT));
     etcd.post(0, "kv/put", json!({ "key": key, "value": BASE64.encode("damaged") })).await;
     assert_eq!(registers[1].read().await.unwrap(), None);
     assert!(!registers[1].swap(held, snapshot(21)).await.unwrap());

@@ -1,0 +1,187 @@
+//! The lines of an export's lists. Later versions must read them, so fields may be added, and none may change.
+//!
+//! Names are plain text here, exactly as the library had them: a later version may have other rules for names.
+
+use std::path::PathBuf;
+
+use lanternfold_protocol::catalog::{Action, Details, DetailsError, Fields, LogEntry};
+use lanternfold_protocol::trust::{Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Which library and snapshot an export is of.
+#[derive(Serialize, Deserialize)]
+pub struct Cover {
+    /// The key that names the library.
+    pub library: PublicKey,
+    /// The snapshot's number.
+    pub snapshot: u64,
+    /// The hash of its manifest.
+    pub manifest: Digest,
+    /// How long the library had run. Versions expire by this.
+    pub age_ms: u64,
+}
+
+/// One file of an export.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    /// Its path within the export.
+    pub file: PathBuf,
+    /// Its length.
+    pub bytes: usize,
+    /// Its hash.
+    pub sha256: Digest,
+}
+
+/// A document's details.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Described {
+    /// The details themselves.
+    #[serde(flatten)]
+    pub fields: Fields,
+    /// The names of those that were only guessed.
+    pub guessed: Vec<String>,
+}
+
+/// A line of the index.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Document {
+    /// The name that it is retrieved by.
+    pub name: String,
+    /// Where its bytes are.
+    #[serde(flatten)]
+    pub saved: Saved,
+    /// Its title, citations and so on.
+    #[serde(flatten)]
+    pub described: Described,
+    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    pub stripes: Vec<Digest>,
+    /// The snapshot that was exported.
+    pub snapshot: u64,
+    /// Always true. It tells `put` that the index had a hash, so that losing that file turns no check off.
+    pub hashed: bool,
+    /// Whether the library has a text of it that could not be saved. An import then makes one anew.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub text_missing: bool,
+}
+
+/// A document as it was when it was replaced or deleted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Version {
+    /// The entry of the log that did that.
+    pub entry: u64,
+    /// The document's name.
+    pub name: String,
+    /// Where its bytes are.
+    #[serde(flatten)]
+    pub saved: Saved,
+    /// Its title, citations and so on.
+    #[serde(flatten)]
+    pub described: Described,
+    /// For a long PDF, its text.
+    pub text: Option<Saved>,
+    /// Whether it is restored as the text of a long PDF.
+    pub is_text: bool,
+    /// Whether it is purged as one. The text of a PDF that was given up is, though it is restored as a document.
+    pub was_text: bool,
+    /// The library's age from which its time is counted.
+    pub since_ms: u64,
+}
+
+/// A line of the log.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogItem {
+    /// One commit's writes.
+    Page {
+        /// The number of the first.
+        first: u64,
+        /// The snapshot that it made.
+        snapshot: u64,
+        /// By the librarian's clock.
+        unix_seconds: u64,
+        /// In the order in which they took effect.
+        writes: Vec<Write>,
+    },
+    /// Some earlier pages were lost, and an admin gave them up.
+    Loss {
+        /// How many entries the log had then.
+        entries: u64,
+        /// And the hash of them all.
+        hash: Digest,
+        /// None of the lost pages is of a later snapshot.
+        snapshot: u64,
+    },
+}
+
+/// One entry of the log.
+#[derive(Serialize, Deserialize)]
+pub struct Write {
+    /// The holder of the credential, or a subject at the sign-in provider. A deletion that stands for a lost document
+    /// has [`LogEntry::GIVEN_UP`] after it.
+    pub writer: String,
+    /// The key by which the tenant would revoke them.
+    pub key: PublicKey,
+    /// The document's name.
+    pub name: String,
+    /// What was done.
+    #[serde(flatten)]
+    pub deed: Deed,
+    /// Whether the name had a document just before.
+    pub existed: bool,
+}
+
+/// Each is the [`Action`] of the same name.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum Deed {
+    Put { bytes: u32 },
+    Delete,
+    Describe,
+    Restore { before: Option<u64> },
+    Purge,
+}
+
+impl Document {
+    /// Whether it is the text of a long PDF.
+    pub fn is_text(&self) -> bool {
+        self.saved.file.starts_with("texts") || self.saved.file.starts_with("other-texts")
+    }
+}
+
+impl Described {
+    pub(crate) fn details(&self) -> Result<Details, DetailsError> {
+        Ok(Details::new(&self.fields)?.with_guessed(&self.guessed))
+    }
+}
+
+impl From<&Details> for Described {
+    fn from(details: &Details) -> Self {
+        Self { fields: details.view().fields(), guessed: details.guessed().into_iter().map(String::from).collect() }
+    }
+}
+
+impl From<LogEntry> for Write {
+    fn from(LogEntry { by, name, action, existed }: LogEntry) -> Self {
+        let deed = match action {
+            Action::Put(bytes) => Deed::Put { bytes },
+            Action::Delete => Deed::Delete,
+            Action::Describe => Deed::Describe,
+            Action::Restore(before) => Deed::Restore { before },
+            Action::Purge => Deed::Purge,
+        };
+        Self { writer: by.holder, key: by.key, name: name.as_str().into(), deed, existed }
+    }
+}
+
+impl From<Deed> for Action {
+    fn from(deed: Deed) -> Self {
+        match deed {
+            Deed::Put { bytes } => Self::Put(bytes),
+            Deed::Delete => Self::Delete,
+            Deed::Describe => Self::Describe,
+            Deed::Restore { before } => Self::Restore(before),
+            Deed::Purge => Self::Purge,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Writing an export's files and lists.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use lanternfold_node::settings::{create_folder, require_empty, write};
+use lanternfold_protocol::trust::Digest;
+use serde::Serialize;
+
+use crate::{COVER, Export, INDEX, LOG, Saved, VERSIONS};
+
+/// An export in the making. Many threads may save files at once.
+pub struct Writer {
+    /// Its folder.
+    pub dir: PathBuf,
+}
+
+impl Writer {
+    /// The folder must be new or empty. Nothing that was there before, such as a link, can then lead a name elsewhere.
+    pub fn create(dir: &Path) -> Result<Self> {
+        require_empty(dir)?;
+        create_folder(dir).map(|()| Self { dir: dir.into() })
+    }
+
+    /// Saves a document, as a link to `same` if there is such a file and the file system allows. A name goes under its
+    /// hash if it would lead out of the folder, or if the file system will not have it: too long, the same as another but
+    /// for case, or both a file and a folder.
+    pub fn save_document(&self, name: &str, is_text: bool, bytes: &[u8], same: Option<&Path>) -> Result<Saved> {
+        // Putting documents/ and other/ into a library brings the texts along, tied to their PDFs again.
+        let (folder, other) = if is_text { ("texts", "other-texts") } else { ("documents", "other") };
+        let is_path = name.split('/').all(|part| !matches!(part, "" | "." | ".."));
+        let by_name = is_path.then(|| self.create_file(Path::new(folder).join(name), same).ok()).flatten();
+        let by_hash = || self.create_file(Path::new(other).join(Digest::of(name.as_bytes()).to_string()), same);
+        self.fill(by_name.map_or_else(by_hash, Ok), bytes)
+    }
+
+    /// Saves the version that this entry of the log displaced, or that version's text.
+    pub fn save_version(&self, entry: u64, is_its_text: bool, bytes: &[u8], same: Option<&Path>) -> Result<Saved> {
+        let file = format!("history/versions/{entry}{}", if is_its_text { ".txt" } else { "" });
+        self.fill(self.create_file(file.into(), same), bytes)
+    }
+
+    /// Takes a file out again.
+    pub fn remove(&self, saved: &Saved) -> io::Result<()> {
+        fs::remove_file(self.dir.join(&saved.file))
+    }
+
+    /// Returns no handle if it is a link.
+    fn create_file(&self, file: PathBuf, same: Option<&Path>) -> io::Result<(PathBuf, Option<File>)> {
+        let path = self.dir.join(&file);
+        fs::create_dir_all(path.with_file_name(""))?;
+        let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, &path).is_ok());
+        Ok((file, (!is_linked).then(|| File::create_new(path)).transpose()?))
+    }
+
+    fn fill(&self, created: io::Result<(PathBuf, Option<File>)>, bytes: &[u8]) -> Result<Saved> {
+        let file =
+            created.and_then(|(file, handle)| handle.map_or(Ok(()), |mut it| it.write_all(bytes)).map(|()| file));
+        let file = file.with_context(|| format!("cannot write into {}", self.dir.display()))?;
+        Ok(Saved { file, bytes: bytes.len(), sha256: Digest::of(bytes) })
+    }
+}
+
+impl Export {
+    /// What the index is called while something is missing.
+    pub const PARTIAL_INDEX: &str = "index.partial.jsonl";
+
+    /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` is a whole export.
+    pub fn write_lists(&mut self, is_whole: bool) -> Result<()> {
+        self.documents.sort_by(|one, other| one.name.cmp(&other.name));
+        self.versions.sort_by_key(|version| version.entry);
+        create_folder(&self.dir.join(COVER).with_file_name(""))?;
+        lanternfold_disk::sync_everything(&self.dir)?;
+        self.write_list(COVER, &[&self.cover])?;
+        self.write_list(LOG, &self.log)?;
+        self.write_list(VERSIONS, &self.versions)?;
+        self.write_list(if is_whole { INDEX } else { Self::PARTIAL_INDEX }, &self.documents)
+    }
+
+    fn write_list(&self, list: &str, lines: &[impl Serialize]) -> Result<()> {
+        let lines = lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n"));
+        let (text, path) = (lines.collect::<Result<String>>()?, self.dir.join(list));
+        let hash = format!("{}  {}\n", Digest::of(text.as_bytes()), path.file_name().unwrap_or_default().display());
+        write(&path.with_added_extension("sha256"), hash.as_bytes())?;
+        write(&path, text.as_bytes())
+    }
+}

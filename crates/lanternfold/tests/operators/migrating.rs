@@ -1,0 +1,207 @@
+//! Libraries that the last program of format 3 really made must open whole. `format-3/make` says what they hold.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use lanternfold_protocol::trust::Digest;
+use lanternfold_scheme::Settings;
+use lanternfold_testbed::local::Plan;
+use serde_json::Value;
+
+use crate::PROGRAM;
+use crate::guide::Shell;
+
+const GUIDE: &str = include_str!("../../../../docs/migrating.md");
+/// Begins both spellings of one name.
+const TWINS: &str = "caf";
+
+fn unpack(library: &str, into: &Path) {
+    let archive = format!("{}/tests/operators/format-3/{library}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    fs::create_dir_all(into).unwrap();
+    assert!(
+        Command::new("tar").args(["-xpf", &archive, "--no-same-owner", "-C"]).arg(into).status().unwrap().success()
+    );
+}
+
+fn shell_with(library: &str) -> Shell {
+    let shell = Shell::new();
+    unpack(library, &shell.path(""));
+    shell
+}
+
+/// Starts `up` with these arguments, and names its profiles as the guide does.
+fn up(shell: &mut Shell, dir: &str, arguments: &str) -> String {
+    shell.run(&format!(
+        "lanternfold up --no-indexer --dir {dir} {arguments} >up.out 2>&1 & UP=$!
+        until grep -qs ^ready up.out; do kill -0 $UP || {{ cat up.out; false; }}; sleep 0.05; done
+        cp {dir}/reader.toml ada.toml; cp {dir}/writer.toml clerk.toml; cp {dir}/admin.toml registrar.toml; cat up.out"
+    ))
+}
+
+/// A list's lines, with only these fields. Which of the twins keeps its name is not laid down.
+fn lines(list: PathBuf, fields: &[&str]) -> Vec<String> {
+    let line = |line: &str| {
+        let mut line: Value = serde_json::from_str(line).unwrap();
+        if line["name"].as_str().unwrap().starts_with(TWINS) {
+            line["name"] = TWINS.into();
+        }
+        line["is_text"] = line["file"].as_str().is_some_and(|file| file.starts_with("texts/")).into();
+        fields.iter().map(|field| format!("{field}: {} ", line[field])).collect()
+    };
+    let mut lines: Vec<String> = fs::read_to_string(list).unwrap().lines().map(line).collect();
+    lines.sort();
+    lines
+}
+
+/// The library has all that the old program said, can bring back its earlier versions, and takes writes.
+fn assert_whole(shell: &mut Shell) {
+    shell.run(
+        r#"admin() { lanternfold --profile registrar.toml "$@"; }; reader() { lanternfold --profile ada.toml "$@"; }
+        rm -rf after; admin export after; admin log --json >after.jsonl"#,
+    );
+    let fields = ["name", "sha256", "is_text", "title", "citations", "docket", "court", "date", "guessed"];
+    assert_eq!(lines(shell.path("after/index.jsonl"), &fields), lines(shell.path("said/index.jsonl"), &fields));
+    let fields = ["entry", "time", "snapshot", "writer", "key", "action", "name", "restorable", "bytes", "before"];
+    assert_eq!(lines(shell.path("after.jsonl"), &fields), lines(shell.path("said/log.jsonl"), &fields));
+
+    shell.run("reader get long.bin --long | cmp - after/documents/long.bin");
+    shell.prints("reader get scan.pdf.txt", "We affirm.");
+    shell.prints("admin restore scan.pdf; reader get scan.pdf.txt", "We reverse.");
+    shell.prints("admin restore deleted.txt; reader get deleted.txt", "Deleted by mistake.");
+    shell.prints("admin restore lafler.txt; reader get lafler.txt", "The first draft.");
+    assert_eq!(shell.run("reader search 566 U.S. 156 | head -1"), "lafler.txt\n");
+    shell.prints("echo New. >new; lanternfold --profile clerk.toml put new; reader get new", "New.");
+}
+
+#[test]
+fn up_migrates_a_library_whole_and_resumes_it() {
+    let mut shell = shell_with("local");
+    shell.run("cp library/reader.toml handed-out.toml");
+    assert!(up(&mut shell, "library", "--port $PORT").contains("Migrated snapshot"));
+    assert_whole(&mut shell);
+
+    let twins = format!("reader ls {TWINS} | while read -r name; do reader get \"$name\"; done | sort");
+    assert_eq!(shell.run(&twins), "Composed.\nDecomposed.\n");
+    shell.run(&format!("reader ls {TWINS} | while read -r name; do admin restore \"$name\" || true; done"));
+    assert_eq!(shell.run(&twins), "Composed.\nDecomposed, first.\n");
+    shell.refuses("--profile registrar.toml restore sealed.txt", 3, "no earlier version");
+    shell.prints("admin index; reader search --text plausible", "guessed.txt");
+    shell.run("lanternfold profile update handed-out.toml library/nodes/relay-00/roster");
+    shell.prints("lanternfold --profile handed-out.toml get last.txt", "The last write.");
+
+    shell.run("kill $UP; wait $UP; rm up.out");
+    assert!(!up(&mut shell, "library", "").contains("Migrated"));
+    shell.prints("reader get new", "New.");
+}
+
+#[test]
+fn slices_and_replicas_migrate_from_whichever_disks_have_the_pieces() {
+    let mut shell = shell_with("cells");
+    // No cell of the first slice has enough by itself, and one that is left has rotted.
+    shell.run("rm -r library/data/server-{00..19}/* library/data/server-{100..119}/*");
+    shell.run("for file in library/data/server-20/{piece,volume,manifest}-*; do printf rot | dd of=$file bs=1 seek=40 conv=notrunc status=none; done");
+    let scheme = Settings { slices: 2, ..Settings::default() }.try_into().unwrap();
+    let port = Plan { scheme, replicas: 2, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
+    up(&mut shell, "library", &format!("--port {port}"));
+    assert_whole(&mut shell);
+    shell.run("admin log --continues $(cat said/log-end)");
+}
+
+/// The old library of 40 operators, on this test's ports, and the guide's steps.
+fn operators() -> (Shell, Vec<&'static str>) {
+    let mut shell = shell_with("operators");
+    shell.run(
+        r#"first=$(sed -n 's/^listen = .*:\(.*\)"/\1/p' server-0/node.toml)
+        for file in */node.toml tenant/cards/*/*.toml; do
+          old=$(sed -En 's/^(listen|address) = .*:(.*)"/\2/p' $file)
+          sed -i "s/:$old\"/:$((old - first + PORT))\"/" $file
+        done"#,
+    );
+    (shell, GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect())
+}
+
+#[test]
+fn the_guide_migrates_a_library_across_operators_with_its_credentials_and_revocations() {
+    let (mut shell, steps) = operators();
+    shell.run(&steps.concat());
+    assert_whole(&mut shell);
+    shell.run("admin log --continues $(cat said/log-end)");
+    shell.run("lanternfold profile update mallory.toml tenant/roster");
+    shell.refuses("--profile mallory.toml get last.txt", 6, "revoked");
+
+    // The tenant goes on as before.
+    shell.run("lanternfold tenant issue ben -o ben.toml; lanternfold tenant revoke ada");
+    shell.refuses("--profile ada.toml get last.txt", 6, "revoked");
+    shell.prints("lanternfold --profile ben.toml search --text plausible", "guessed.txt");
+}
+
+#[test]
+fn too_few_disks_or_ones_from_before_the_last_write_migrate_nothing() {
+    let mut shell = shell_with("local");
+    shell.run("cp -a library whole; rm library/data/server-{00..16}/piece-*; cp -a library before");
+    shell.refuses("up --dir library", 1, "it takes 24");
+    shell.run("diff -r library before; rm -r library; mv whole library");
+
+    // The register names a snapshot of which these disks know nothing.
+    shell.run(
+        "rm $(ls -v library/data/server-00/manifest-* | tail -1 | sed 's/server-00/server-*/') library/data/*/head-*",
+    );
+    shell.refuses("up --dir library", 1, "copies from before");
+}
+
+/// Every file below a folder, with its hash.
+fn files(folder: &Path) -> BTreeMap<PathBuf, Digest> {
+    let files = walkdir::WalkDir::new(folder).into_iter().map(Result::unwrap).filter(|it| it.file_type().is_file());
+    files
+        .map(|it| (it.path().strip_prefix(folder).unwrap().into(), Digest::of(&fs::read(it.path()).unwrap())))
+        .collect()
+}
+
+#[test]
+fn a_migration_that_is_killed_at_any_step_comes_to_the_same_library() {
+    let (home, taken) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    // With its port taken, `up` ends once it has migrated.
+    let up = |dir: &Path| {
+        let (mut up, port) = (Command::new(PROGRAM), taken.local_addr().unwrap().port().to_string());
+        up.args(["up", "--port", &port, "--dir"]).arg(dir).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let (dir, whole) = (home.path().join("killed/library"), home.path().join("whole/library"));
+    [&dir, &whole].into_iter().for_each(|dir| unpack("local", dir.parent().unwrap()));
+    let old = files(&dir);
+    assert_eq!(up(&whole).wait().unwrap().code(), Some(2));
+    let expected = files(&whole);
+    for (file, digest) in &old {
+        let kept = expected.get(&Path::new("before-migration").join(file)).or(expected.get(file));
+        assert_eq!(kept, Some(digest), "{file:?} was lost");
+    }
+
+    // Each run takes up what the last one left.
+    for sign in ["export", "export/history/versions", "export/index.jsonl", "new/nodes", "new/data/server-39/head-0"] {
+        let (mut running, sign) = (up(&dir), dir.join("migrating").join(sign));
+        let was_there = sign.exists();
+        while sign.exists() == was_there && running.try_wait().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        running.kill().and_then(|()| running.wait()).unwrap();
+    }
+    up(&dir).wait().unwrap();
+    assert!(files(&dir) == expected);
+
+    // The moves are too quick to aim at, so they are undone by hand: the last one, then the last two, and so on.
+    let (before, new) = (dir.join("before-migration"), dir.join("migrating/new"));
+    let mut moves = Vec::new();
+    for name in ["admin.toml", "data", "nodes", "reader.toml", "writer.toml"] {
+        moves.extend([(dir.join(name), before.join(name)), (new.join(name), dir.join(name))]);
+    }
+    moves.insert(0, (dir.join("library.toml"), before.join("library.toml")));
+    moves.push((new.join("library.toml"), dir.join("library.toml")));
+    for made in (0..=moves.len()).rev() {
+        fs::create_dir_all(&new).unwrap();
+        moves[made..].iter().rev().for_each(|(from, to)| fs::rename(to, from).unwrap());
+        up(&dir).wait().unwrap();
+        assert!(files(&dir) == expected, "after {made} moves");
+    }
+}

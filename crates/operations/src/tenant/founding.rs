@@ -1,0 +1,66 @@
+//! A first roster, and a genesis that holds all of an export. Each server's pieces are put in a folder beside it.
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use lanternfold_export::Export;
+use lanternfold_node::genesis::{Founders, Genesis};
+use lanternfold_node::settings::write_binary;
+use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::trust::{Charters, Endorsement, PublicKey, Roster};
+
+use super::description::Description;
+use super::{GENESIS, PUBLISHED, ROSTER, Tenant, succession};
+
+impl Tenant {
+    /// As the first [`Self::sign`], for a library that begins with the documents, the log and the versions of an export.
+    pub fn sign_with(&self, export: &Export, progress: &ProgressBar) -> Result<Roster> {
+        require!(self.published()?.is_empty(), "this library has begun; `lanternfold put` adds documents to it");
+        self.require_new()?;
+        self.found(self.described()?, export, progress)
+    }
+
+    /// Signs the first roster of a library that takes the place of an `earlier` one under the same key. That has the
+    /// version and the epochs to go on with. Returns how the description and the cards make the new roster differ.
+    pub fn succeed(&self, earlier: Roster, export: &Export, progress: &ProgressBar) -> Result<Vec<String>> {
+        let mut roster = succession::follow(&[&earlier], self.described()?, earlier.version)?;
+        roster.revoked.extend(self.revoked_subjects(&roster)?);
+        roster.validate()?;
+        Ok(succession::changes(&earlier, &self.found(roster, export, progress)?))
+    }
+
+    /// The public half of the root key.
+    pub fn root(&self) -> PublicKey {
+        self.charters.root(&self.library)
+    }
+
+    /// The roster that the description and its cards add up to, as it would be if it were the root key's first.
+    pub(super) fn described(&self) -> Result<Roster> {
+        let described = Description::load(&self.dir)?.roster(&self.dir).map_err(|error| bad_input!("{error:#}"))?;
+        self.refuse_peoples_keys(&described)?;
+        let version = self.charters.era() * Charters::VERSIONS + 1;
+        Ok(Roster { version, charters: self.charters.clone(), ..described })
+    }
+
+    /// For a folder that has published nothing.
+    pub(super) fn require_new(&self) -> Result<()> {
+        require!(
+            !self.dir.join(ROSTER).exists() && self.charters.era() == 0,
+            "this folder has signed before, but {} is empty, and signing now would found a second library under \
+             the same key; restore it from your backup, or copy a node's `roster` file into it",
+            self.dir.join(PUBLISHED).display()
+        );
+        Ok(())
+    }
+
+    fn found(&self, mut roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
+        let file = self.dir.join(GENESIS);
+        let catalog = export.found(&roster, &Founders::elsewhere(&file, &roster.scheme)?, progress)?;
+        let genesis = Genesis::of(&self.library, self.key(), roster.version, &catalog);
+        // A root key that replaced another must have endorsed a snapshot.
+        let endorsement = Endorsement { since: roster.version, head: genesis.head };
+        roster.endorsement = (self.charters.era() > 0).then_some(endorsement);
+        lanternfold_disk::sync_everything(&self.dir)?;
+        write_binary(&file, &genesis)?;
+        self.release(&roster).map(|_| roster)
+    }
+}
