@@ -8,7 +8,7 @@ The text that the page extracts for an upload was right.
 
 **Fix.** The program measures from the end of the glyph before, along the way that glyph is written. The page turns each piece of text upright, by quarter turns, before it makes lines.
 
-**Tests.** `lines_are_read_whichever_way_the_text_or_its_page_is_turned`, in `crates/intake/src/pdf/text.rs`, and one in [`showing.test.js`](../../testing/browser/showing.test.js).
+**Tests.** `lines_are_read_whichever_way_the_text_or_its_page_is_turned`, in `crates/pdf/src/tests.rs`, and one in [`showing.test.js`](../../testing/browser/showing.test.js).
 Both were seen to fail without the fix, and the tester's six PDFs are all found. Of 36 real opinions, the program reads and the page lays out all 676 pages exactly as before.
 The page now also lays each out the same at every quarter turn, which it did for none.
 

@@ -3,9 +3,6 @@
 //! That is done in a process of its own, with limits on time and memory. It is given no key and no environment, and
 //! gives up opening files and sockets before it reads the document.
 
-mod inspection;
-mod text;
-
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
@@ -13,13 +10,12 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hayro::hayro_syntax::Pdf;
+pub use lanternfold_pdf::Inspection;
+use lanternfold_pdf::Pdf;
 use rustix::process::{Resource, Rlimit, Signal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::sync::Semaphore;
-
-pub use self::inspection::Inspection;
 
 /// The processor time that one PDF may take.
 const TIME_LIMIT_SECONDS: u64 = 20;

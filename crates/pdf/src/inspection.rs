@@ -1,15 +1,15 @@
 //! What a writer wants to know of a PDF before storing it: its metadata and its text.
 
-use hayro::hayro_syntax::Pdf;
 use serde::{Deserialize, Serialize};
 
-use super::text;
+use crate::{Pages, Pdf};
 
 /// The most characters kept of a title.
-const FIELD_CHARACTERS: usize = 1000;
+const TITLE_CHARACTERS: usize = 1000;
 
 /// What a PDF says of itself. Whoever made the PDF chose every word of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Inspection {
     /// The `Title` of its metadata, on one line.
     pub title: Option<String>,
@@ -20,11 +20,13 @@ pub struct Inspection {
 }
 
 impl Inspection {
-    /// Runs in the sandbox only.
-    pub(super) fn of(pdf: &Pdf, most_pages: usize) -> Self {
-        let (metadata, pages) = (pdf.metadata(), pdf.pages());
-        let (pages, are_pictures) = text::of(&pages[..pages.len().min(most_pages)]);
-        Self { title: metadata.title.as_deref().and_then(decode_field), pages, are_pictures }
+    /// With the text of up to `most_pages` from its start.
+    pub fn of(pdf: &Pdf, most_pages: usize) -> Self {
+        let all = Pages::of(pdf);
+        let texts = (0..most_pages).map_while(|page| all.text(page));
+        let (pages, are_pictures) = texts.map(|text| (text.plain(), text.is_picture)).unzip();
+        let title = pdf.metadata().title.as_deref().and_then(decode_text);
+        Self { title: title.map(|title| title.chars().take(TITLE_CHARACTERS).collect()), pages, are_pictures }
     }
 
     /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.
@@ -34,7 +36,7 @@ impl Inspection {
 }
 
 /// A text string is UTF-16 or UTF-8 if it begins with their mark, and otherwise in PDFDocEncoding (ISO 32000-2, 7.9.2).
-fn decode_field(bytes: &[u8]) -> Option<String> {
+pub(crate) fn decode_text(bytes: &[u8]) -> Option<String> {
     let text = match bytes {
         [0xfe, 0xff, units @ ..] => {
             String::from_utf16_lossy(&units.as_chunks().0.iter().copied().map(u16::from_be_bytes).collect::<Vec<_>>())
@@ -43,7 +45,7 @@ fn decode_field(bytes: &[u8]) -> Option<String> {
         _ => bytes.iter().copied().map(pdf_doc_character).collect(),
     };
     let words: Vec<_> = text.split(|c: char| c.is_whitespace() || c.is_control()).filter(|w| !w.is_empty()).collect();
-    (!words.is_empty()).then(|| words.join(" ").chars().take(FIELD_CHARACTERS).collect())
+    (!words.is_empty()).then(|| words.join(" "))
 }
 
 /// PDFDocEncoding is Latin-1 but for these.
@@ -58,9 +60,9 @@ mod tests {
 
     #[test]
     fn a_title_is_read_in_each_encoding_and_put_on_one_line() {
-        assert_eq!(decode_field(b"Comm\x90n \x85 Pe\xf1a\r\n v.\0X \xa0").unwrap(), "Comm’n – Peña v. X €");
-        assert_eq!(decode_field(b"\xfe\xff\0P\0e\0\xf1\0a").unwrap(), "Peña");
-        assert_eq!(decode_field("\u{feff}Peña".as_bytes()).unwrap(), "Peña");
-        assert_eq!(decode_field(b" \t"), None);
+        assert_eq!(decode_text(b"Comm\x90n \x85 Pe\xf1a\r\n v.\0X \xa0").unwrap(), "Comm’n – Peña v. X €");
+        assert_eq!(decode_text(b"\xfe\xff\0P\0e\0\xf1\0a").unwrap(), "Peña");
+        assert_eq!(decode_text("\u{feff}Peña".as_bytes()).unwrap(), "Peña");
+        assert_eq!(decode_text(b" \t"), None);
     }
 }

@@ -1,0 +1,112 @@
+//! Draws a PDF's pages and finds their text. Nothing here does I/O.
+//!
+//! A PDF chooses how much time and memory this takes, and can make it panic. So it runs only where both are limited
+//! from outside: in `lanternfold-intake`'s sandbox, and as `lanternfold-viewer` in the page.
+
+#![warn(missing_docs)]
+
+mod fields;
+mod glyphs;
+mod inspection;
+mod lines;
+mod order;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hayro::hayro_interpret::{InterpreterCache, InterpreterSettings};
+pub use hayro::hayro_syntax::Pdf;
+use hayro::vello_cpu::color::palette::css::WHITE;
+use hayro::{PixmapSettings, RenderCache};
+
+pub use self::glyphs::Lettering;
+pub use self::inspection::Inspection;
+use self::lines::Line;
+pub use self::rows::Row;
+
+/// The part of a page that a scan covers at least. A seal or a signature covers less.
+const SCANNED_PART: f64 = 0.25;
+
+/// A PDF's pages, counted from 0, with the fonts that they share.
+pub struct Pages<'pdf> {
+    pdf: &'pdf Pdf,
+    for_text: InterpreterCache<'pdf>,
+    for_drawing: RenderCache<'pdf>,
+}
+
+/// What can be read on a page. Words that are hidden or painted over are not in it, but those of a scan's OCR are.
+pub struct PageText {
+    lines: Vec<Line>,
+    /// What belongs on the page but is not in its [`Picture`], for want of a font: the values of fields that have no
+    /// appearance, and letters that no font at hand has.
+    pub undrawn: Vec<Lettering>,
+    /// Whether pictures cover so much of it that it may be a scan.
+    pub is_picture: bool,
+}
+
+/// A drawn page.
+pub struct Picture {
+    /// In pixels.
+    pub width: u16,
+    /// Red, green, blue and opacity, row by row.
+    pub pixels: Vec<u8>,
+    /// Whether something was left out, since it is damaged or of an unknown kind.
+    pub has_gap: bool,
+}
+
+impl<'pdf> Pages<'pdf> {
+    /// Reads nothing yet.
+    pub fn of(pdf: &'pdf Pdf) -> Self {
+        Self { pdf, for_text: InterpreterCache::new(), for_drawing: RenderCache::new() }
+    }
+
+    /// The width and height of each, in points, as it is shown.
+    pub fn sizes(&self) -> impl ExactSizeIterator<Item = (f32, f32)> {
+        self.pdf.pages().iter().map(|page| page.render_dimensions())
+    }
+
+    /// `None` if there is no such page.
+    pub fn text(&self, page: usize) -> Option<PageText> {
+        let page = self.pdf.pages().get(page)?;
+        let (width, height) = page.render_dimensions();
+        let printed = glyphs::of(page, &self.for_text);
+        let is_picture = printed.pictured >= SCANNED_PART * f64::from(width * height);
+        let (mut undrawn, fields) = (printed.undrawn.clone(), fields::of(page));
+        let mut lines = lines::of(printed.legible(is_picture));
+        order::for_reading(&mut lines, height.into());
+        lines.extend(lines::of(fields.iter().flat_map(Lettering::glyphs)));
+        undrawn.extend(fields);
+        Some(PageText { lines, undrawn, is_picture })
+    }
+
+    /// At `scale` pixels to the point, on white. `None` if there is no such page.
+    pub fn draw(&self, page: usize, scale: f32) -> Option<Picture> {
+        let has_gap = Arc::new(AtomicBool::new(false));
+        let noted = has_gap.clone();
+        let warning_sink = Arc::new(move |_| noted.store(true, Ordering::Relaxed));
+        let drawn = hayro::render(
+            self.pdf.pages().get(page)?,
+            &self.for_drawing,
+            &InterpreterSettings { warning_sink, ..Default::default() },
+            &Default::default(),
+            &PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE },
+        );
+        let pixels = drawn.data_as_u8_slice().to_vec();
+        Some(Picture { width: drawn.width(), pixels, has_gap: has_gap.load(Ordering::Relaxed) })
+    }
+}
+
+impl PageText {
+    /// With a line break after every line. A soft hyphen that was drawn is a hyphen.
+    pub fn plain(&self) -> String {
+        self.lines.iter().map(|line| line.text().replace('\u{ad}', "-") + "\n").collect()
+    }
+
+    /// The words in their places.
+    pub fn rows(&self) -> Vec<Row> {
+        rows::of(&self.lines)
+    }
+}

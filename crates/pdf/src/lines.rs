@@ -1,0 +1,98 @@
+//! Makes words and lines of glyphs, in the order in which they are drawn.
+
+use hayro::kurbo::{Point, Vec2};
+
+use crate::glyphs::Glyph;
+
+/// Gaps, as parts of the font's size: wider than the first is a space, wider than the second is another column.
+const WORD_GAP: f64 = 0.15;
+const COLUMN_GAP: f64 = 2.0;
+/// A footnote's mark is at most so large, and raised by at least so much, as parts of the size of what it is beside.
+const MARK_SIZE: f64 = 0.85;
+const MARK_RISE: f64 = 0.15;
+const RAISED_DIGITS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
+
+/// It has at least one word.
+pub struct Line {
+    pub words: Vec<Word>,
+    /// A point on the baseline of its largest letters, and their size and direction.
+    pub base: Point,
+    pub size: f64,
+    pub direction: Vec2,
+}
+
+pub struct Word {
+    pub text: String,
+    pub start: Point,
+    pub end: Point,
+}
+
+pub fn of(glyphs: impl Iterator<Item = Glyph>) -> Vec<Line> {
+    let mut lines: Vec<Vec<Glyph>> = Vec::new();
+    for glyph in glyphs {
+        match lines.last_mut().filter(|line| line.last().is_some_and(|last| goes_on(last, &glyph))) {
+            Some(line) => line.push(glyph),
+            None if glyph.is_blank() => {}
+            None => lines.push(vec![glyph]),
+        }
+    }
+    lines.into_iter().filter_map(Line::of).collect()
+}
+
+fn goes_on(last: &Glyph, next: &Glyph) -> bool {
+    let (size, step) = (last.size.max(next.size), next.start - last.end);
+    last.direction.cross(step).abs() < size * 0.6 && (-size..size * COLUMN_GAP).contains(&last.direction.dot(step))
+}
+
+impl Line {
+    fn of(mut glyphs: Vec<Glyph>) -> Option<Self> {
+        raise_marks(&mut glyphs);
+        let mut words: Vec<Word> = Vec::new();
+        let mut is_parted = true;
+        for glyph in &glyphs {
+            let is_near = |word: &&mut Word| glyph.direction.dot(glyph.start - word.end) <= glyph.size * WORD_GAP;
+            let text = glyph.text.replace(char::is_control, "");
+            match words.last_mut().filter(|word| !is_parted && is_near(word)) {
+                _ if glyph.is_blank() => {}
+                Some(word) => (word.end, _) = (glyph.end, word.text.push_str(&text)),
+                None => words.push(Word { text, start: glyph.start, end: glyph.end }),
+            }
+            is_parted = glyph.is_blank();
+        }
+        words.retain(|word| !word.text.is_empty());
+        let letters = glyphs.iter().rev().filter(|glyph| !glyph.is_blank());
+        let largest = letters.max_by(|one, other| one.size.total_cmp(&other.size)).filter(|_| !words.is_empty())?;
+        Some(Self { words, base: largest.start, size: largest.size, direction: largest.direction })
+    }
+
+    pub fn text(&self) -> String {
+        self.words.iter().map(|word| &*word.text).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn start(&self) -> Point {
+        self.words[0].start
+    }
+
+    /// Whether both are on one baseline.
+    pub fn is_beside(&self, other: &Self) -> bool {
+        self.direction.dot(other.direction) > 0.99
+            && self.direction.cross(other.base - self.base).abs() < self.size.max(other.size) / 2.0
+    }
+}
+
+/// As plain digits, a footnote's mark would become a part of the word or the number that it touches.
+fn raise_marks(line: &mut [Glyph]) {
+    let digit = |glyph: &Glyph| glyph.text.parse::<usize>().ok().filter(|_| glyph.text.len() == 1);
+    // The mark that begins a note has nothing before it.
+    let mut beside = line.iter().position(|glyph| !glyph.is_blank() && digit(glyph).is_none()).unwrap_or(0);
+    for at in 0..line.len() {
+        let (glyph, other) = (&line[at], &line[beside]);
+        let is_raised = glyph.size <= other.size * MARK_SIZE
+            && other.direction.cross(other.start - glyph.start) >= other.size * MARK_RISE;
+        match digit(glyph) {
+            Some(digit) if is_raised => line[at].text = RAISED_DIGITS[digit].into(),
+            _ if is_raised || glyph.is_blank() => {}
+            _ => beside = at,
+        }
+    }
+}

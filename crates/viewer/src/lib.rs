@@ -1,0 +1,94 @@
+//! What the page works out from an open document: its pictures, its words and what is found in them.
+//!
+//! A document chooses how much that takes, and a tab that runs out of memory tells a relay who opened it. So this is a
+//! module of its own, which imports nothing but a memory of fixed size. When that is used up it traps, and the page
+//! starts it afresh in the same memory. `wasm-bindgen` is not used, since its bindings can do neither.
+
+#![warn(missing_docs)]
+
+use std::cell::RefCell;
+
+use lanternfold_pdf::{Inspection, Pages, Pdf};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// web/room/src/viewer/questions.ts has the same, with the answers. Pages count from 0.
+#[derive(Deserialize)]
+#[serde(tag = "ask", rename_all = "camelCase")]
+enum Question {
+    /// The PDF is in the attachment. The next four are about it.
+    Open,
+    Sizes,
+    Inspect {
+        pages: usize,
+    },
+    Read {
+        page: usize,
+    },
+    /// The pixels are left in the attachment.
+    Draw {
+        page: usize,
+        scale: f32,
+    },
+}
+
+#[derive(Default)]
+struct Desk {
+    /// A question or its answer in JSON, and the bytes that go with it.
+    buffers: [Vec<u8>; 2],
+    open: Option<(&'static Pdf, Pages<'static>)>,
+}
+
+thread_local!(static DESK: RefCell<Desk> = RefCell::default());
+
+impl Desk {
+    /// `None` for a PDF that is damaged or locked.
+    fn answer(&mut self) -> Option<Value> {
+        let [question, attachment] = std::mem::take(&mut self.buffers);
+        Some(match serde_json::from_slice(&question).ok()? {
+            Question::Open => {
+                // An instance is given one document, and ends with it.
+                let pdf = &*Box::leak(Box::new(Pdf::new(attachment).ok()?));
+                self.open = Some((pdf, Pages::of(pdf)));
+                json!(true)
+            }
+            Question::Sizes => json!(Vec::from_iter(self.open.as_ref()?.1.sizes())),
+            Question::Inspect { pages } => json!(Inspection::of(self.open.as_ref()?.0, pages)),
+            Question::Read { page } => {
+                let text = self.open.as_ref()?.1.text(page)?;
+                json!({ "rows": text.rows(), "undrawn": text.undrawn })
+            }
+            Question::Draw { page, scale } => {
+                let picture = self.open.as_ref()?.1.draw(page, scale)?;
+                self.buffers[1] = picture.pixels;
+                json!({ "width": picture.width, "hasGap": picture.has_gap })
+            }
+        })
+    }
+}
+
+/// The module's exports. A name that is not mangled is unsafe only if another has it, and nothing else is linked.
+#[allow(unsafe_code)]
+mod exports {
+    use super::DESK;
+
+    #[unsafe(no_mangle)]
+    extern "C" fn buffer_resize(buffer: usize, length: usize) {
+        DESK.with_borrow_mut(|desk| desk.buffers[buffer] = vec![0; length]);
+    }
+
+    #[unsafe(no_mangle)]
+    extern "C" fn buffer_start(buffer: usize) -> *mut u8 {
+        DESK.with_borrow_mut(|desk| desk.buffers[buffer].as_mut_ptr())
+    }
+
+    #[unsafe(no_mangle)]
+    extern "C" fn buffer_length(buffer: usize) -> usize {
+        DESK.with_borrow(|desk| desk.buffers[buffer].len())
+    }
+
+    #[unsafe(no_mangle)]
+    extern "C" fn answer_question() {
+        DESK.with_borrow_mut(|desk| desk.buffers[0] = desk.answer().unwrap_or_default().to_string().into_bytes());
+    }
+}
