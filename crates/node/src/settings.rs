@@ -91,7 +91,7 @@ impl NodeSettings {
     pub fn load(path: &Path) -> Result<Self> {
         let path = &if path.is_dir() { path.join(Self::FILE) } else { path.into() };
         let mut settings: Self = read_toml(path)?;
-        let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));
+        let certificates = settings.etcd.iter_mut().flat_map(EtcdSettings::paths);
         let certificates = certificates.chain(settings.web.iter_mut().flat_map(FrontSettings::paths));
         for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data].into_iter().chain(certificates) {
             *relative = path.parent().unwrap_or(Path::new(".")).join(&*relative);

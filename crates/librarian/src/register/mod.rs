@@ -27,6 +27,9 @@ pub enum RegisterError {
     /// It cannot be reached, or its disk failed. A swap may or may not have happened.
     #[error("the register does not respond: {0}")]
     Unavailable(String),
+    /// It refuses this librarian, and will until somebody changes its settings or the librarian's.
+    #[error("the register refuses this librarian until an operator acts: {0}")]
+    SetUp(String),
     /// It was written by a release with another format.
     #[error("cannot use the register: {0}")]
     Format(OtherFormat),

@@ -126,9 +126,10 @@ fn snapshot(number: u64) -> SnapshotId {
 
 /// Writes `NAME.key` and `NAME.crt`, signed by the folder's `ca` unless it is one, and both together as `NAME.pem`.
 fn certify(folder: &Path, name: &str, extension: &str) {
+    let subject = if name == "nameless" { "/O=Test".into() } else { format!("/CN={name}") };
     let mut arguments = format!(
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 \
-         -subj /CN={name} -keyout {name}.key -out {name}.crt -addext {extension}"
+         -subj {subject} -keyout {name}.key -out {name}.crt -addext {extension}"
     );
     if !name.ends_with("ca") {
         arguments += " -addext basicConstraints=CA:FALSE -CA ca.crt -CAkey ca.key";
@@ -178,7 +179,7 @@ async fn over_https_both_ends_must_show_the_right_certificate() {
     let [ca, other_ca, identity] =
         ["ca.crt", "other-ca.crt", "librarian.pem"].map(|name| Some(folder.path().join(name)));
     let arguments = "--cert-file member.crt --key-file member.key --client-cert-auth --trusted-ca-file ca.crt";
-    let settings = EtcdSettings { endpoints: Vec::new(), ca, identity };
+    let settings = EtcdSettings { ca, identity, ..EtcdSettings::default() };
     let etcd = Etcd::start_in(folder, settings, &Vec::from_iter(arguments.split(' '))).await;
 
     let (register, first) = (new_register(&etcd.settings), snapshot(1));
@@ -186,6 +187,54 @@ async fn over_https_both_ends_must_show_the_right_certificate() {
     assert_eq!(register.read().await.unwrap(), Some(first));
     assert!(new_register(&EtcdSettings { identity: None, ..etcd.settings.clone() }).read().await.is_err());
     assert!(new_register(&EtcdSettings { ca: other_ca, ..etcd.settings.clone() }).read().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_authentication_on_a_librarian_logs_in_again_after_a_restart_or_is_told_what_to_mend() {
+    let folder = tempfile::tempdir().unwrap();
+    certify(folder.path(), "ca", "keyUsage=keyCertSign");
+    certify(folder.path(), "named", "extendedKeyUsage=clientAuth");
+    certify(folder.path(), "nameless", "extendedKeyUsage=clientAuth");
+    let home = folder.path().to_owned();
+    let file = |name: &str| Some(home.join(name));
+    fs::write(home.join("password"), "open sesame\n").unwrap();
+    let arguments = "--cert-file member.crt --key-file member.key --client-cert-auth --trusted-ca-file ca.crt";
+    let settings = EtcdSettings { ca: file("ca.crt"), identity: file("nameless.pem"), ..EtcdSettings::default() };
+    let mut etcd = Etcd::start_in(folder, settings, &Vec::from_iter(arguments.split(' '))).await;
+    for step in [
+        "user,add,root:other",
+        "user,add,librarian:open sesame",
+        "user,add,idler:open sesame",
+        "role,add,librarians",
+        "role,grant-permission,librarians,--prefix,readwrite,lanternfold/",
+        "user,grant-role,librarian,librarians",
+        "auth,enable",
+    ] {
+        let through =
+            ["--endpoints", &etcd.settings.endpoints[0], "--cacert=ca.crt", "--cert=named.crt", "--key=named.key"];
+        run(Command::new("etcdctl").current_dir(&home).args(through).args(step.split(',')));
+    }
+    let anonymous = etcd.settings.clone();
+    etcd.settings =
+        EtcdSettings { user: Some("librarian".into()), password_file: file("password"), ..anonymous.clone() };
+    etcd.revive().await;
+
+    let (register, first, second) = (new_register(&etcd.settings), snapshot(1), snapshot(2));
+    assert!(register.swap(None, first).await.unwrap());
+    etcd.kill_all();
+    etcd.revive().await;
+    assert!(register.swap(Some(first), second).await.unwrap());
+    assert_eq!(register.read().await.unwrap(), Some(second));
+
+    for (settings, remedy) in [
+        (anonymous, "set `user` and `password_file`"),
+        (EtcdSettings { password_file: file("ca.crt"), ..etcd.settings.clone() }, "check `user` and `password_file`"),
+        (EtcdSettings { user: Some("idler".into()), ..etcd.settings.clone() }, "permission for the prefix"),
+        (EtcdSettings { identity: file("named.pem"), ..etcd.settings.clone() }, "give `identity` one without"),
+    ] {
+        let said = new_register(&settings).read().await.unwrap_err().to_string();
+        assert!(said.contains("until an operator acts") && said.contains(remedy), "{said}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
