@@ -50,8 +50,10 @@ pub(crate) fn open(settings: &NodeSettings, scheme: &Scheme) -> Result<Arc<dyn S
         use anyhow::Context;
         use lanternfold_gpu::{CardScan, CardSettings, Driver};
 
-        // The folder has little but the pieces.
-        let files = walkdir::WalkDir::new(&settings.data).into_iter().filter_map(|file| file.ok()?.metadata().ok());
+        // The archive's volumes lie beside the pieces, and are never scanned.
+        let files = walkdir::WalkDir::new(&settings.data).into_iter().flatten();
+        let files = files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"piece-"));
+        let files = files.filter_map(|file| file.metadata().ok());
         let scan = CardScan::open(CardSettings {
             driver: if with == ScanWith::Gpu { Driver::Card } else { Driver::Software },
             lanes: scheme.lanes,
