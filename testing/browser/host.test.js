@@ -1,8 +1,9 @@
 // What a hostile relay can learn of a browser, or do to it, through the page's host: that of `up`, and a tenant's nginx.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import * as http from "node:http";
 import * as https from "node:https";
 import { tmpdir } from "node:os";
@@ -10,7 +11,7 @@ import { basename, join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { launch, linger, open, sees, settled, until, visit } from "./support/browser.js";
+import { click, launch, linger, open, sees, settled, until, visit } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { Library } from "./support/library.js";
 import { OFFICE, startNginx } from "./support/nginx.js";
@@ -20,7 +21,7 @@ import { HostileRelay, certify } from "./support/relay.js";
 const dir = mkdtempSync(join(tmpdir(), "lanternfold-host-"));
 // A tenant cannot write a page for a library that has no provider.
 const [certificate, provider] = [await certify(dir), await TestProvider.start()];
-const library = await Library.holding(RULINGS, [...certificate.options, "--sign-in", provider.writeSettings(dir)]);
+const library = await Library.holding(RULINGS, [...certificate.options, "--long-documents", "--sign-in", provider.writeSettings(dir)]);
 const relay = await HostileRelay.standIn(library, certificate);
 const browser = await launch(join(dir, "browser"), { acceptInsecureCerts: true });
 let nginx;
@@ -172,6 +173,24 @@ test("nginx keeps one address from taking all its connections to a front, even i
   } finally {
     release();
   }
+});
+
+test("nginx passes on an upload of the largest size, and writes none of it to its disk", async () => {
+  const [host, largest] = [await startNginx(library, certificate), randomBytes(16 * 256 * 1024)];
+  // A worker that tried to keep a request in a file would now fail.
+  chmodSync(host.spool, 0);
+  writeFileSync(join(dir, "largest.bin"), largest);
+  try {
+    const page = await visit(browser, host.address + new URL(library.page("writer")).hash);
+    await click(page, "Add or delete");
+    await (await page.$("#files")).uploadFile(join(dir, "largest.bin"));
+    await sees(page, "#writes li", "Acknowledged");
+    await page.close();
+  } finally {
+    chmodSync(host.spool, 0o700);
+    await host.stop();
+  }
+  assert.ok(largest.equals(await library.command("get", "--long", "largest.bin")));
 });
 
 test("nginx starts and serves the other fronts though the name of one is unknown", async () => {

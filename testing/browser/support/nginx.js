@@ -55,5 +55,5 @@ export async function startNginx(library, certificate, trusted = certificate.cha
     await sleep(50);
   }
   const stop = async () => (child.kill(), await once(child, "exit"), rmSync(dir, { recursive: true }));
-  return { address: `https://127.0.0.1:${port}/`, complaints, stop };
+  return { address: `https://127.0.0.1:${port}/`, complaints, spool: join(dir, "client_body"), stop };
 }

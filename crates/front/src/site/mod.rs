@@ -19,13 +19,16 @@ use axum::routing::get;
 use axum::{Json, Router};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
+use lanternfold_protocol::request_limit;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Profile, PublicKey, Roster, Signed, Voucher, Web};
+use lanternfold_protocol::trust::{Pass, Profile, PublicKey, Role, Roster, Signed, Voucher, Web};
 use serde_json::{Value, json};
 use tower_http::services::ServeDir;
 
 /// Names the folder of the built page, in place of the package's or the source tree's.
 pub const VARIABLE: &str = "LANTERNFOLD_PAGE";
+/// More than the lengths and the kind in a call's body.
+const FRAMING_BYTES: usize = 64;
 /// For a page that brings no `csp.txt`.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
     connect-src 'self' {connect}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -61,12 +64,14 @@ pub struct Site {
     pub connect: BTreeSet<String>,
     /// The address of each node's front.
     pub fronts: BTreeMap<PublicKey, String>,
+    /// The longest call that a page can make: an upload of a long document, which the tenant may allow at any time.
+    call_bytes: usize,
 }
 
 impl Site {
     /// The page of the library that has this roster.
     pub fn new(library: PublicKey, signed: &Signed<Roster>) -> Result<Self> {
-        let Roster { web, test, .. } = signed.open(&library)?;
+        let Roster { web, test, scheme, .. } = signed.open(&library)?;
         let sign_in = web.sign_in.as_ref().map(|sign_in| {
             json!({
                 "issuer": sign_in.issuer, "clientId": sign_in.client_id, "scope": sign_in.scope,
@@ -79,6 +84,7 @@ impl Site {
             config: json!({ "library": library, "roster": STANDARD.encode(encode(signed)), "signIn": sign_in }),
             connect: provider.into_iter().collect(),
             fronts: web.fronts,
+            call_bytes: request_limit(Role::Writer, &scheme, true) + Pass::MOST_BYTES + FRAMING_BYTES,
         })
     }
 
@@ -128,7 +134,7 @@ impl Site {
         }
         std::fs::write(to.join("config.json"), format!("{:#}\n", self.config))?;
         std::fs::create_dir(to.join("_nginx"))?;
-        for (name, text) in nginx::files(&self.fronts, &self.headers())? {
+        for (name, text) in nginx::files(&self.fronts, &self.headers(), self.call_bytes)? {
             std::fs::write(to.join("_nginx").join(name), text)?;
         }
         let looked_up = std::process::Command::new("sh").arg(to.join("_nginx").join(nginx::LOOK_UP)).status()?;

@@ -6,19 +6,23 @@ use anyhow::{Context, Result};
 use lanternfold_protocol::trust::PublicKey;
 use reqwest::Url;
 
-use super::host::{REPLY_BYTES, REQUEST_BYTES};
+use super::host::REPLY_BYTES;
 
 /// The script that makes `upstreams.conf` from the list of fronts.
 pub const LOOK_UP: &str = "look-up.sh";
 
 /// Each file's name and text.
-pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -> Result<[(&'static str, String); 4]> {
+pub fn files(
+    fronts: &BTreeMap<PublicKey, String>,
+    headers: &[(&str, String)],
+    call_bytes: usize,
+) -> Result<[(&'static str, String); 4]> {
     let mut list = String::new();
     let mut server = String::from("# For the page's `server` block. `lanternfold tenant page` wrote this.\n\n");
     for (name, value) in headers {
         server += &format!("add_header {name} \"{value}\" always;\n");
     }
-    server += &calls();
+    server += &calls(call_bytes);
     for (key, front) in fronts {
         let front = Url::parse(front)?;
         let host = front.host_str().context("a front's address names no host")?;
@@ -34,17 +38,20 @@ pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -
     ])
 }
 
-fn calls() -> String {
+fn calls(call_bytes: usize) -> String {
+    let buffer_bytes = call_bytes + (64 << 10);
     format!(
         r#"gzip_static on;
+
+# The limit holds for the subrequest's location too. A call that fits the buffer never touches the disk.
+client_max_body_size {call_bytes};
+client_body_buffer_size {buffer_bytes};
 
 js_import nodes from nodes.js;
 location ~ "^/nodes/(?<lanternfold_front>[0-9a-f]{{64}})/v1/(call|alive|blob/[0-9a-f]{{64}})$" {{
     js_content nodes.passOn;
     # Anybody's calls are passed on, so one address gets a sixteenth of the connections to a front. A page needs 20.
     limit_conn lanternfold_callers 64;
-    client_max_body_size {REQUEST_BYTES};
-    client_body_buffer_size 256k;
     add_header content-security-policy sandbox always;
     add_header x-content-type-options nosniff always;
     # Nobody needs a record of who read when.
