@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { assertAccessible, click, open, sees, signInAs, texts, until } from "./support/browser.js";
+import { assertAccessible, click, linger, open, sees, signInAs, texts, until } from "./support/browser.js";
 import { RULINGS, TEXT } from "./support/documents.js";
 import { TestProvider } from "./support/provider.js";
 import { suite } from "./support/suite.js";
@@ -79,12 +79,46 @@ test("someone without a role is told so, and gets no catalog", async () => {
   assert.deepEqual(await texts(page, "[role=option]"), []);
 });
 
+test("a token without a name shows no subject in its place", async () => {
+  provider.givesNames = false;
+  await sees(await signIn("ada"), "#person", "Signed in").finally(() => (provider.givesNames = true));
+});
+
+test("Back does not bring up a sign-in that was left for another site", async () => {
+  const page = await signIn("ada");
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+  // The driver's own way of going somewhere makes the browser drop the page.
+  const go = async (address) => {
+    await page.evaluate((address) => void setTimeout(() => (location.href = address)), address);
+    await linger();
+    await until(() => page.evaluate((address) => location.href === address, address).catch(() => false));
+  };
+  await go(library.page().replace("127.0.0.1", "localhost"));
+  await go(library.page());
+  await sees(page, "#gate", "Sign in with your work account");
+  await page.evaluate(() => void ((window.isLater = true), setTimeout(() => history.go(-2))));
+  await until(() => page.evaluate(() => !window.isLater).catch(() => false));
+  await sees(page, "#gate", "Sign in with your work account");
+  assert.doesNotMatch(await page.evaluate(() => document.body.textContent), /So ordered/);
+  // Firefox asks for the default icon of a page that reloads as it is restored, and the policy refuses that.
+  await linger();
+  page.surprises = page.surprises.filter((surprise) => !surprise.includes("favicon.ico"));
+});
+
+test("a browser that lacks Ed25519 is told that it is too old", async () => {
+  const page = await enter("about:blank", { isNew: true });
+  await page.evaluateOnNewDocument(() => void (SubtleCrypto.prototype.generateKey = () => Promise.reject(new DOMException("Unrecognized name", "NotSupportedError"))));
+  await page.goto(library.page("reader"));
+  await sees(page, "#gate", "This browser is too old");
+});
+
 test("a sign-in that has run out says so, and signing in again mends it", async () => {
   provider.tokenSeconds = 10;
   const page = await signIn("ada");
   await sees(page, "#count", "in the library");
-  provider.tokenSeconds = 600;
   await provider.stop();
+  provider.tokenSeconds = 600;
   await new Promise((wake) => setTimeout(wake, 11_000));
   await open(page, "lindqvist");
   await sees(page, ".notice", "Your sign-in has ended").finally(() => provider.resume());

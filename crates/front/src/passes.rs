@@ -56,7 +56,13 @@ impl Passes {
             Voucher::Provider { id_token, renewal } => {
                 let sign_in = members.roster.web.sign_in.as_ref();
                 let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
-                let expected = Expected { sign_in, library: members.library, key: pass.key, now: unix_seconds() };
+                let expected = Expected {
+                    sign_in,
+                    library: members.library,
+                    key: pass.key,
+                    now: unix_seconds(),
+                    revoked: &members.roster.revoked,
+                };
                 let verify = || expected.verify(&self.provider.keys(), id_token, renewal.as_deref());
                 match verify() {
                     // The provider may have begun to use a new key since we last looked.

@@ -1,5 +1,7 @@
 //! What a provider's ID tokens must say for their bearer to be let in. There is no I/O here.
 
+use std::collections::BTreeSet;
+
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation, dangerous, decode, decode_header};
@@ -57,6 +59,7 @@ pub struct Expected<'a> {
     /// The key that signed the pass.
     pub key: PublicKey,
     pub now: u64,
+    pub revoked: &'a BTreeSet<PublicKey>,
 }
 
 #[derive(Deserialize)]
@@ -104,10 +107,13 @@ impl Expected<'_> {
         require(proof_age <= OLDEST_PROOF_SECONDS, Fault::Remembered)?;
         require(newest.sub == first.sub, Fault::Mismatched)?;
         require(self.now < last_moment, Fault::TooOld)?;
+        // Entra shows its admins no subject, only the `oid`. So a person is out if either was revoked.
+        let names = first.values_of("oid").into_iter().map(|name| self.sign_in.person(name));
+        let revoked_as = names.take(1).find(|key| self.revoked.contains(key));
         Ok(Credential {
             charters: Default::default(),
             holder: first.sub.clone(),
-            key: self.sign_in.person(&first.sub),
+            key: revoked_as.unwrap_or_else(|| self.sign_in.person(&first.sub)),
             role: self.sign_in.role(&newest.values_of(&self.sign_in.roles_claim)).ok_or(Fault::NoRole)?,
             expires_unix_seconds: newest.exp.min(newest.iat + LONGEST_SECONDS).min(last_moment),
             retrievals_per_second: self.sign_in.retrievals_per_second,

@@ -104,7 +104,7 @@ enum Action {
     Revoke {
         #[arg(value_name = "HOLDER|KEY")]
         who: String,
-        /// It is instead the subject (`sub`) that the sign-in provider gives a person. This cannot be undone
+        /// It is instead the subject (`sub`) that the sign-in provider gives a person, or their Object ID (`oid`). This cannot be undone
         #[arg(long)]
         subject: bool,
     },

@@ -33,6 +33,8 @@ export class TestProvider {
   ]);
   /** The lifetime of the ID tokens issued from now on. */
   tokenSeconds = 600;
+  /** Whether ID tokens say what the person is called. */
+  givesNames = true;
   /** The path of every request so far. */
   requests = [];
   /** The token endpoint's every response so far. */
@@ -138,7 +140,7 @@ retrievals_per_second = ${rate}
       clients: [client("lanternfold"), client("another-application")],
       jwks: { keys: this.#keys },
       cookies: { keys: [this.#cookieKey] },
-      claims: { openid: ["sub", "roles"] },
+      claims: { openid: ["sub", "roles", "name"] },
       conformIdTokenClaims: false,
       features: { devInteractions: { enabled: false }, revocation: { enabled: true, allowedPolicy: () => true } },
       ttl: { ...ttl, IdToken: () => this.tokenSeconds },
@@ -146,7 +148,7 @@ retrievals_per_second = ${rate}
       issueRefreshToken: () => true,
       clientBasedCORS: (_, origin) => isLoopback(origin),
       findAccount: (_, sub) =>
-        this.people.has(sub) ? { accountId: sub, claims: () => ({ sub, roles: this.people.get(sub) }) } : undefined,
+        this.people.has(sub) ? { accountId: sub, claims: () => ({ sub, roles: this.people.get(sub), name: this.givesNames ? sub : undefined }) } : undefined,
     });
     this.#provider.on("grant.success", ({ body }) => this.issued.push(body));
     // A test's page is on whichever port was free.

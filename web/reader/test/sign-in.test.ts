@@ -68,7 +68,7 @@ test("a token is useless with another key, and a redirect with another sign-in",
 
 test("a session outlives its first token and an outage of the provider, but not the person's leaving", async () => {
   provider.tokenSeconds = 3;
-  const [ben, unrenewed] = [await signIn("ben", 500), await signIn("ada")];
+  const [ben, unrenewed] = [await signIn("ben", 500), await signIn("ada", 240_000)];
   const refusal = (reader: typeof ben.reader) =>
     reader.get("x").then(
       () => undefined,
@@ -85,6 +85,19 @@ test("a session outlives its first token and an outage of the provider, but not 
   assert.equal(ben.session.ended.kind, "sign-in-expired");
   await sleep(4000);
   assert.equal(await refusal(ben.reader), "sign-in-expired");
+});
+
+test("a provider's short tokens are renewed before they end", async () => {
+  provider.tokenSeconds = 6;
+  const { reader, session, signedIn } = await signIn("ada");
+  const { exp } = JSON.parse(Buffer.from(signedIn.idToken.split(".")[1], "base64url").toString());
+  while (Date.now() / 1000 < exp + 1) await once(session, "change");
+  await assert.doesNotReject(reader.get("x"));
+});
+
+test("someone without a role keeps no refresh token", async () => {
+  await assert.rejects(signIn("visitor"), { kind: "not-authorised" });
+  await assert.rejects(provider.renew(provider.issued.at(-1).refresh_token), /invalid_grant/);
 });
 
 test("a librarian is not shown a mere reader's token, even when no relay will pin", async () => {

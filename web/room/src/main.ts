@@ -1,6 +1,7 @@
 /** Signs the person in, and starts the page's parts on the library. */
 
 import { type Config, Session, loadConfig } from "@lanternfold/reader";
+import { OLDEST_BROWSERS, isTooOld } from "./browsers.ts";
 import { startCiting } from "./citing.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
@@ -18,11 +19,17 @@ let hasGivenUp = false;
 let viewerFiles: Promise<ArrayBuffer> | undefined;
 const fetchViewer = () => (viewerFiles ??= loadViewerFiles());
 
+// A browser may keep a page that was left, with its sign-in and its open document, for whoever presses Back next.
+addEventListener("pagehide", ({ persisted }) => persisted && (document.body.style.display = "none"));
+addEventListener("pageshow", ({ persisted }) => persisted && reload());
+
 try {
   showDelay(undefined);
   if (!isSecureContext) throw new Error("The page must be served over HTTPS.");
   if (Session.handBack())
     showGate("You can close this window", "The reading room is in the window that you came from.");
+  else if (await isTooOld())
+    showGate("This browser is too old", `The reading room needs ${OLDEST_BROWSERS}, or later.`);
   else await start();
 } catch (problem) {
   giveUp(problem as Error);
@@ -99,7 +106,7 @@ function startAccount(config: Config, session: Session, library: Library) {
   otherTabs.onmessage = signOut;
   onClick("sign-out", () => (otherTabs.postMessage(null), signOut()));
   onClick("sign-in-again", signOut);
-  setText("person", session.person ?? "");
+  setText("person", session.person ?? "Signed in");
   byId("account").hidden = false;
   const showExpiry = () => (byId("expired").hidden = !library.overview.hasExpired && !session.ended);
   session.addEventListener("change", showExpiry);

@@ -58,11 +58,8 @@ fn token(changes: Value) -> String {
 }
 
 fn verify_with(roles_claim: &str, first: &str, renewal: Option<&str>) -> Result<Credential, Fault> {
-    Expected { sign_in: &sign_in(roles_claim), library: LIBRARY, key: PAGE, now: NOW }.verify(
-        &keys(ISSUER),
-        first,
-        renewal,
-    )
+    Expected { sign_in: &sign_in(roles_claim), library: LIBRARY, key: PAGE, now: NOW, revoked: &BTreeSet::new() }
+        .verify(&keys(ISSUER), first, renewal)
 }
 
 fn verify(token: &str) -> Result<Credential, Fault> {
@@ -109,7 +106,8 @@ fn a_token_must_be_for_this_provider_application_library_and_key() {
         assert_eq!(verify(&token(changes.clone())).unwrap_err(), fault, "{changes}");
     }
     // After the roster has named another provider, and before that one's keys have come.
-    let expected = Expected { sign_in: &sign_in("roles"), library: LIBRARY, key: PAGE, now: NOW };
+    let expected =
+        Expected { sign_in: &sign_in("roles"), library: LIBRARY, key: PAGE, now: NOW, revoked: &BTreeSet::new() };
     assert!(expected.verify(&keys("https://former.example.org"), &token(json!({})), None).is_err());
 }
 
@@ -172,4 +170,16 @@ fn the_roles_claim_may_be_nested_or_have_dots_in_its_name() {
     assert_eq!(verify_with("realm_access.roles", &token, None).unwrap().role, Role::Writer);
     assert_eq!(verify_with("https://example.org/roles", &token, None).unwrap().role, Role::Reader);
     assert_eq!(verify_with("realm_access", &token, None).unwrap_err(), Fault::NoRole);
+}
+
+#[test]
+fn a_person_whose_object_id_was_revoked_is_known_by_that() {
+    let (sign_in, token) = (sign_in("roles"), token(json!({"oid": "6f1c0e52"})));
+    let known_as = |revoked: &str| {
+        let revoked = &BTreeSet::from([sign_in.person(revoked)]);
+        let expected = Expected { sign_in: &sign_in, library: LIBRARY, key: PAGE, now: NOW, revoked };
+        expected.verify(&keys(ISSUER), &token, None).unwrap().key
+    };
+    assert_eq!(known_as("6f1c0e52"), sign_in.person("6f1c0e52"));
+    assert_eq!(known_as("somebody else"), sign_in.person("ada"));
 }

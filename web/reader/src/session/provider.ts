@@ -11,6 +11,13 @@ import { fetchWhole } from "./fetch-whole.ts";
 import type { Identity } from "./identity.ts";
 
 const REQUEST_LIMIT_MS = 10_000;
+/** What OAuth's errors mean for the person. */
+const MEANINGS: Record<string, string | undefined> = {
+  access_denied: "the provider did not let you in; ask whoever manages your sign-in",
+  invalid_grant: "the provider has ended this sign-in; sign in again",
+  invalid_client:
+    "the provider does not take this page as a public client without a secret; tell whoever runs your library",
+};
 /** Kept so that a renewal is one request. */
 const discovered = new WeakMap<SignInSettings, oauth.AuthorizationServer>();
 
@@ -122,17 +129,31 @@ export async function revoke(config: Config, { refreshToken }: SignedIn): Promis
 /** Throws if the provider gives the person no role. The claims are read only for the page's own use. */
 export function identityOf(config: Config, { secretKey, publicKey, idToken, renewal }: SignedIn): Identity {
   const { rolesClaim, readers, writers } = settingsOf(config);
-  const claims = JSON.parse(fromUtf8(fromBase64((renewal ?? idToken).split(".")[1])));
+  const claims = claimsOf(renewal ?? idToken);
   const values = [claims[rolesClaim] ?? rolesClaim.split(".").reduce((within, name) => within?.[name], claims)].flat();
   const has = (wanted: string[]) => wanted.some((value) => values.includes(value));
   if (!has(writers) && !has(readers)) {
-    throw new ReaderError("not-authorised", "you are signed in, but have not been given a role in this library");
+    throw new ReaderError("not-authorised", `you are signed in, but ${whyNoRole(claims, rolesClaim, values)}`);
   }
-  const person = [claims.name, claims.preferred_username, claims.email, claims.sub].find(
-    (it) => typeof it === "string",
-  );
+  const person = [claims.name, claims.preferred_username, claims.email].find((it) => typeof it === "string");
   const voucher = encode(Voucher, { kind: "provider", idToken, renewal });
   return { secretKey, publicKey, voucher, role: has(writers) ? "writer" : "reader", person };
+}
+
+/** For how long the provider issues its tokens, by its own clock. */
+export function lifetimeMs({ idToken }: SignedIn): number {
+  const { iat, exp } = claimsOf(idToken);
+  return (exp - iat) * 1000;
+}
+
+const claimsOf = (token: string) => JSON.parse(fromUtf8(fromBase64(token.split(".")[1])));
+
+function whyNoRole(claims: { _claim_names?: Record<string, unknown> }, rolesClaim: string, values: unknown[]): string {
+  if (claims._claim_names?.[rolesClaim]) {
+    return "you are in too many groups for the provider to list; ask whoever manages your sign-in to send only this library's roles";
+  }
+  const hint = values[0] === undefined ? `; the provider's token has no claim "${rolesClaim}" at all` : "";
+  return `have not been given a role in this library${hint}`;
 }
 
 function settingsOf({ signIn }: Config): SignInSettings {
@@ -165,7 +186,10 @@ function errorOfProvider(error: unknown, ifRefused: "not-authorised" | "sign-in-
   const isRefusal =
     error instanceof oauth.AuthorizationResponseError ||
     (error instanceof oauth.ResponseBodyError && error.status < 500 && error.status !== 429);
-  return isRefusal
-    ? new ReaderError(ifRefused, `the provider refused: ${printable(error.error_description ?? error.error)}`)
-    : new ReaderError("unavailable", `signing in failed: ${printable(error instanceof Error ? error.message : "")}`);
+  if (!isRefusal) {
+    return new ReaderError("unavailable", "the sign-in provider gave no answer that could be used; try again");
+  }
+  const said = printable(error.error_description ?? error.error);
+  const meaning = /client.?secret/i.test(said) ? MEANINGS.invalid_client : MEANINGS[error.error];
+  return new ReaderError(ifRefused, meaning ? `${meaning} (it says: ${said})` : `the provider refused: ${said}`);
 }

@@ -8,11 +8,11 @@ import { ReaderError } from "../error.ts";
 import { fromBase64, fromHex } from "../protocol/bytes.ts";
 import type { Config, Role } from "../types.ts";
 import { type Identity, identityOfCredential } from "./identity.ts";
-import { beginSignIn, finishSignIn, identityOf, revoke, type SignedIn } from "./provider.ts";
+import { beginSignIn, finishSignIn, identityOf, lifetimeMs, revoke, type SignedIn } from "./provider.ts";
 import type { Renewable, Renewed } from "./renewal.ts";
 import { handBack, openWindow, visit } from "./window.ts";
 
-/** Nodes honour a token for at most 14 minutes, so two renewals in a row may fail unnoticed. */
+/** Nodes honour a token for at most 14 minutes. One is renewed after a third of its life, and at the latest after this. */
 const RENEWAL_MS = 4 * 60_000;
 
 export interface RenewalOptions {
@@ -82,8 +82,14 @@ export class Session extends EventTarget {
    * it, so open only one at a time.
    */
   static async ofSignIn(config: Config, signedIn: SignedIn, options: RenewalOptions = {}): Promise<Session> {
-    const session = new Session("reader", identityOf(config, signedIn));
-    const renewable = { signedIn, everyMs: options.everyMs ?? RENEWAL_MS };
+    let session: Session;
+    try {
+      session = new Session("reader", identityOf(config, signedIn));
+    } catch (noRole) {
+      await revoke(config, signedIn);
+      throw noRole;
+    }
+    const renewable = { signedIn, everyMs: options.everyMs ?? Math.min(RENEWAL_MS, lifetimeMs(signedIn) / 3) };
     session.renewable = renewable;
     session.#forget = () => revoke(config, renewable.signedIn);
     return session;
