@@ -114,7 +114,10 @@ class Machine:
             if self.is_stopped:
                 return
             verdict = "passed" if outcome.passed else "FAILED"
-            print(f"{outcome.start + outcome.seconds:5.0f} s: {verdict} in {outcome.seconds:3.0f} s: {job.name}", flush=True)
+            print(
+                f"{outcome.start + outcome.seconds:5.0f} s: {verdict} in {outcome.seconds:3.0f} s: {job.name}",
+                flush=True,
+            )
 
     def _execute(self, job: Job, placed: Sequence[str]) -> Outcome:
         log, start = self._logs / re.sub(r"[^\w.-]+", "_", job.name)[:200], time.monotonic()
