@@ -9,7 +9,7 @@
 that a recovered register has forgotten. That left the cell that reaches nobody. Its disks and messages are exactly those of a cell that had a power cut after the other site was lost, so the two must be treated alike, and both answered.
 
 **The second fix.** Now both wait. Such a server stays `starting` until it has the head of a sibling that runs, or of every other replica of its slice, even one that is starting or empty
-([`replicas.rs`](../../crates/server/src/replicas.rs)). For a silent sibling it asks 21 of that cell. `status` names the cell that it waits for. The way out is the tenant's word that the other cell is lost:
+([`replicas.rs`](../../crates/server/src/currency.rs)). For a silent sibling it asks 21 of that cell. `status` names the cell that it waits for. The way out is the tenant's word that the other cell is lost:
 `publish --gone` now retires one while the cell that is left is still waiting. With a whole cell out, more than 6 servers are down, so promise 3 allows the refusal.
 
 That left out the cells of other slices, which [now count too](bug-421-a-slice-from-old-copies.md).

@@ -1,5 +1,7 @@
 # Bug 512: a cell from copies older than its replica answers with replaced bytes, though a librarian knows better
 
+**Closed:** [a cell that starts all at once waits](../decisions/cold-starts.md) for the register, and the fixes below were deleted.
+
 **Fixed in part.** Found by a tester of the fix of [bug 476](bug-476-a-waiting-cell-of-old-copies.md), in a review made within the project, apart from the code, on real processes.
 A cell came back from backups that were older than its replica, which was down. The relay and the librarian ran with the newer roster, but after 60 s the servers still lacked it, and new devices got replaced bytes.
 

@@ -1,5 +1,7 @@
 # Bug 670: a repeated `publish` vouched for old copies by their snapshot's number
 
+**No longer applies:** [a cell that starts all at once waits](../decisions/cold-starts.md), and the tenant vouches for no server.
+
 **Fixed.** Found by a tester, in a review made within the project, apart from the code.
 
 **How it shows.** A cell comes back from copies older than its replica, with a librarian and a register as old, and commits until its number has reached the replica's. It then hears of the replica, cannot reach it, and waits, as after [bug 512](bug-512-copies-from-before-a-replica.md).

@@ -1,5 +1,7 @@
 # Bug 706: while the servers' disks are full, a revoked key goes on reading
 
+**Closed:** [a cell that starts all at once waits](../decisions/cold-starts.md), a server takes the roster of those who tell it that it is current, and nodes pass on a roster that they could not store.
+
 **Partly fixed.** Found by a tester, in a review made within the project, apart from the code, on real processes.
 With all 40 disks filled by another file, `revoke` ended with 4, and the revoked admin could still `get` and `export`. The revocation took hold once there was room.
 Meanwhile `status` said that retrievals were refused, though they worked.

@@ -1,5 +1,7 @@
 # Bug 731: after an interrupted publish, direct reads were refused while the roster spread
 
+**Closed:** [a cell that starts all at once waits](../decisions/cold-starts.md), so readers no longer ask which cells a server knows of.
+
 **Partly fixed.** Found by a tester, in a review made within the project, apart from the code, on real processes. The fourth fix of [bug 512](bug-512-copies-from-before-a-replica.md) had brought it in. No answer was wrong.
 
 **How it showed.** A `publish` that added a replica was interrupted when one or a few servers had the roster. With 6 servers paused, `get --direct` was refused for 5 to 13 s, though 34 were up.

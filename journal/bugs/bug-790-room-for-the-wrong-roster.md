@@ -1,5 +1,7 @@
 # Bug 790: `publish` added a cell whose roster too few servers could store
 
+**No longer applies:** [a cell that starts all at once waits](../decisions/cold-starts.md), and reads go on whether or not servers can store a roster that adds a cell.
+
 **Fixed.** Found by a tester of the sixth fix of [bug 512](bug-512-copies-from-before-a-replica.md), in a review made within the project, apart from the code, on real processes.
 With 4,096 bytes free on each server, `publish` filed a roster that added a replica. Relays took it and no server could, so every read through a relay was refused.
 With 19 servers full it was filed too, and the loss of one of the other 21 then refused every read.

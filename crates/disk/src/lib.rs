@@ -64,11 +64,6 @@ pub fn replace_for_owner(path: &Path, bytes: &[u8]) -> io::Result<()> {
     draft.finish_durably(path)
 }
 
-/// Fails unless the disk has room to [`replace`] `path` by `bytes`. It changes nothing.
-pub fn check_room(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    Draft::new(folder_of(path), &[bytes], 0o600)?.file.sync_data()
-}
-
 /// As [`replace_for_owner`], if `check` agrees, with no other call's replacing in between. Returns whether it did.
 ///
 /// It takes no lock, whose holder might be suspended. Each caller makes its draft, removes those of the others, and only then

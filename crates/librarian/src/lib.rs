@@ -14,6 +14,7 @@ mod guessing;
 mod losses;
 mod memory;
 mod proving;
+mod readings;
 mod receipts;
 mod recovery;
 pub mod register;
@@ -29,7 +30,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Receipt, WriteId};
 use lanternfold_protocol::messages::{
-    Call, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
+    Call, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, ReadRegister, Request, Settle, State, Status,
+    Write, WriteIndex,
 };
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
@@ -41,6 +43,7 @@ use tokio::time::Instant;
 use crate::commit::Committer;
 use crate::delivery::Undelivered;
 use crate::proving::Proving;
+use crate::readings::Readings;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::seating::{Edit, Put};
@@ -63,6 +66,7 @@ pub struct Librarian {
     status_asked: Notify,
     settling: Settling,
     proving: Proving,
+    readings: Readings,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
@@ -126,6 +130,7 @@ impl Librarian {
             status_asked: Notify::new(),
             settling: Settling::default(),
             proving: Proving::new(),
+            readings: Readings::new(register.clone()),
             register_asked: Mutex::default(),
             undelivered,
             memories: Mutex::default(),
@@ -231,7 +236,7 @@ impl Service for Librarian {
     async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => {
-                // A server asks only for the head, and is not about to write.
+                // A server is not about to write.
                 if !account.is_a_servers() {
                     self.status_asked.notify_one();
                 }
@@ -248,6 +253,7 @@ impl Service for Librarian {
             Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(GetProof { snapshot }) => GetProof::reply(self.prove(account, snapshot).await),
+            Request::ReadRegister(_) => ReadRegister::reply(self.readings.fresh().await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
             Request::GetPiece(GetPiece { root, share }) => {
                 let kept = self.undelivered.lock().get(&(root, share));

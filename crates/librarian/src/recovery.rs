@@ -148,9 +148,10 @@ async fn is_held(members: &Members, snapshot: SnapshotId) -> bool {
 }
 
 async fn head_of(members: &Members, peer: &Peer) -> Option<SnapshotId> {
-    let Status { state, head, roster, .. } = timeout(2 * LINK_PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
+    let Status { state, head, roster, applied, .. } =
+        timeout(2 * LINK_PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
     // A later roster, which it would not give us, may have retired it.
     let head = head.filter(|_| roster <= members.roster.version);
     // Until a server has heard from its peers, its head may be that of an old disk.
-    head.filter(|head| state != State::Starting && members.verify(head).is_ok()).map(|head| head.id)
+    head.filter(|head| (state != State::Starting || applied > 0) && members.verify(head).is_ok()).map(|head| head.id)
 }

@@ -144,8 +144,6 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
     let given = read_binary(&settings.given_roster()).ok();
     let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
     let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;
-    let path = settings.roster.clone();
-    membership.check_room_with(move |roster| lanternfold_disk::check_room(&path, &encode(roster)));
     membership.belongs_to(keys.signing.public());
     if !roster.is_draft || roster.gives_notice_to(&keys.signing.public()) {
         membership.resume(signed)?;

@@ -125,6 +125,11 @@ impl Account {
         self.id
     }
 
+    /// Whether it is a person's.
+    pub fn is_a_persons(&self) -> bool {
+        self.holder.is_person()
+    }
+
     /// Whether it is a server's.
     pub fn is_a_servers(&self) -> bool {
         matches!(self.holder, Holder::Server { .. })

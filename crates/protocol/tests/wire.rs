@@ -60,6 +60,7 @@ fn requests_keep_their_bytes() {
         (Settle(300).into(), "16 ac02"),
         (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
         (OfferHead(head).into(), &format!("1f {HEAD}")),
+        (ReadRegister.into(), "20"),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {

@@ -10,8 +10,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_net::gather::keeps_up;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetStatus, OfferRoster, State, Status};
-use lanternfold_protocol::timing::{BEAT, RELAY_WATCH_PAUSE, USUAL_CALL};
+use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::timing::{BEAT, RELAY_WATCH_PAUSE};
 use lanternfold_protocol::trust::{KeyOffer, PublicKey};
 use lanternfold_protocol::{Members, Peer};
 use parking_lot::Mutex;
@@ -59,14 +59,6 @@ impl Relay {
             self.look_at_share(share, replicas, due, known_ready)
         };
         let shares = join_all((0..members.roster.scheme.servers).map(look_at_share)).await;
-        // A cell that is ready without knowing of another may be from copies older than that one, and has nobody to ask.
-        let is_unaware = |status: &Status| !members.are_all_cells_in(status.roster);
-        let servers = members.cells[cells[due]].iter().zip(&shares);
-        let unaware = Vec::from_iter(servers.filter(|(_, share)| share[due].as_ref().is_some_and(is_unaware)));
-        if unaware.len() >= members.roster.scheme.pin_quorum() && !members.roster.is_draft {
-            let offers = unaware.iter().map(|(peer, _)| peer.call(OfferRoster(members.signed.clone())));
-            _ = timeout(USUAL_CALL, join_all(offers.collect::<Vec<_>>())).await;
-        }
         // Every retrieval goes to every slice, so one of them tells how many there are.
         if slice == 0 {
             let servers = members.cells[cells[due]].iter().zip(&shares);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternfold_client::Options;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Head, Manifest, Stripe};
-use lanternfold_protocol::messages::{Publish, Request, Stage, State, Status};
+use lanternfold_protocol::messages::{GetStatus, Publish, Request, Stage, State, Status};
 use lanternfold_protocol::trust::{Digest, Role};
 use lanternfold_server::store::File;
 use tokio::time::sleep;
@@ -114,7 +114,7 @@ async fn name_a_checkpoint_until_swapped(load: &Load) -> Arc<Machine> {
 }
 
 /// Hands the head of the newest commit to one server, as a call that was long on its way would.
-async fn surface(load: &Load, server: &Machine) {
+pub async fn surface(load: &Load, server: &Machine) {
     let (library, id) = (load.person(Role::Reader).client.members().library, load.library.truth.lock().newest().id());
     let head = Head::sign_for(&library, id, 1, &load.library.machine("librarian-0").key);
     let service = server.state.lock().service.clone().unwrap();
@@ -163,12 +163,20 @@ fn a_short_pause_after_the_swap_destroys_nothing() {
 fn a_commit_that_too_few_disks_hold_is_not_published() {
     tell(6, small(), async |load| {
         let librarian = write_until_swapped(load).await;
-        lose_the_newest_piece(load, &load.library.cells()[0][..7]);
+        let servers = &load.library.cells()[0];
+        lose_the_newest_piece(load, &servers[..7]);
         sleep(5 * SECOND).await;
         restore(&load.library, &librarian);
+        sleep(30 * SECOND).await;
+        assert!(servers.iter().all(|server| status(server).head.unwrap().number() == 1));
+        let peer = Peer::new(librarian.node(), load.library.network_of(Role::Admin).1);
+        let trouble = peer.call(GetStatus).await.unwrap().trouble.unwrap();
+        assert!(trouble.contains("recover-register"), "{trouble}");
+
+        // So many have started at once that they cannot tell whether it was acknowledged. This is what that command does.
+        let first = status(&servers[0]).head.unwrap().id;
+        load.library.register.lock().value = Some(first);
         assert_readable(load).await;
-        let refusal = load.person(Role::Writer).client.put(load.name(2), vec![1]).await.unwrap_err();
-        assert!(refusal.to_string().contains("recover-register"), "{refusal}");
     });
 }
 
@@ -244,6 +252,10 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
             machine.drive.replace(files.collect());
             restore(library, machine);
         }
+        sleep(30 * SECOND).await;
+        let newest = library.truth.lock().newest().number;
+        assert!(servers.iter().all(|server| status(server).applied == newest));
+        restore(library, &librarian);
         assert_readable(load).await;
     });
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::{Client, Doubt, Error, Options};
+use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Manifest, TERMS_KEPT};
 use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Pin, Stage, State};
 use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
-use lanternfold_protocol::{Peer, Refusal};
 use lanternfold_server::store::File;
 use tokio::time::{Instant, sleep};
 
@@ -81,8 +81,8 @@ fn a_replica_from_old_copies_that_reaches_nobody_answers_nothing_stale() {
         come_back_from_old_copies(load, || inject(library, &librarian, MachineFault::Kill)).await;
         sleep(10 * SECOND).await;
         assert_never_stale(load).await;
-        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("hear from cell 1")));
-        library.cells()[1].iter().for_each(|server| restore(library, server));
+        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("waits for a librarian")));
+        library.nodes().iter().for_each(|node| restore(library, node));
         assert_never_stale(load).await;
         sleep(10 * SECOND).await;
         assert!(assert_never_stale(load).await, "it heals from the other replica");
@@ -104,7 +104,7 @@ fn two_replicas_from_old_copies_do_not_confirm_each_other_while_a_third_is_out_o
     });
 }
 
-/// A server whose disk fails says that it is blocked, though it has yet to make sure of its head.
+/// A server whose disk fails must not pass for one that has made sure of its head.
 #[test]
 fn a_replica_from_old_copies_does_not_take_the_word_of_a_blocked_one_that_is_waiting_too() {
     tell(6, Shape { replicas: 3, ..shape() }, async |load| {
@@ -122,7 +122,7 @@ fn a_replica_from_old_copies_does_not_take_the_word_of_a_blocked_one_that_is_wai
             inject(library, server, MachineFault::Disk(Ailment::Full));
             let service = server.state.lock().service.clone().unwrap();
             _ = service.handle(Stage { manifest: manifest.clone(), pieces: Vec::new() }.into()).await;
-            assert_eq!(status(server).state, State::Blocked);
+            assert!(status(server).trouble.is_some_and(|why| why.contains("cannot write to its disk")));
         }
         cells[0].iter().for_each(|server| restore(library, server));
         sleep(10 * SECOND).await;
@@ -137,68 +137,47 @@ async fn cut_all_power(load: &Load) {
 }
 
 #[test]
-fn the_replica_that_is_left_after_a_power_cut_answers_once_the_lost_one_is_retired() {
+fn the_replica_that_is_left_after_a_power_cut_answers_once_a_librarian_runs() {
     tell(6, shape(), async |load| {
         let library = &load.library;
         cut_all_power(load).await;
         library.cells()[0].iter().for_each(|server| restore(library, server));
         sleep(10 * SECOND).await;
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.cells.truncate(1);
-        let (signed, network) = (library.issue(roster), library.network_of(Role::Admin).1);
-        for server in &library.cells()[0] {
-            Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
-        }
+        restore(library, &library.machine("librarian-0"));
         sleep(5 * SECOND).await;
         assert!(assert_never_stale(load).await);
     });
 }
 
-/// The tenant asks this before it retires the replica that they wait for.
+/// The tenant asks this before it retires the other replica. Too few have the stripe or the volume to rebuild them, and
+/// of the volume the name is left.
 #[test]
-fn servers_that_wait_for_another_replica_say_what_their_disks_lack() {
-    tell(2, shape(), async |load| {
-        let (library, servers, piece) = (&load.library, &load.library.cells()[0], first_piece(load).await);
-        sleep(5 * SECOND).await;
-        library.nodes().iter().for_each(|node| inject(library, node, MachineFault::Kill));
-        let mut files = servers[0].drive.files();
-        files.remove(&piece.to_string());
-        servers[0].drive.replace(files);
-        servers.iter().for_each(|server| restore(library, server));
-        sleep(10 * SECOND).await;
-        let network = library.network_of(Role::Admin).1;
-        for (server, expected) in servers.iter().zip([vec![piece], vec![]]) {
-            assert_eq!(status(server).state, State::Starting);
-            let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
-            assert_eq!(Vec::from_iter(roots.into_iter().map(File::Piece)), expected);
-        }
-    });
-}
-
-#[test]
-fn servers_that_wait_for_another_replica_do_not_take_a_volumes_name_for_the_volume() {
+fn servers_that_wait_say_what_their_disks_lack() {
     tell(2, shape(), async |load| {
         let (library, servers) = (&load.library, &load.library.cells()[0]);
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        let root = library.truth.lock().newest().archive.written().next().unwrap().roots[0];
+        let volume = library.truth.lock().newest().archive.written().next().unwrap().roots[0];
+        let piece @ File::Piece(stripe) = first_piece(load).await else { unreachable!() };
         sleep(5 * SECOND).await;
         library.nodes().iter().for_each(|node| inject(library, node, MachineFault::Kill));
-        let mut files = servers[0].drive.files();
-        files.insert(File::Volume(root).to_string(), Default::default()).unwrap();
-        servers[0].drive.replace(files);
+        for server in &servers[..7] {
+            let mut files = server.drive.files();
+            files.remove(&piece.to_string());
+            files.insert(File::Volume(volume).to_string(), Default::default()).unwrap();
+            server.drive.replace(files);
+        }
         servers.iter().for_each(|server| restore(library, server));
         sleep(10 * SECOND).await;
         let network = library.network_of(Role::Admin).1;
-        for (server, expected) in servers.iter().zip([vec![root], vec![]]) {
-            for _ in 0..2 {
-                let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
-                assert_eq!(roots, expected);
-            }
+        for (server, expected) in [(&servers[0], vec![stripe, volume]), (&servers[9], vec![])] {
+            assert_eq!(status(server).state, State::Starting);
+            let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
+            assert_eq!(roots, expected);
         }
-        let is_empty = || servers[0].drive.files()[&File::Volume(root).to_string()].is_empty();
+        let is_empty = || servers[0].drive.files()[&File::Volume(volume).to_string()].is_empty();
         library.nodes().iter().for_each(|node| restore(library, node));
-        sleep(20 * SECOND).await;
-        assert!(!is_empty(), "it is mended once the wait is over");
+        sleep(30 * SECOND).await;
+        assert!(!is_empty(), "it is mended once the other replica is back");
     });
 }
 
@@ -212,7 +191,7 @@ fn replicas_come_back_from_a_power_cut_with_other_shares_down_in_each() {
         for (at, cell) in library.cells().into_iter().enumerate() {
             started.extend(cell.into_iter().enumerate().filter(|(share, _)| share / 2 != at).map(|(_, server)| server));
         }
-        started.iter().for_each(|server| restore(library, server));
+        started.iter().chain([&library.machine("librarian-0")]).for_each(|node| restore(library, node));
         sleep(10 * SECOND).await;
         assert!(started.iter().all(|server| status(server).state == State::Ready));
         assert!(assert_never_stale(load).await);
@@ -658,7 +637,7 @@ fn a_cell_from_before_its_replica_was_added_hears_of_that_from_a_librarian_and_w
     });
 }
 
-/// The servers are ready before anybody can tell them of the replica.
+/// The servers start before anybody can tell them of the replica.
 async fn start_alone_from_before_a_replica(load: &Load) {
     go_back_to_before_a_replica(load).await;
     load.library.cells()[0].iter().for_each(|server| restore(&load.library, server));
@@ -674,7 +653,7 @@ fn a_cell_from_before_its_replica_was_added_stops_answering_when_a_librarian_sta
         restore(library, &library.machine("librarian-0"));
         sleep(20 * SECOND).await;
         assert_never_stale(load).await;
-        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("hear from cell 1")));
+        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("which its disk lacks")));
         library.nodes().iter().for_each(|node| restore(library, node));
         assert_never_stale(load).await;
         sleep(20 * SECOND).await;
@@ -705,7 +684,7 @@ async fn offer_as_the_tenant(load: &Load, roster: Roster, servers: &[Arc<Machine
 }
 
 #[test]
-fn a_cell_from_before_its_replica_was_added_waits_under_a_later_roster_until_that_one_is_retired() {
+fn a_cell_from_before_its_replica_was_added_waits_under_a_later_roster_even_if_that_one_is_retired() {
     tell(2, Shape { replicas: 1, ..shape() }, async |load| {
         let (library, servers) = (&load.library, &load.library.cells()[0]);
         start_alone_from_before_a_replica(load).await;
@@ -714,7 +693,9 @@ fn a_cell_from_before_its_replica_was_added_waits_under_a_later_roster_until_tha
         assert_never_stale(load).await;
         roster.cells.truncate(1);
         offer_as_the_tenant(load, Roster { version: 4, ..roster }, servers).await;
-        assert!(servers.iter().all(|server| status(server).state == State::Ready));
+        restore(library, &library.machine("librarian-0"));
+        sleep(5 * SECOND).await;
+        assert!(!assert_never_stale(load).await);
     });
 }
 
@@ -737,7 +718,7 @@ fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
     });
 }
 
-/// Adds a cell that nobody reaches. All servers that run are offered the draft, as by `publish`, and so many then the roster.
+/// Adds a cell that nobody reaches. So many servers are offered the roster.
 async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
     let (library, servers) = (&load.library, &load.library.cells()[0]);
     load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
@@ -745,12 +726,6 @@ async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
     roster.cells.push(library.new_cell(1, 0, 2));
     let added = library.machines_of(&roster.cells[1].servers);
     added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
-    let draft = Signed::new(&Roster { is_draft: true, ..roster.clone() }, &library.root());
-    let network = library.network_of(Role::Admin).1;
-    for server in servers.iter().filter(|server| server.is_running()) {
-        let reply = Peer::new(server.node(), network.clone()).call(OfferRoster(draft.clone())).await;
-        assert!(matches!(reply, Err(Refusal::Invalid(_))) && status(server).roster == 1);
-    }
     offer_as_the_tenant(load, roster, &servers[..told]).await;
 }
 
@@ -784,14 +759,15 @@ fn direct_reads_go_on_when_adding_a_replica_is_interrupted_while_six_servers_are
             assert!(began.elapsed() < 2 * SECOND, "a read waited {:?} for the roster to spread", began.elapsed());
             sleep(SECOND / 10).await;
         }
+        // Each asks its peers in turn.
+        sleep(60 * SECOND).await;
         assert!(servers[..34].iter().all(|server| status(server).roster == 2));
     });
 }
 
-/// A server that lies could do the same. The reader must not hand the roster on: an admin's offer would vouch for old copies.
+/// A server that lies could do the same.
 #[test]
-#[should_panic(expected = "a read was refused")]
-fn known_bug_731_they_go_on_even_if_the_one_server_that_has_the_roster_reaches_no_other_node() {
+fn they_go_on_even_if_the_one_server_that_has_the_roster_reaches_no_other_node() {
     tell(4, Shape { replicas: 1, ..shape() }, async |load| {
         let library = &load.library;
         inject(library, &library.cells()[0][0], MachineFault::CutFrom(&[Role::Server, Role::Librarian]));
@@ -873,8 +849,7 @@ fn a_relay_that_knows_of_a_replica_passes_on_no_pin_from_before_that_even_as_it_
 
 /// Its disks and messages are those of a library that never had a replica, and has had a power cut.
 #[test]
-#[should_panic(expected = "a reader got replaced bytes")]
-fn known_bug_512_a_cell_from_before_its_replica_was_added_answers_nothing_stale_while_it_is_alone() {
+fn a_cell_from_before_its_replica_was_added_answers_nothing_stale_while_it_is_alone() {
     tell(1, Shape { replicas: 1, ..shape() }, async |load| {
         start_alone_from_before_a_replica(load).await;
         assert_never_stale(load).await;

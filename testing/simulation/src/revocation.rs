@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, publish, restore};
-use crate::late_heads::{status, tell};
+use crate::late_heads::{status, surface, tell};
 use crate::load::Load;
 use crate::machine::{Machine, Step};
 use crate::regressions::holds;
@@ -295,8 +295,7 @@ fn servers_with_full_disks_shut_out_whoever_is_revoked_without_claiming_the_rost
 }
 
 #[test]
-#[should_panic(expected = "the key is still let in")]
-fn known_bug_706_they_still_do_after_a_restart() {
+fn they_still_do_after_a_restart() {
     tell(1, Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, links) = (&load.library, revoke_while_the_disks_are_full(load).await);
         let server = &library.cells()[0][0];
@@ -308,8 +307,7 @@ fn known_bug_706_they_still_do_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the key is still let in")]
-fn known_bug_706_a_relay_that_missed_the_revocation_hears_of_it_while_the_disks_are_full() {
+fn a_relay_that_missed_the_revocation_hears_of_it_while_the_disks_are_full() {
     tell(1, Shape { librarians: 1, relays: 1, ..Shape::small() }, async |load| {
         let (library, relay) = (&load.library, load.library.machine("relay-0"));
         inject(library, &relay, MachineFault::Kill);
@@ -395,10 +393,15 @@ fn a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_
             server.drive.replace(copy);
             restore(library, server);
         }
+        sleep(5 * SECOND).await;
+        surface(load, &servers[0]).await;
         sleep(10 * SECOND).await;
-        assert!(servers.iter().all(|server| status(server).state == State::Blocked));
+        assert!(servers.iter().map(|server| status(server)).all(|it| it.head.unwrap().number() > it.applied + 1));
 
         revoke_the_first_librarian(load).await;
+        // They have all started at once, and wait for a register that has what they have.
+        library.register.lock().value = Some(library.roster().endorsement.unwrap().head.id);
+        restore(library, &library.machine("librarian-1"));
         sleep(10 * SECOND).await;
         let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
         assert_eq!(read.bytes.as_deref(), Some(&[7][..]), "the revocation dropped a write that every disk had");

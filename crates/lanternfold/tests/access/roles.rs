@@ -57,6 +57,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::Restore(None)), &[Admin]),
         (write(Change::Purge), &[Admin]),
         (write(Change::GiveUp(Vec::new())), &[Admin]),
+        (ReadRegister.into(), &[Server]),
         (GetLacking.into(), &[Admin]),
         (Settle(1).into(), &[Writer, Admin]),
         (GetProof { snapshot: None }.into(), &[Writer, Admin]),

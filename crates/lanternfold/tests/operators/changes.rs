@@ -9,6 +9,7 @@ use lanternfold_client::{Client, Name, Options};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
+use crate::cold_starts::until_they_say;
 use crate::guide::Shell;
 
 pub const DOCUMENTS: usize = 480;
@@ -141,22 +142,22 @@ fn writers_follow_a_new_librarian_by_themselves() {
 }
 
 #[test]
-fn a_replica_that_starts_alone_answers_once_the_tenant_has_declared_the_other_gone() {
+fn a_replica_that_starts_alone_answers_once_a_librarian_runs_and_the_other_can_be_declared_gone() {
     let mut shell = crate::mistakes::small_library(&["Add a replica"]);
     shell.run("echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
-    shell.run("for node in server-* replica-*; do stop $node; done; for node in replica-*; do start $node; done");
-    shell.run("for node in replica-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) = *'hear from cell 0'* ]]; do :; done; done");
+    shell.run("for node in librarian server-* replica-*; do stop $node; done");
+    shell.run(&format!("{START_THE_REPLICA}; {}", until_they_say("replica-*", "waits for a librarian")));
     shell.run("! lanternfold --profile ada.toml get iqbal.txt");
 
+    shell.run("start librarian; for node in replica-* relay; do lanternfold node wait $node; done");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
     shell.run(
         "sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish --gone",
     );
-    shell.run("for node in replica-* relay; do lanternfold node wait $node; done");
-    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
+    shell.run("lanternfold node wait librarian; lanternfold --profile clerk.toml put cases");
 }
 
-const START_THE_REPLICA: &str = "for node in replica-*; do start $node; done; for node in replica-*; do
-    until [[ $(lanternfold node wait $node --for 1s 2>&1) = *'hear from cell 0'* ]]; do :; done; done";
+const START_THE_REPLICA: &str = "for node in replica-*; do start $node; done";
 const SWAP_ITS_DISKS: &str =
     "for node in replica-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done";
 
@@ -169,7 +170,10 @@ fn with_a_replica_of_old_copies() -> Shell {
         "echo New. >iqbal.txt; for _ in $(seq 20); do lanternfold --profile clerk.toml put iqbal.txt && break; done",
     );
     shell.run("for node in librarian server-* replica-*; do stop $node; done");
-    shell.run(&format!("{SWAP_ITS_DISKS}; {START_THE_REPLICA}"));
+    shell.run(&format!(
+        "{SWAP_ITS_DISKS}; {START_THE_REPLICA}; {}",
+        until_they_say("replica-*", "waits for a librarian")
+    ));
     shell
 }
 
@@ -181,6 +185,6 @@ fn a_lost_replica_is_not_retired_for_one_that_has_come_back_whole_from_old_copie
     shell.refuses("tenant publish --gone", 4, "cell 0 cannot retire");
 
     shell.run(&format!("for node in replica-*; do stop $node; done; {SWAP_ITS_DISKS}; {START_THE_REPLICA}"));
-    shell.run("lanternfold tenant publish --gone; for node in replica-* relay; do lanternfold node wait $node; done");
+    shell.run("for node in replica-* relay; do lanternfold node wait $node; done; lanternfold tenant publish --gone");
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
 }

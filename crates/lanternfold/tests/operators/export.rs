@@ -78,7 +78,7 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
 }
 
 #[test]
-fn an_export_from_copies_without_a_librarian_saves_what_a_stripe_held_two_commits_ago() {
+fn an_export_from_copies_saves_what_a_stripe_held_two_commits_ago() {
     let mut shell = small_library(&[]);
     shell.run(
         r#"for node in server-*; do lanternfold node wait $node; done
@@ -89,6 +89,9 @@ fn an_export_from_copies_without_a_librarian_saves_what_a_stripe_held_two_commit
         for node in librarian relay server-{0..7}; do stop $node; done
         for node in server-{1..8}; do rm -r $node/data; mv $node/copy $node/data; done
         for node in server-*; do start $node; done
+        rm librarian/data/*
+        until lanternfold recover-register librarian; do sleep 0.2; done
+        start librarian
         # Until the newest head has spread.
         for _ in $(seq 60); do
           rm -rf saved new-state; lanternfold --profile registrar.toml --state new-state export saved || true

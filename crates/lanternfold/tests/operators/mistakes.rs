@@ -12,9 +12,9 @@ const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Im
 pub const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
                            s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/; s/^settling_ms = .*/settling_ms = 0/' tenant/library.toml";
 
-/// Ends whatever runs, starts every server that has a disk, and exports.
+/// Ends whatever runs, and starts the librarian and every server that has a disk.
 /// A node that has died leaves its id behind, which by now may be another test's process. Ours all work in this folder.
-const SALVAGE: &str = r#"
+const RESTART: &str = r#"
     for pid in $(jobs -p) $(cat */pid 2>/dev/null); do
       if [ /proc/$pid/cwd -ef . ]; then kill -KILL $pid 2>/dev/null || true; fi
     done; wait || true
@@ -22,6 +22,11 @@ const SALVAGE: &str = r#"
       if [ -d $node/data.after ]; then rm -rf $node/data; mv $node/data.after $node/data; fi
       if [ -d $node/data ]; then start $node; fi
     done
+    start librarian"#;
+/// For recipes in which a slip may leave no register, without which a cell that starts all at once does not serve.
+const RESTART_IN_TURN: &str = "
+    for node in server-*; do stop $node; start $node; lanternfold node wait $node; done";
+const SALVAGE: &str = r#"
     lanternfold profile update admin.toml $(ls -v tenant/published/* | tail -1)
     for try in $(seq 40); do
       rm -rf salvaged; lanternfold --profile admin.toml --state salvage export salvaged && break; sleep 0.5
@@ -88,7 +93,7 @@ fn slips(title: &str) -> Vec<(String, Vec<String>)> {
 
 /// `before` are the recipes that this one builds on.
 fn no_slip_loses_a_document(before: &[&str], title: &str) {
-    after_every_slip(before, title, SALVAGE);
+    after_every_slip(before, title, &format!("{RESTART}{SALVAGE}"));
 }
 
 fn after_every_slip(before: &[&str], title: &str, check: &str) {
@@ -130,13 +135,16 @@ fn setting_up_or_importing_again_loses_nothing() {
             shell.until_refused(&std::mem::take(&mut command));
         }
     }
-    shell.run(SALVAGE);
+    shell.run(&format!("{RESTART}{SALVAGE}"));
 }
 
 #[test]
 fn no_slip_in_revoking_restarting_or_recovering_loses_a_document() {
-    for title in ["Revoke a credential", "Restart in turn", "Recover the register", "Replace a librarian"] {
+    for title in ["Revoke a credential", "Restart in turn"] {
         no_slip_loses_a_document(&[], title);
+    }
+    for title in ["Recover the register", "Replace a librarian"] {
+        after_every_slip(&[], title, &format!("{RESTART_IN_TURN}{SALVAGE}"));
     }
 }
 
@@ -214,7 +222,7 @@ fn no_slip_in_replacing_the_root_key_or_its_folder_loses_the_library() {
         "If a recovery key is lost or stolen",
         "If the tenant's machine is lost",
     ] {
-        after_every_slip(&["Be ready"], title, &format!("{TAKE_CONTROL}\n{SALVAGE}"));
+        after_every_slip(&["Be ready"], title, &format!("{TAKE_CONTROL}{RESTART}{SALVAGE}"));
     }
 }
 

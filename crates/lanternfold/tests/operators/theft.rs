@@ -37,11 +37,10 @@ fn servers_and_devices_that_stored_a_forged_head_recover_once_its_key_is_revoked
     shell.run("until (lanternfold --profile clerk.toml status --direct >status || [ $? = 4 ]) && grep -q ^server status && ! grep -q down status; do :; done");
 
     shell.run(r#"lanternfold tenant revoke $(grep ^key librarian/card.toml | cut -d'"' -f2)"#);
-    shell.run("for node in server-* relay; do lanternfold node wait $node --for 60s; done");
-    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
-
+    // They have all been restarted, and so serve again only once there is a librarian.
     // Revoking it a second time changes nothing, and the register is lost with the machine.
     shell.follow("Replace a librarian");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
     shell.run("echo new >new; lanternfold --profile clerk.toml put new; lanternfold --profile ada.toml get new");
 }
 

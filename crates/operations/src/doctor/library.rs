@@ -34,12 +34,24 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
         return (spare <= FEW_SPARE).then_some(Finding::warning(subject, trouble, advice));
     }
     let refused = if status.serves_retrievals { "Writes are" } else { "Retrievals and writes are" };
+    let (trouble, advice) = match status.awaits_the_register() {
+        true => (
+            format!(
+                "{refused} refused until the register shows that the servers, which started together, are current."
+            ),
+            "Start a librarian, or do as the servers say. Delete no disk.",
+        ),
+        false => (
+            format!("{refused} refused for want of servers. Of these, {} must return.", -spare),
+            "Call their operators, and delete no disk. If none replies, check this machine's network first.",
+        ),
+    };
     Some(Finding {
         severity: Outage,
         subject,
-        trouble: format!("{refused} refused for want of servers. Of these, {} must return.", -spare),
+        trouble,
         nodes: with_role(status, Role::Server).filter(|server| server.state != "ready").map(with_its_words).collect(),
-        advice: "Call their operators, and delete no disk. If none replies, check this machine's network first.",
+        advice,
     })
 }
 

@@ -49,13 +49,13 @@ impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it retires. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
-        let (network, as_reader) = (self.dialer(), self.dialer_as(Role::Reader));
-        let published = self.publish_through(network.clone(), &as_reader, gone).await?;
+        let network = self.dialer();
+        let published = self.publish_through(network.clone(), gone).await?;
         if !self.in_force()?.1.awaits_endorsement() {
             return Ok(published);
         }
         self.endorse(network.clone()).await?;
-        self.publish_through(network, &as_reader, gone).await
+        self.publish_through(network, gone).await
     }
 
     /// Signs the second roster of a revocation or a change of root key. The servers have shut the old keys out by now, so
@@ -77,12 +77,7 @@ impl Tenant {
         self.draft(&roster.endorsing(head, self.next_version()?))
     }
 
-    async fn publish_through(
-        &self,
-        network: Arc<dyn Network>,
-        as_reader: &Arc<dyn Network>,
-        gone: bool,
-    ) -> Result<Published> {
+    async fn publish_through(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
         self.require_current_draft()?;
         let (new, published) = (self.signed()?, self.published()?);
         let signed = Signed::new(&new, self.key());
@@ -137,28 +132,6 @@ impl Tenant {
         departures.begin(old, |key| !is_filed || statuses.contains_key(key));
         departures.check(gone, |key| statuses.contains_key(key), "nothing was published")?;
 
-        // An admin's offer spares a server the wait for the cells that it adds, and a reader's does not.
-        let added = newest_in_added_cells(&new, &statuses);
-        let is_current = |node: &&Node| {
-            let has = |id: &SnapshotId| statuses.get(&node.key).is_some_and(|status| is_at(status, *id));
-            added.iter().all(has)
-        };
-        let servers = new.cells.iter().flat_map(|cell| &cell.servers);
-        let (current, others): (Vec<_>, Vec<_>) = servers.partition(is_current);
-        // So does its offer of the draft, which no server takes. That goes first, since the roster spreads from any one.
-        if new.cells.iter().any(|cell| cell_of(old, cell.id).is_none()) {
-            let draft = Signed::new(&Roster { is_draft: true, ..new.clone() }, self.key());
-            let forewarn = async |peer: &Peer| match peer.call(OfferRoster(draft.clone())).await {
-                Ok(_) | Err(Refusal::Invalid(_)) => Ok(()),
-                Err(refusal) => Err(refusal),
-            };
-            let running = current.iter().copied().filter(|node| statuses.contains_key(&node.key));
-            let warned = ask(&network, running, forewarn).await;
-            if !is_filed && !gone && have_ours.is_empty() {
-                check_forewarned(old, &new, |key| warned.contains_key(key))?;
-            }
-        }
-
         departures.save()?;
         self.file(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
@@ -180,7 +153,7 @@ impl Tenant {
         let strangers = departures.end(|key| gone || told.contains(key) || put_out.contains_key(key))?;
         self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
-        tokio::join!(ask(&network, current.into_iter(), offer), ask(as_reader, others.into_iter(), offer));
+        ask(&network, new.cells.iter().flat_map(|cell| &cell.servers), offer).await;
         ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
 
         let holders = self.holders(&network, new.nodes().map(|(_, node)| node), &signed, new.version).await?;
@@ -235,18 +208,14 @@ impl Tenant {
         (roster.validate().is_ok() && !roster.is_draft && roster.charters.follow(charters)).then_some(roster)
     }
 
-    pub(super) fn dialer(&self) -> Arc<dyn Network> {
-        self.dialer_as(Role::Admin)
-    }
-
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
-    fn dialer_as(&self, role: Role) -> Arc<dyn Network> {
+    pub(super) fn dialer(&self) -> Arc<dyn Network> {
         let key = SigningKey::generate();
         let credential = Credential {
             charters: self.charters.clone(),
             holder: "the tenant".into(),
             key: key.public(),
-            role,
+            role: Role::Admin,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
         };
@@ -269,40 +238,6 @@ pub(super) async fn ask_strangers<'a, T>(
     };
     _ = timeout(NODE_PATIENCE, ask(network, strangers, note)).await;
     replies.into_inner().expect("nothing panics under it")
-}
-
-/// The newest snapshot of each cell that `new` adds. They have none at first, but the command may be repeated much later,
-/// when an older cell has come back from copies. If too few of one reply, it is a snapshot that nobody has.
-fn newest_in_added_cells(new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> Vec<SnapshotId> {
-    let unknown = SnapshotId { number: u64::MAX, ..SnapshotId::default() };
-    let newest_in = |cell: &Cell| {
-        let heard = cell.servers.iter().filter_map(|node| statuses.get(&node.key));
-        let mut ids = Vec::from_iter(heard.map(|status| status.head.map(|head| head.id).unwrap_or_default()));
-        ids.sort();
-        let are_enough = ids.len() >= new.scheme.pin_quorum();
-        ids.into_iter().nth_back(new.scheme.colluders).filter(|_| are_enough).unwrap_or(unknown)
-    };
-    new.cells.iter().filter(|cell| cell.since == new.version).map(newest_in).filter(|id| id.number > 0).collect()
-}
-
-/// A higher number would not do: old copies may have gone on to commits of their own.
-fn is_at(status: &Status, id: SnapshotId) -> bool {
-    status.applied >= id.number && status.head.is_some_and(|head| head.id == id)
-}
-
-/// A cell in which too few know that the tenant is adding another would answer nobody until it had reached that one.
-/// The others may never store the roster, so these must make a pin even when some of them go down.
-fn check_forewarned(old: &Roster, new: &Roster, is_warned: impl Fn(&PublicKey) -> bool) -> Result<()> {
-    let needed = (new.scheme.pin_quorum() + new.scheme.silent).min(new.scheme.write_quorum());
-    for Cell { id, servers, .. } in new.cells.iter().filter(|cell| cell_of(old, cell.id).is_some()) {
-        let warned = servers.iter().filter(|node| is_warned(&node.key)).count();
-        let why = format!(
-            "nothing was published: only {warned} servers of cell {id} could be told that a cell is being added, and \
-             {needed} must be; run `lanternfold tenant publish` when more are up, with room on their disks"
-        );
-        ensure!(warned >= needed, crate::unavailable(why));
-    }
-    Ok(())
 }
 
 /// An old copy of this folder would file one roster after another, until its versions had overtaken the real ones. A few
@@ -417,7 +352,7 @@ async fn note_outdated(
     }
 }
 
-/// The status of a server that waits for another replica does not say what it holds. Those of a cell that could not rebuild
+/// The status of a server that has yet to make sure that it is current does not say what it holds. Those of a cell that could not rebuild
 /// all of its pieces alone are marked as catching up, which they would be if they ran.
 async fn note_unfilled(
     network: &Arc<dyn Network>,
@@ -481,7 +416,7 @@ fn check_cells(
         heard(cell).iter().filter(|status| (holds_its_shard(status) || will_do(status)) && speaks(status)).count()
     };
     for retiring @ Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
-        // A cell that has started all at once is not ready until it hears from this one, or this roster comes.
+        // A cell that has started all at once may not be ready, for want of a librarian or of the newest snapshot.
         // And with too few to rebuild the rest, this one cannot be mended.
         let is_lost = gone && heard(retiring).len() < new.scheme.pin_quorum().max(new.scheme.seats);
         // So few can rebuild the others, but may be unable to begin until this roster comes.

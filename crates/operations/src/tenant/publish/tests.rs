@@ -150,12 +150,6 @@ impl Link for Nodes {
     }
 }
 
-impl Tenant {
-    async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
-        self.publish_through(network.clone(), &network, gone).await
-    }
-}
-
 /// With the key of a test library, whose rosters need no charter.
 fn test_tenant(dir: &std::path::Path) -> Tenant {
     let key = crate::tenant::KeyFile::Test { signing: SigningKey::generate() };
@@ -176,7 +170,7 @@ async fn retire_when_the_commit_comes_after(wait: Duration) -> (Result<Published
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
 
     let nodes = Nodes::committing_at(Instant::now() + wait);
-    (tenant.publish_over(Arc::new(nodes.clone()), false).await, nodes.offered.lock().is_some())
+    (tenant.publish_through(Arc::new(nodes.clone()), false).await, nodes.offered.lock().is_some())
 }
 
 #[tokio::test(start_paused = true)]
@@ -203,7 +197,7 @@ async fn servers_that_are_cut_off_are_waited_for_once_in_each_of_three_rounds() 
 
     let (cut_off, began) = (old.cells[0].servers[..6].iter().map(|server| server.key), Instant::now());
     let nodes = Nodes { cut_off: Arc::new(cut_off.collect()), ..Nodes::committing_at(began) };
-    assert_eq!(tenant.publish_over(Arc::new(nodes), false).await.unwrap().unreached.len(), 6);
+    assert_eq!(tenant.publish_through(Arc::new(nodes), false).await.unwrap().unreached.len(), 6);
     assert_eq!(began.elapsed(), 3 * LINK_PATIENCE);
 }
 
@@ -226,7 +220,7 @@ async fn replace_six(rebuilding: usize, old_ones_run: bool, gone: bool) -> Resul
         stopped: Arc::new(keys(if old_ones_run { &[] } else { &old[..6] })),
         ..Nodes::committing_at(Instant::now())
     };
-    let outcome = tenant.publish_over(Arc::new(nodes.clone()), gone).await;
+    let outcome = tenant.publish_through(Arc::new(nodes.clone()), gone).await;
     assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
     outcome.map(drop).map_err(|error| error.to_string())
 }
@@ -268,7 +262,7 @@ async fn a_reply_at_a_servers_old_address_does_not_show_that_it_runs_at_its_new_
         roster.cells[0].servers[..moved].iter_mut().for_each(|server| server.address = "mistyped:1".into());
         tenant.draft(&Roster { version: 3, ..roster }).unwrap();
         let nodes = Nodes { vacant: "mistyped:1", ..Nodes::committing_at(Instant::now()) };
-        assert_eq!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
+        assert_eq!(tenant.publish_through(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
         assert_eq!(nodes.offered.lock().is_some(), goes_on);
     }
 }
@@ -322,21 +316,21 @@ async fn a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_late
     let (tenant, both) = tenant_of(dir.path(), 80);
     let (retiring, all_up) = (keys_of(&both.cells[0].servers), || Nodes::committing_at(Instant::now()));
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-    assert!(tenant.publish_over(Arc::new(Nodes { fading: retiring.clone(), ..all_up() }), false).await.is_err());
+    assert!(tenant.publish_through(Arc::new(Nodes { fading: retiring.clone(), ..all_up() }), false).await.is_err());
     assert_eq!(tenant.in_force().unwrap().1.version, 3);
     let handed_out = lanternfold_node::settings::read_roster(&dir.path().join("roster"), &tenant.library());
     assert!(handed_out.unwrap().1.is_draft);
 
     tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
     let nodes = Nodes { stopped: retiring.clone(), ..all_up() };
-    assert!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_err() && nodes.told.lock().is_empty());
+    assert!(tenant.publish_through(Arc::new(nodes.clone()), false).await.is_err() && nodes.told.lock().is_empty());
     let nodes = all_up();
-    tenant.publish_over(Arc::new(nodes.clone()), false).await.unwrap();
+    tenant.publish_through(Arc::new(nodes.clone()), false).await.unwrap();
     assert!(nodes.told.lock().is_superset(&retiring));
 
     // From then on they may be switched off.
     tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
-    tenant.publish_over(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await.unwrap();
+    tenant.publish_through(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -348,7 +342,7 @@ async fn a_lost_cell_can_be_retired_while_the_other_waits_to_hear_from_it() {
         let nodes =
             Nodes { stopped, starting: keys_of(&both.cells[1].servers), ..Nodes::committing_at(Instant::now()) };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-        assert_eq!(tenant.publish_over(Arc::new(nodes), gone).await.is_ok(), is_lost && gone);
+        assert_eq!(tenant.publish_through(Arc::new(nodes), gone).await.is_ok(), is_lost && gone);
     }
 }
 
@@ -364,7 +358,7 @@ async fn a_lost_cell_is_not_retired_for_a_waiting_one_that_could_not_rebuild_its
             ..Nodes::committing_at(Instant::now())
         };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-        assert_eq!(tenant.publish_over(Arc::new(nodes), true).await.is_ok(), unfilled == 16);
+        assert_eq!(tenant.publish_through(Arc::new(nodes), true).await.is_ok(), unfilled == 16);
     }
 }
 
@@ -381,7 +375,7 @@ async fn a_lost_cell_is_retired_for_one_of_old_copies_only_if_the_tenant_accepts
             ..Nodes::committing_at(Instant::now())
         };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        let outcome = tenant.accepting_losses(accepts).publish_through(Arc::new(nodes), true).await;
         assert_eq!(outcome.is_ok(), goes_on, "{current} are current");
         assert!(outcome.err().is_none_or(|error| error.to_string().contains("--accept-losses")));
     }
@@ -400,10 +394,10 @@ async fn servers_that_were_replaced_without_being_told_are_counted_over_all_rost
         let stopped = keys_of(&first.cells[0].servers[..6 * round]);
         let nodes = || Arc::new(Nodes { stopped: stopped.clone(), ..Nodes::committing_at(Instant::now()) });
         if round == 3 {
-            let outcome = tenant.publish_over(nodes(), false).await;
+            let outcome = tenant.publish_through(nodes(), false).await;
             assert!(outcome.is_err_and(|error| error.to_string().contains("18 servers of cell 0 cannot be told")));
         }
-        tenant.publish_over(nodes(), round == 3).await.unwrap();
+        tenant.publish_through(nodes(), round == 3).await.unwrap();
     }
 }
 
@@ -415,10 +409,10 @@ async fn a_folder_that_reaches_no_node_files_no_roster() {
     let (key, all_up) = (SigningKey::generate().public(), || Nodes::committing_at(Instant::now()));
     let stopped = Arc::new(roster.nodes().map(|(_, node)| node.key).collect());
     tenant.revoke(&key.to_string()).unwrap();
-    assert!(tenant.publish_over(Arc::new(Nodes { stopped, ..all_up() }), false).await.is_err());
+    assert!(tenant.publish_through(Arc::new(Nodes { stopped, ..all_up() }), false).await.is_err());
     assert_eq!(tenant.in_force().unwrap().1.version, 2);
 
-    tenant.publish_over(Arc::new(all_up()), false).await.unwrap();
+    tenant.publish_through(Arc::new(all_up()), false).await.unwrap();
     assert!(tenant.in_force().unwrap().1.revoked.contains(&key));
 }
 
@@ -431,7 +425,7 @@ async fn a_folder_that_reaches_only_nodes_that_may_not_know_of_their_retirement_
         let stopped = roster.cells.iter().flat_map(|cell| &cell.servers[running..]).map(|node| node.key);
         let nodes = Nodes { stopped: Arc::new(stopped.collect()), ..Nodes::committing_at(Instant::now()) };
         tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
-        assert!(tenant.publish_over(Arc::new(nodes), false).await.is_err());
+        assert!(tenant.publish_through(Arc::new(nodes), false).await.is_err());
         assert_eq!(tenant.in_force().unwrap().1.version, version, "with {running} of each cell running");
     }
 }
@@ -447,9 +441,9 @@ async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply()
 
     let began = Instant::now();
     let nodes = || Arc::new(Nodes { cut_off: keys_of(&strangers), ..Nodes::committing_at(began) });
-    assert_eq!(tenant.publish_over(nodes(), false).await.unwrap().strangers.len(), strangers.len());
+    assert_eq!(tenant.publish_through(nodes(), false).await.unwrap().strangers.len(), strangers.len());
     assert_eq!(began.elapsed(), NODE_PATIENCE);
-    assert!(tenant.publish_over(nodes(), true).await.unwrap().strangers.is_empty());
+    assert!(tenant.publish_through(nodes(), true).await.unwrap().strangers.is_empty());
 }
 
 /// The one server that hears from the tenant is hostile, and hands a librarian what it was sent.
@@ -459,7 +453,7 @@ async fn nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_
     let (tenant, both) = tenant_of(dir.path(), 80);
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both.clone() }).unwrap();
     let nodes = Nodes { fading: keys_of(&both.cells[0].servers[1..]), ..Nodes::committing_at(Instant::now()) };
-    assert!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_err());
+    assert!(tenant.publish_through(Arc::new(nodes.clone()), false).await.is_err());
 
     let sent = nodes.offered.lock().clone().expect("the hostile server was told");
     let librarian = Membership::new(tenant.library(), Signed::new(&both, tenant.key()), Arc::new(nodes), |_| Ok(()));
@@ -505,12 +499,12 @@ async fn a_folder_that_reaches_only_servers_with_a_notice_that_it_never_sent_fil
     let notice = moved.notice_to(ours.cells[0].servers.iter().map(|server| server.key));
     for version in 3..=5 {
         tenant.draft(&Roster { version, ..ours.clone() }).unwrap();
-        assert!(tenant.publish_over(holding(&notice), false).await.is_err());
+        assert!(tenant.publish_through(holding(&notice), false).await.is_err());
         assert_eq!(tenant.in_force().unwrap().1.version, 2);
     }
 
     // A folder that is only signing again what they have goes on.
-    assert_eq!(tenant.publish_over(holding(&tenant.signed().unwrap()), false).await.unwrap().reached, 40);
+    assert_eq!(tenant.publish_through(holding(&tenant.signed().unwrap()), false).await.unwrap().reached, 40);
 }
 
 /// Whether `publish --gone` retires cell 0, which is lost, for cell 1, which waits for it.
@@ -525,7 +519,7 @@ async fn retires_for_a_waiting_cell(change: impl FnOnce(&mut Nodes, &Roster, &Te
     };
     change(&mut nodes, &both, &tenant);
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-    let outcome = tenant.publish_over(Arc::new(nodes.clone()), true).await;
+    let outcome = tenant.publish_through(Arc::new(nodes.clone()), true).await;
     assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
     outcome.inspect_err(|error| assert!(error.to_string().contains("--accept-losses"))).is_ok()
 }
@@ -570,7 +564,7 @@ async fn the_only_librarian_that_answers_is_not_moved_to_an_address_where_none_d
         let stopped = keys_of(if is_down { &roster.librarians } else { &[] });
         tenant.draft(&Roster { version: 3, ..roster }).unwrap();
         let nodes = Nodes { vacant: "mistyped:1", stopped, ..Nodes::committing_at(Instant::now()) };
-        assert_eq!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
+        assert_eq!(tenant.publish_through(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
         assert_eq!(nodes.offered.lock().is_some(), goes_on);
     }
 }
@@ -583,8 +577,8 @@ async fn a_retirement_can_be_published_again_with_its_cell_off_once_that_has_bee
         let (retiring, all_up) = (keys_of(&both.cells[0].servers), || Nodes::committing_at(Instant::now()));
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
         let fading = if was_told { Arc::default() } else { retiring.clone() };
-        assert_eq!(tenant.publish_over(Arc::new(Nodes { fading, ..all_up() }), false).await.is_ok(), was_told);
-        let again = tenant.publish_over(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await;
+        assert_eq!(tenant.publish_through(Arc::new(Nodes { fading, ..all_up() }), false).await.is_ok(), was_told);
+        let again = tenant.publish_through(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await;
         assert_eq!(again.is_ok(), was_told);
     }
 }
@@ -609,7 +603,7 @@ async fn a_tenant_who_accepts_losses_retires_a_lost_cell_for_one_that_runs_and_l
         let stuck = keys_of(&both.cells[1].servers[..17]);
         let nodes = Nodes { stopped, stuck, ..Nodes::committing_at(Instant::now()) };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        let outcome = tenant.accepting_losses(accepts).publish_through(Arc::new(nodes), true).await;
         assert_eq!(outcome.is_ok(), is_lost && accepts);
     }
 }
@@ -628,7 +622,7 @@ async fn a_tenant_who_accepts_losses_replaces_gone_servers_of_a_cell_that_lacks_
             stuck: keys_of(&new.cells[0].servers[34..]),
             ..Nodes::committing_at(Instant::now())
         };
-        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        let outcome = tenant.accepting_losses(accepts).publish_through(Arc::new(nodes), true).await;
         assert_eq!(outcome.is_ok(), are_gone && accepts);
     }
 }
@@ -665,7 +659,7 @@ async fn retires_for_a_ready_cell(gone: bool, accepts: bool, change: impl FnOnce
     let mut nodes = Nodes { stopped, ..Nodes::committing_at(Instant::now()) };
     change(&mut nodes, &both);
     tenant.draft(&Roster { version: 3, cells: both.cells[..1].to_vec(), ..both }).unwrap();
-    let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes.clone()), gone).await;
+    let outcome = tenant.accepting_losses(accepts).publish_through(Arc::new(nodes.clone()), gone).await;
     assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
     outcome.inspect_err(|error| assert!(error.to_string().contains("old copies"), "{error}")).is_ok()
 }
@@ -706,7 +700,7 @@ async fn a_cell_counts_as_lost_when_too_few_of_it_run_to_rebuild_the_rest() {
         let (stopped, stuck) = (keys_of(&both.cells[0].servers[running..]), keys_of(&both.cells[1].servers[..17]));
         let nodes = Nodes { stopped, stuck, ..Nodes::committing_at(Instant::now()) };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        let outcome = tenant.accepting_losses(accepts).publish_through(Arc::new(nodes), true).await;
         assert_eq!(outcome.is_ok(), goes_on, "{running} run");
         assert!(accepts || outcome.is_err_and(|error| error.to_string().contains("--accept-losses")));
     }
@@ -729,121 +723,5 @@ async fn no_snapshot_from_before_a_cell_was_added_is_endorsed_while_that_cell_na
         let tenant = tenant.accepting_losses(accepts);
         assert_eq!(tenant.endorse(Arc::new(nodes)).await.is_ok(), endorsed.is_some(), "{ahead} are ahead");
         assert_eq!(tenant.signed().unwrap().endorsement.map(|it| it.head.number()), endorsed);
-    }
-}
-
-/// Publishes a roster that adds cell 1, in which so many servers have a later head than the rest, as have the `current` ones
-/// of cell 0. Returns how many of cell 0 were offered it by an admin, which spares them the wait for cell 1.
-async fn spared_the_wait(ahead: usize, current: usize) -> usize {
-    let dir = tempfile::tempdir().unwrap();
-    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-    tenant.release(&both).unwrap();
-
-    let (first, added) = (&both.cells[0].servers, &both.cells[1].servers);
-    let ahead = Arc::new(first[..current].iter().chain(&added[..ahead]).map(|node| node.key).collect());
-    let admin = Nodes { ahead, ..Nodes::committing_at(Instant::now()) };
-    let reader = Nodes { told: Arc::default(), ..admin.clone() };
-    let as_reader: Arc<dyn Network> = Arc::new(reader.clone());
-    tenant.publish_through(Arc::new(admin.clone()), &as_reader, false).await.unwrap();
-    let told = |by: &Nodes| first.iter().filter(|node| by.told.lock().contains(&node.key)).count();
-    assert_eq!(told(&admin) + told(&reader), 40);
-    told(&admin)
-}
-
-#[tokio::test(start_paused = true)]
-async fn publishing_again_vouches_only_for_servers_that_have_what_the_added_cell_has() {
-    for (ahead, current, spared) in [(0, 0, 40), (4, 0, 40), (40, 40, 40), (40, 0, 0), (5, 3, 3)] {
-        assert_eq!(spared_the_wait(ahead, current).await, spared, "{ahead} ahead, and {current} current");
-    }
-}
-
-/// Has published roster 2, and signed the next, which adds cell 1.
-fn tenant_that_adds_a_cell(dir: &std::path::Path) -> (Tenant, Roster) {
-    let tenant = test_tenant(dir);
-    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
-    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
-    let mut both = Roster { version: 3, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
-    both.cells[1].since = 3;
-    tenant.release(&Roster { version: 2, cells: both.cells[..1].to_vec(), ..both.clone() }).unwrap();
-    tenant.draft(&both).unwrap();
-    (tenant, both)
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_server_that_is_further_on_in_another_history_is_not_vouched_for() {
-    for number in [1, 2] {
-        let dir = tempfile::tempdir().unwrap();
-        let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-        tenant.release(&both).unwrap();
-        let (first, key) = (&both.cells[0].servers, SigningKey::generate());
-        let head = Head::sign(&key.public(), &Manifest::new(Commit { number, ..Commit::default() }), &key);
-        let admin = Nodes {
-            ahead: keys_of(&both.cells[1].servers),
-            showing: Arc::new(first.iter().map(|node| (node.key, head)).collect()),
-            ..Nodes::committing_at(Instant::now())
-        };
-        let as_reader: Arc<dyn Network> = Arc::new(Nodes { told: Arc::default(), ..admin.clone() });
-        tenant.publish_through(Arc::new(admin.clone()), &as_reader, false).await.unwrap();
-        assert!(first.iter().all(|node| !admin.told.lock().contains(&node.key)), "at snapshot {number}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_server_gets_a_roster_that_adds_a_cell_before_all_are_spared_the_wait() {
-    let dir = tempfile::tempdir().unwrap();
-    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-    let nodes = Nodes { library: Some(tenant.library()), ..Nodes::committing_at(Instant::now()) };
-    tenant.publish_over(Arc::new(nodes.clone()), false).await.unwrap();
-    let offers = nodes.offers.lock();
-    let drafts = Vec::from_iter(offers.iter().take_while(|(_, is_draft)| *is_draft).map(|(key, _)| key));
-    assert!(both.cells[0].servers.iter().all(|node| drafts.contains(&&node.key)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_cell_is_added_unless_enough_servers_to_make_a_pin_are_spared_the_wait() {
-    for (reached, is_published) in [(20, false), (21, false), (26, false), (27, true), (34, true)] {
-        let dir = tempfile::tempdir().unwrap();
-        let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-        let fading = keys_of(&both.cells[0].servers[reached..]);
-        let nodes = Nodes { library: Some(tenant.library()), fading, ..Nodes::committing_at(Instant::now()) };
-        _ = tenant.publish_over(Arc::new(nodes.clone()), false).await;
-        assert_eq!(nodes.offered.lock().is_some(), is_published);
-        assert_eq!(tenant.in_force().unwrap().1.version == 3, is_published);
-    }
-}
-
-/// `publish` counts a server that calls the draft invalid, and no other.
-#[tokio::test(start_paused = true)]
-async fn a_server_that_could_not_store_a_new_cells_roster_says_so_of_its_draft() {
-    let dir = tempfile::tempdir().unwrap();
-    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-    let draft = Signed::new(&Roster { is_draft: true, ..both.clone() }, tenant.key());
-    for is_full in [false, true] {
-        let keep = move |_: &_| if is_full { Err(std::io::ErrorKind::StorageFull.into()) } else { Ok(()) };
-        let nodes = Arc::new(Nodes::committing_at(Instant::now()));
-        let server = Membership::new(tenant.library(), tenant.in_force().unwrap().0, nodes, keep).unwrap();
-        server.belongs_to(both.cells[0].servers[0].key);
-        let refusal = server.offer_from_tenant(draft.clone()).unwrap_err();
-        assert_eq!(matches!(refusal, Refusal::Invalid(_)), !is_full, "{refusal}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_server_with_room_for_its_own_roster_but_not_for_a_new_cells_says_so() {
-    let dir = tempfile::tempdir().unwrap();
-    let (tenant, both) = tenant_that_adds_a_cell(dir.path());
-    let (own, draft) = (tenant.in_force().unwrap().0, Roster { is_draft: true, ..both.clone() });
-    let needed = encode(&Signed::new(&both, tenant.key())).len();
-    for room in [encode(&own).len(), needed - 1, needed] {
-        let fits = move |roster: &Signed<Roster>| match encode(roster).len() <= room {
-            true => Ok(()),
-            false => Err(std::io::ErrorKind::StorageFull.into()),
-        };
-        let nodes = Arc::new(Nodes::committing_at(Instant::now()));
-        let server = Membership::new(tenant.library(), own.clone(), nodes, fits).unwrap();
-        server.check_room_with(fits);
-        server.belongs_to(both.cells[0].servers[0].key);
-        let refusal = server.offer_from_tenant(Signed::new(&draft, tenant.key())).unwrap_err();
-        assert_eq!(matches!(refusal, Refusal::Invalid(_)), room == needed, "{refusal}");
     }
 }

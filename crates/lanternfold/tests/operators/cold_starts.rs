@@ -1,0 +1,55 @@
+//! Every server starts at once: from its own disk, from an old copy, or on a disk that is full.
+
+use crate::guide::Shell;
+use crate::mistakes::small_library;
+
+pub const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
+    for node in server-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done
+    for node in server-*; do start $node; done";
+
+/// Waits until each of `nodes` gives these `words` as its reason for not being ready.
+pub fn until_they_say(nodes: &str, words: &str) -> String {
+    format!(
+        "for node in {nodes}; do until [[ $(lanternfold node wait $node --for 1s 2>&1) = *'{words}'* ]]; do :; done; done"
+    )
+}
+
+/// Each server has a copy of its disk from before a correction.
+pub fn with_old_copies() -> Shell {
+    let mut shell = small_library(&[]);
+    shell.run("for node in server-*; do stop $node; cp -a $node/data $node/copy; start $node; lanternfold node wait $node; done");
+    shell.run("echo Corrected. >iqbal.txt; lanternfold --profile clerk.toml --state writer put iqbal.txt");
+    shell
+}
+
+#[test]
+fn old_copies_answer_nobody_with_the_librarian_off_or_restarted_and_the_true_disks_do() {
+    let mut shell = with_old_copies();
+    shell.run(&format!("stop librarian; {SWAP_DISKS}; {}", until_they_say("server-*", "waits for a librarian")));
+    shell.refuses("--profile ada.toml --state new get iqbal.txt", 4, "");
+    shell.refuses("--profile ada.toml status", 4, "cannot tell that they are current");
+
+    shell.run(&format!("start librarian; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.refuses("--profile ada.toml --state new get iqbal.txt", 4, "");
+    shell.refuses("--profile ada.toml doctor", 4, "until the register shows that the servers");
+
+    shell.run(&format!("{SWAP_DISKS}; for node in server-* relay; do lanternfold node wait $node; done"));
+    shell.prints("lanternfold --profile ada.toml --state new get iqbal.txt", "Corrected.");
+}
+
+/// A limit on the size of files stands in for full disks.
+#[test]
+fn a_revoked_key_stays_out_when_servers_that_could_not_store_the_roster_start_again() {
+    let mut shell = small_library(&[]);
+    let restart = "for node in server-*; do stop $node; done; for node in server-*; do
+        (trap '' XFSZ; exec prlimit --fsize=300 lanternfold serve $node >/dev/null 2>&1) & echo $! >$node/pid; done";
+    let ready = "for node in server-*; do lanternfold node wait $node; done";
+    shell.run(&format!("{restart}; {ready}; lanternfold --profile ada.toml get --direct iqbal.txt"));
+    shell.refuses("tenant revoke ada", 4, "");
+
+    shell.run(&format!("stop librarian; {restart}; {}", until_they_say("server-*", "waits for a librarian")));
+    shell.refuses("--profile ada.toml get --direct iqbal.txt", 4, "");
+    shell.run(&format!("start librarian; {ready}"));
+    shell.refuses("--profile ada.toml get --direct iqbal.txt", 6, "revoked");
+    shell.prints("lanternfold --profile clerk.toml get --direct iqbal.txt", "Dismissed.");
+}

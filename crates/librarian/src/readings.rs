@@ -1,0 +1,42 @@
+//! Reading the register for servers that have started all at once, and cannot tell whether their disks are old copies.
+
+use std::sync::Arc;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::timing::REGISTER_LIMIT;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::register::Register;
+
+type Reading = Result<Option<SnapshotId>, Refusal>;
+
+pub struct Readings {
+    register: Arc<dyn Register>,
+    /// The last, and when it began. It is held during a reading, so that all who wait share the next.
+    last: Arc<Mutex<Option<(Instant, Reading)>>>,
+}
+
+impl Readings {
+    pub fn new(register: Arc<dyn Register>) -> Self {
+        Self { register, last: Arc::default() }
+    }
+
+    /// What the register held at some moment after this call began.
+    pub async fn fresh(&self) -> Reading {
+        let asked = Instant::now();
+        let mut last = self.last.clone().lock_owned().await;
+        if let Some((_, reading)) = last.as_ref().filter(|(began, _)| *began > asked) {
+            return reading.clone();
+        }
+        let (began, register) = (Instant::now(), self.register.clone());
+        // In a task of its own, or a server could keep every reading from ending by taking its calls back.
+        let task = tokio::spawn(async move {
+            let held = timeout(REGISTER_LIMIT, register.read()).await.map_err(|_| Refusal::TimedOut);
+            let reading = held.and_then(|held| held.map_err(|error| Refusal::Unavailable(error.to_string())));
+            last.insert((began, reading)).1.clone()
+        });
+        task.await.unwrap_or(Err(Refusal::Broken))
+    }
+}

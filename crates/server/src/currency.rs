@@ -1,0 +1,150 @@
+//! Making sure, after a start, that this disk is not an old copy.
+//!
+//! Nothing on a disk tells a power cut from a restore, and a cell that starts all at once would only confirm itself. So a
+//! server takes the word of those who cannot have been restored with it: servers that have run on, or the register. Until
+//! then it follows its peers and repairs itself, but attests to nothing and answers no query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_protocol::catalog::{Head, SnapshotId};
+use lanternfold_protocol::messages::{GetStatus, ReadRegister, State, Status};
+use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, LINK_PATIENCE, REGISTER_LIMIT, RETRY_PAUSE};
+use lanternfold_protocol::{Members, Peer, Refusal};
+use tokio::time::{sleep, timeout};
+
+use crate::Server;
+
+const SIBLINGS_ASKED_AT_ONCE: usize = 4;
+
+/// Why a server cannot tell that it is current, when too few others have run on.
+#[derive(Clone, Copy, Default, thiserror::Error, Debug)]
+pub enum Doubt {
+    #[default]
+    #[error("too few servers have run on to show that its disk is no old copy, so it waits for a librarian; start one")]
+    NoReading,
+    #[error(
+        "the register holds snapshot {0}, which its disk lacks; if disks were restored from copies, bring back newer ones, \
+         or see \"If the library goes back to a backup\" in docs/disasters.md"
+    )]
+    Lacks(u64),
+    #[error(
+        "the register is empty or older than its disk, so nothing shows that to be current; bring back the register, \
+         or see \"If the library goes back to a backup\" in docs/disasters.md"
+    )]
+    RegisterIsBehind,
+}
+
+impl Server {
+    /// Returns once this server has every write that was acknowledged before its start, and the roster of those who say so.
+    pub(crate) async fn become_current(&self) {
+        let of_peers = async {
+            let mut round = 0;
+            while self.hear_running_peers(&self.members()).await.is_err() {
+                sleep(next_pause(&mut round)).await;
+            }
+        };
+        let of_others = async {
+            let mut round = 0;
+            while let Err(doubt) = self.hear_those_outside(&self.members(), round).await {
+                self.inventory.lock().doubt = Some(doubt);
+                // What it lacks may be on its way from a librarian that has just started.
+                let own = self.inventory.lock().head;
+                let has_changed = self.until(|inventory| (inventory.head != own).then_some(()));
+                _ = timeout(next_pause(&mut round), has_changed).await;
+            }
+        };
+        tokio::select! { biased; () = of_peers => {} () = of_others => {} }
+        // Or a pin would still admit the snapshot of an old copy.
+        self.change(|inventory| {
+            (inventory.doubt, inventory.settled) = (None, inventory.head.map_or(0, |it| it.number()))
+        });
+        tracing::info!("made sure that it is current");
+    }
+
+    /// Succeeds if a pin quorum of our cell runs. Every acknowledged head is on more of those than can lie.
+    async fn hear_running_peers(&self, members: &Members) -> Result<(), Refusal> {
+        let cell = &members.cells[self.own_cell(members)];
+        let ask = async |share: usize| {
+            let head = head_if_running(members, &cell[share].call(GetStatus).await?)?;
+            // Or we would let in those who were revoked while we were away. A full disk may keep that roster from us.
+            _ = self.membership.learn_from(&cell[share]).await;
+            Ok(head)
+        };
+        let heads = of_cell(cell, self.scheme.pin_quorum(), None, ask).await?;
+        self.take_head(heads.into_iter().map(|(_, head)| head)).await
+    }
+
+    /// Asks the librarians, and our share's servers in other cells. Every acknowledged head is in each cell.
+    async fn hear_those_outside(&self, members: &Members, round: u32) -> Result<(), Doubt> {
+        // Before the readings: whatever head we have was in the register before we had it.
+        let own = self.inventory.lock().head.map(|head| head.id).unwrap_or_default();
+        let others = (1..members.cells.len()).map(|step| (self.own_cell(members) + step) % members.cells.len());
+        let siblings = others.cycle().skip(self.share + round as usize * SIBLINGS_ASKED_AT_ONCE);
+        let siblings = siblings.take(SIBLINGS_ASKED_AT_ONCE.min(members.cells.len() - 1));
+        // All of them, since one that was replaced may still run, with a register of its own.
+        let (readings, words) = tokio::join!(
+            biased;
+            join_all(Vec::from_iter(members.librarians.iter().map(|librarian| self.reading_of(librarian)))),
+            join_all(Vec::from_iter(siblings.map(|cell| self.word_of_sibling(members, cell)))),
+        );
+        let words = Vec::from_iter(words.into_iter().flatten());
+        let has_taken = words.is_empty() || self.take_head(words.iter().map(|&(head, _)| head)).await.is_ok();
+        match readings.into_iter().flatten().max() {
+            _ if has_taken && words.iter().any(|&(_, is_running)| is_running) => Ok(()),
+            // A newer roster may list other librarians.
+            _ if !has_taken || self.members().roster.version != members.roster.version => Err(Doubt::NoReading),
+            None => Err(Doubt::NoReading),
+            Some(Some(held)) if held == own || held.number > own.number => {
+                // To have it staged is not enough: we would attest to the snapshot before, and this one may be acknowledged.
+                let inventory = self.inventory.lock();
+                let has_it = inventory.head.is_some_and(|head| head.id == held) && inventory.manifest(held).is_some();
+                if has_it { Ok(()) } else { Err(Doubt::Lacks(held.number)) }
+            }
+            Some(_) => Err(Doubt::RegisterIsBehind),
+        }
+    }
+
+    /// What the register holds now, if this librarian can tell. We take its roster first.
+    async fn reading_of(&self, librarian: &Peer) -> Option<Option<SnapshotId>> {
+        let held = timeout(REGISTER_LIMIT, librarian.call(ReadRegister)).await.ok()?.ok()?;
+        let learned = self.membership.learn_from(librarian).await;
+        // One that we cannot store still shuts out those whom it revokes.
+        let is_listed = || !self.members().roster.revoked.contains(&librarian.node.key);
+        (matches!(learned, Ok(()) | Err(Refusal::Unavailable(_))) && is_listed()).then_some(held)
+    }
+
+    /// The head of our share's server in another cell, and whether that speaks for the library. Too few of them can be
+    /// behind, or lie, to mislead a quorum of our cell.
+    async fn word_of_sibling(&self, members: &Members, cell: usize) -> Option<(Head, bool)> {
+        let sibling = &members.cells[cell][self.share];
+        let status = timeout(CONNECT_LIMIT, sibling.call(GetStatus)).await.ok()?.ok()?;
+        _ = timeout(LINK_PATIENCE, self.membership.learn_from(sibling)).await;
+        let head = status.head.filter(|head| members.verify(head).is_ok())?;
+        // Commits may not have waited for a cell that is new, or that a roster which we lack has retired.
+        let is_waited_for = head.roster >= members.roster.cells[cell].since && status.roster <= members.roster.version;
+        Some((head, is_waited_for && head_if_running(members, &status).is_ok()))
+    }
+}
+
+fn next_pause(round: &mut u32) -> Duration {
+    *round = round.saturating_add(1);
+    CHORE_PAUSE.min(RETRY_PAUSE * *round)
+}
+
+/// The newest head among as many running servers of `cell` as are `needed`.
+pub(crate) async fn newest_of_running(members: &Members, cell: &[Arc<Peer>], needed: usize) -> Result<Head, Refusal> {
+    let ask = async |share: usize| head_if_running(members, &cell[share].call(GetStatus).await?);
+    let heads = of_cell(cell, needed, None, ask).await?;
+    heads.into_iter().map(|(_, head)| head).max_by_key(Head::number).ok_or(Refusal::Missing)
+}
+
+fn head_if_running(members: &Members, status: &Status) -> Result<Head, Refusal> {
+    // One that is blocked before it has heard its peers has applied nothing, and one that is in doubt says that it is starting.
+    let head = status.head.filter(|_| status.state != State::Starting && status.applied > 0).ok_or(Refusal::Missing)?;
+    // It may be of a librarian that our roster, being as old as our disk, does not list yet.
+    members.verify(&head)?;
+    Ok(head)
+}

@@ -1,0 +1,187 @@
+//! A cell whose servers all start at once, after a power cut or from old copies of their disks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternfold_client::Options;
+use lanternfold_protocol::messages::{GetPiece, OfferRoster, State};
+use lanternfold_protocol::trust::{Digest, Role, Roster};
+use lanternfold_protocol::{Peer, Refusal};
+use tokio::time::sleep;
+
+use crate::faults::{MachineFault, inject, restore};
+use crate::late_heads::{status, tell};
+use crate::load::Load;
+use crate::machine::{Machine, Step};
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn shape() -> Shape {
+    Shape { replicas: 1, librarians: 1, relays: 1, ..Shape::small() }
+}
+
+fn kill(load: &Load, machines: &[Arc<Machine>]) {
+    machines.iter().for_each(|machine| inject(&load.library, machine, MachineFault::Kill));
+}
+
+async fn start(load: &Load, machines: &[Arc<Machine>]) {
+    machines.iter().for_each(|machine| restore(&load.library, machine));
+    sleep(10 * SECOND).await;
+}
+
+async fn correct(load: &Load) {
+    load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+}
+
+/// Whether new devices get the correction, with a relay and without. They must not get anything else.
+async fn is_served(load: &Load) -> bool {
+    let mut answered = Vec::new();
+    for direct in [false, true] {
+        let read = load.library.client(Role::Reader, Options { direct, ..Options::default() }).get(&load.name(0)).await;
+        answered.push(read.is_ok());
+        assert!(read.ok().is_none_or(|read| read.bytes.as_deref() == Some(&[7])), "a reader got replaced bytes");
+    }
+    assert_eq!(answered[0], answered[1]);
+    answered[0]
+}
+
+async fn assert_waits(load: &Load, words: &str) {
+    assert!(!is_served(load).await);
+    for server in load.library.cells()[0].iter().filter(|server| server.is_running()) {
+        let status = status(server);
+        assert!(status.state == State::Starting && status.trouble.as_ref().unwrap().contains(words), "{status:?}");
+    }
+    assert!(load.library.client(Role::Reader, Options::default()).status().await.unwrap().awaits_the_register());
+}
+
+#[test]
+fn after_a_power_cut_reads_need_a_librarian_and_its_register_once() {
+    tell(3, shape(), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let librarian = [library.machine("librarian-0")];
+        correct(load).await;
+        servers.iter().chain(&librarian).for_each(|node| inject(library, node, MachineFault::PowerLoss));
+        start(load, &servers[2..]).await;
+        assert_waits(load, "waits for a librarian").await;
+        library.register.lock().delay = 60 * SECOND;
+        start(load, &librarian).await;
+        assert_waits(load, "waits for a librarian").await;
+        library.register.lock().delay = Duration::ZERO;
+        sleep(8 * SECOND).await;
+        kill(load, &librarian);
+        assert!(is_served(load).await);
+        start(load, &servers[..2]).await;
+        assert!(servers.iter().all(|server| status(server).state == State::Ready));
+    });
+}
+
+#[test]
+fn old_copies_answer_nothing_whether_the_librarian_ran_on_was_restarted_or_is_off() {
+    for (is_killed, is_started) in [(false, true), (true, true), (true, false)] {
+        tell(2, shape(), async |load| {
+            let (servers, librarian) = (&load.library.cells()[0], [load.library.machine("librarian-0")]);
+            let swap_disks = |disks: Vec<_>| {
+                kill(load, servers);
+                let before = Vec::from_iter(servers.iter().map(|server| server.drive.files()));
+                servers.iter().zip(disks).for_each(|(server, files)| server.drive.replace(files));
+                before
+            };
+            let copies = servers.iter().map(|server| server.drive.files()).collect();
+            correct(load).await;
+            let true_disks = swap_disks(copies);
+            kill(load, &librarian[..is_killed.into()]);
+            start(load, &librarian[..is_started.into()]).await;
+            start(load, servers).await;
+            assert_waits(load, if is_started { "which its disk lacks" } else { "waits for a librarian" }).await;
+
+            swap_disks(true_disks);
+            start(load, &load.library.nodes()).await;
+            assert!(is_served(load).await);
+        });
+    }
+}
+
+/// The copies are made after the swap, and the librarian that is started can reach no server to publish anything.
+#[test]
+fn copies_that_have_the_last_commit_only_staged_do_not_serve_the_one_before() {
+    tell(3, shape(), async |load| {
+        let (library, servers, librarian) =
+            (&load.library, &load.library.cells()[0], load.library.machine("librarian-0"));
+        librarian.state.lock().trap = Some((Step::AfterSwap, 1));
+        let copy = async {
+            librarian.trapped.notified().await;
+            let copies = Vec::from_iter(servers.iter().map(|server| server.drive.files()));
+            restore(library, &librarian);
+            copies
+        };
+        let (copies, ()) = tokio::join!(biased; copy, correct(load));
+        kill(load, servers);
+        inject(library, &librarian, MachineFault::Kill);
+        servers.iter().zip(copies).for_each(|(server, files)| server.drive.replace(files));
+        librarian.state.lock().trap = Some((Step::Publishing, 1));
+        restore(library, &librarian);
+        start(load, servers).await;
+        is_served(load).await;
+        start(load, &[librarian]).await;
+        assert!(is_served(load).await, "what is staged and committed is published");
+    });
+}
+
+#[test]
+fn a_register_that_is_lost_or_older_than_the_disks_shows_nothing() {
+    for is_lost in [false, true] {
+        tell(2, shape(), async |load| {
+            let (library, older) = (&load.library, load.library.register.lock().value);
+            correct(load).await;
+            kill(load, &library.nodes());
+            let sound = std::mem::replace(&mut library.register.lock().value, older.filter(|_| !is_lost));
+            start(load, &library.nodes()).await;
+            assert_waits(load, "the register is empty or older").await;
+            library.register.lock().value = sound;
+            sleep(5 * SECOND).await;
+            assert!(is_served(load).await);
+        });
+    }
+}
+
+#[test]
+fn servers_need_no_librarian_while_a_pin_quorum_runs_on_and_one_fewer_is_not_enough() {
+    tell(3, shape(), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let spare = servers.len() - library.shape.scheme.pin_quorum();
+        correct(load).await;
+        kill(load, &[library.machine("librarian-0")]);
+        for (restarted, is_enough) in [(spare, true), (spare + 1, false)] {
+            kill(load, &servers[..restarted]);
+            start(load, &servers[..restarted]).await;
+            assert_eq!(is_served(load).await, is_enough);
+        }
+    });
+}
+
+#[test]
+fn a_revoked_admin_stays_out_of_a_cell_that_restarts_on_full_disks() {
+    tell(2, shape(), async |load| {
+        let (library, servers, librarian) =
+            (&load.library, &load.library.cells()[0], load.library.machine("librarian-0"));
+        let ((profile, network), tenant) = (library.network_of(Role::Admin), library.network_of(Role::Admin).1);
+        correct(load).await;
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.revoked.insert(profile.secret_key.public());
+        servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = true);
+        Peer::new(librarian.node(), tenant).call(OfferRoster(library.issue(roster))).await.unwrap();
+        let read_a_piece = async |server: &Machine| {
+            Peer::new(server.node(), network.clone()).call(GetPiece { root: Digest::default(), share: 0 }).await.err()
+        };
+
+        kill(load, &library.nodes());
+        start(load, servers).await;
+        assert_eq!(read_a_piece(&servers[0]).await, Some(Refusal::Behind));
+        start(load, &library.nodes()).await;
+        for server in servers {
+            assert!(matches!(read_a_piece(server).await, Some(Refusal::Denied(_))), "the key is still let in");
+        }
+        assert!(is_served(load).await);
+    });
+}
