@@ -154,8 +154,9 @@ impl Device<'_> for Printed {
             !matches!(mode, DrawMode::Invisible)
                 && (!is_white || self.coloured.iter().any(|area| area.contains(glyph.middle())))
         };
-        let within = glyphs.iter().filter(|glyph| self.clip().0.overlaps(glyph.bounds()));
-        let kept: Vec<_> = within.map(|glyph| (glyph.clone(), is_seen(glyph))).collect();
+        // A line that runs off the page, or out of its cell, is read to its end.
+        let is_within = glyphs.iter().any(|glyph| self.clip().0.overlaps(glyph.bounds()));
+        let kept: Vec<_> = glyphs.iter().filter(|_| is_within).map(|glyph| (glyph.clone(), is_seen(glyph))).collect();
         if is_again && self.glyphs.last().is_some_and(|(_, was_seen)| *was_seen) {
             return;
         }

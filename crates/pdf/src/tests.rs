@@ -95,6 +95,7 @@ fn words_that_show_through_or_stand_out_are_read() {
         format!("{words} 60 690 200 30 re 61 691 198 28 re f*"),
         format!("{words} 0 0 9 9 re W n 60 690 200 30 re f"),
         format!("60 690 200 30 re f 1 g {words} 0 g {}", line(72, 600, "So the lease says, and so we hold.")),
+        line(590, 700, "The rent is due."),
         // As the reading of a scan is.
         format!("3 Tr {words}"),
     ] {
