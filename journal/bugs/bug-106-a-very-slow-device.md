@@ -6,7 +6,7 @@
 
 **The fix.** A try ends once it has spent 15 s on sealing, or meets an expired snapshot after 2 s of it. The reader then seals every set under no deadline, one such retrieval at a time, and begins anew. Those aims get a pause of 100 ms. All of it follows from the clock and from refusals.
 
-**Tests.** "A device that needs longer for 16 sets", in [`slow-device.test.ts`](../../web/reader/test/slow-device.test.ts), seen to fail without the fix. The bug was admitted, and had no case. No test has several such retrievals at once, or measures the pause.
+**Tests.** "A device that needs longer for 16 sets", in `slow-device.test.ts`, seen to fail without the fix. The bug was admitted, and had no case. No test has several such retrievals at once, or measures the pause.
 
 **Cost.** Such a retrieval has no limit as a whole, which is [bug 244](bug-244-a-starved-device-waits-without-limit.md). A slow device still loses its first try. Sealing everything first on all devices would have cost the quick ones time, and one more pin.
 

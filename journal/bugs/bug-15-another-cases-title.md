@@ -5,7 +5,7 @@
 **The cause.** The index follows the news twice a second, and the listing is refreshed every five minutes. The page showed the bytes of the one with the details of the other.
 
 **The fix.** The manifests that a reader applies already hold every changed name's details. The network half now tells the caller's thread of each, and
-[`RecentCommits`](../../web/reader/src/catalog/recent.ts) works out a name's details at the retrieval's snapshot from those of any listing, older or newer. If they differ from what was clicked, the page says that the document has changed.
+[`RecentCommits`](../../web/reader/src/recent.ts) works out a name's details at the retrieval's snapshot from those of any listing, older or newer. If they differ from what was clicked, the page says that the document has changed.
 If commits are missing, as after a long sleep, it shows the name alone and says why. Nothing is sent.
 
 **What we did not do.** Bringing the listing up to date before showing the document would have had the drawing wait for a refresh, which a relay can hold back until the quiet is over.

@@ -6,7 +6,7 @@ With too many servers down a read must be refused within 5 s. Since the fix of [
 The reader cannot tell filler from a fold until the last byte.
 
 **The fix.** Once a fold has been awaited for 1.5 s on a full line, or a read that old is still under way although a relay has reported an outage, the reader asks up to three relays for their status each second. One that finds too few servers is not believed, or it could spoil every read on a slow line.
-The Rust reader [asks the servers](../../crates/client/src/network/outage.rs). A page cannot, so it [calls the roll](../../web/reader/src/network/outage.ts): a pin that knows no key has every share sign an offer for a fresh nonce, which no relay can fake.
+The Rust reader [asks the servers](../../crates/client/src/network/outage.rs). A page cannot, so it calls the roll: a pin that knows no key has every share sign an offer for a fresh nonce, which no relay can fake.
 If 34 are not heard within 2 s, the read is refused at its usual deadline. No name decides any of it.
 
 **Tests.** `a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage` is the first case, which failed, with more relays, a long read, and filler that begins late. `lateness.test.ts` has the like, seen to fail without the fix.

@@ -7,7 +7,7 @@ A busy machine could have brought it about in the test of bug 106.
 
 **The fix.** The try looks at that clock ten times a second, and does not wait for the set.
 
-**Tests.** "So does one that is in the middle of a set", in [`slow-device.test.ts`](../../web/reader/test/slow-device.test.ts), seen to fail without the fix.
+**Tests.** "So does one that is in the middle of a set", in `slow-device.test.ts`, seen to fail without the fix.
 
 **Cost.** A device that would just have finished, after 15 to 19 s of sealing, now begins again too.
 

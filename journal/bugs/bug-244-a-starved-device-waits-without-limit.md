@@ -10,11 +10,11 @@
 **The fix.** The queue takes the sealing of long retrievals last, and the oldest of them first. That depends only on the class and the order of asking, which are public. So a plain read waits for one step of theirs before it is aimed, and one before it is opened. All its waiting for the first is excused.
 While a device seals first, the reader looks for an outage as in [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md). Sealing first, with the wait for its turn, ends in a refusal after two minutes.
 
-**Tests.** Four at the end of [`lateness.test.ts`](../../web/reader/test/lateness.test.ts), on a simulated clock, each seen to fail with its part of the fix taken out. The check that first showed it has not been repeated on starved cores.
+**Tests.** Four at the end of `lateness.test.ts`, on a simulated clock, each seen to fail with its part of the fix taken out. The check that first showed it has not been repeated on starved cores.
 
 **Cost.** A device that needs over 7 s for a set cannot read 16 slots. A steady stream of plain reads could keep a long one waiting until it was refused, which was [bug 460](bug-460-plain-reads-starved-a-long-one.md). A refusal also waits for the one step that is under way.
 
-**What is open.** The last test of [`slow-device.test.ts`](../../web/reader/test/slow-device.test.ts) is still expected to fail. A device that needs 2 s for a set cannot both complete 16 and end within 30 s, and we let it complete.
+**What is open.** The last test of `slow-device.test.ts` is still expected to fail. A device that needs 2 s for a set cannot both complete 16 and end within 30 s, and we let it complete.
 That is also why the fix of bug 106 stays: without it such a device can never read a long document.
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It found bug 460, which this fix had brought in.

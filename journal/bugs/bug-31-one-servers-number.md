@@ -14,7 +14,7 @@
 
 A head's numbers are still rounded. Only a librarian's key can sign one, and that can stop Rust's readers as well.
 
-**Tests.** [`revocation.test.ts`](../../web/reader/test/revocation.test.ts) has the attestation and the offer. [`frames.test.ts`](../../web/reader/test/frames.test.ts) and
+**Tests.** [`revocation.test.ts`](../../web/reader/test/revocation.test.ts) has the attestation and the offer. `frames.test.ts` and
 `a_blob_in_a_frame_of_zstandard_0_7_does_not_open` have the blobs, and were seen to fail without the fix. The first case builds a server from modules that have since moved, and was not run again: the first test sends the same attestation.
 
 **Cost.** A blob with padding is refused (part of version 3). No release made one.

@@ -4,7 +4,7 @@
 
 **The cause.** A stored checkpoint of an earlier format has the right hashes, so it was read, and the error from its header was kept for good. Every device that had visited before an upgrade would have failed until its storage was cleared.
 
-**Tests.** "A stored catalog in another version's format is downloaded anew", in [`forks.test.ts`](../../web/reader/test/forks.test.ts), seen to fail without the fix. The bug was found by reading, and had no case.
+**Tests.** "A stored catalog in another version's format is downloaded anew", in `forks.test.ts`, seen to fail without the fix. The bug was found by reading, and had no case.
 
 **Cost.** One download. The newest head is kept apart from the catalog, so a rollback is still noticed.
 

@@ -8,7 +8,7 @@
 
 **The fix.** The oldest retrieval of several slots is never passed over twice in a row. Like the ranks, that follows only from the classes and the order of asking, which are public.
 
-**Tests.** `a steady stream of reads of … does not starve one of 16 slots`, in [`lateness.test.ts`](../../web/reader/test/lateness.test.ts), failed for both classes without the fix. In the first case the long read now took 2.7 s, and 1.8 s alone.
+**Tests.** `a steady stream of reads of … does not starve one of 16 slots`, in `lateness.test.ts`, failed for both classes without the fix. In the first case the long read now took 2.7 s, and 1.8 s alone.
 
 **Cost.** On a starved device, each of several plain reads that are asked for at once waits for a step of the long one, where they all waited for the same.
 

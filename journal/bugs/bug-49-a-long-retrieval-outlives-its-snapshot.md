@@ -6,7 +6,7 @@
 
 **The fix** came with `1c2d224`: after such a try the TypeScript reader seals all 16 sets before it pins again, and then only has to aim them. [Bug 106](bug-106-a-very-slow-device.md) has the rest.
 
-**Tests.** Two in [`slow-device.test.ts`](../../web/reader/test/slow-device.test.ts). The first used to wait for real snapshots to expire. Now a relay refuses by the number of sets sealed since the pin, so the machine's speed
+**Tests.** Two in `slow-device.test.ts`. The first used to wait for real snapshots to expire. Now a relay refuses by the number of sets sealed since the pin, so the machine's speed
 decides nothing. It fails without the fix. The second refuses by the number of slots, and is expected to fail.
 
 **What is open.** A reader could keep the slots that it has and fetch the rest at the next snapshot, if the manifests between leave the name alone. We did not try: a slip there would join two versions of a document, where today it is refused.

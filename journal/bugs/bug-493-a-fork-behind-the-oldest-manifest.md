@@ -25,7 +25,7 @@ A device that has seen a lost snapshot used to be served again after four checkp
 - A device of either reader that had reported a fork got the older version after the 33rd start, since nothing kept what it had found. It now marks its note as contradicted, and then takes only manifests whose terms show that they hold that snapshot.
   So it is served again if the lost history comes back, as long as it returns within 32 starts of that. The cost is one more small file, which is looked for with each new manifest.
 
-`a_fork_that_was_found_is_still_reported_…` in [`lineage.rs`](../../crates/client/src/network/lineage.rs) and three of [`forks.test.ts`](../../web/reader/test/forks.test.ts) each failed without these.
+`a_fork_that_was_found_is_still_reported_…` in [`lineage.rs`](../../crates/client/src/network/lineage.rs) and three of `forks.test.ts` each failed without these.
 
 **What we did not do.** A tree over all snapshots' hashes would not have the limit of 32 starts. But servers would have to keep it for good, heal it and prove from it, with new messages.
 A term for each change of librarian would use up the list in seconds where two take turns. Refusing every reader that is too far behind would shut out each device that was merely switched off.

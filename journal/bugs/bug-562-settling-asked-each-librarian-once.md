@@ -18,4 +18,4 @@
 where 17 are promised. With librarians that hold the call it was 24.
 
 Now a call goes round until 12 s after the last who joined it, and each caller has a timer of its own, of 16.4 s. So one who has waited out another's whole call still has 4.4 s for a try.
-Three tests in [`lateness.test.ts`](../../web/reader/test/lateness.test.ts) failed without that, on a simulated clock, and a fourth keeps that try. The cost is that a caller whom a later one joins may hear of its doubt after 16.4 s, and not 12.
+Three tests in `lateness.test.ts` failed without that, on a simulated clock, and a fourth keeps that try. The cost is that a caller whom a later one joins may hear of its doubt after 16.4 s, and not 12.

@@ -7,7 +7,7 @@ until its first refresh, and so for as long as the library was out of reach. Ret
 
 **The fix.** That rule is gone.
 
-**Test.** [`copy.test.ts`](../../web/reader/test/copy.test.ts) was seen to fail without the fix.
+**Test.** `copy.test.ts` was seen to fail without the fix.
 
 **A relative.** Another tester showed that Node's reader gave 232 of 1,500 stored documents where it could open only 1,024 files, since it read the whole log at once. It now reads 64 entries at a time. The other test in that file was seen to fail without that.
 

@@ -25,7 +25,7 @@ test("a page reads although every file that its script asks for is cut off once,
   await settled(page);
   await open(page, "lindqvist");
   await sees(page, ".sheet", "So ordered");
-  assert.deepEqual([...tries.keys()].sort(), ["config.json", "network.js", "search.js", "viewer.bin", "zstd.wasm"]);
+  assert.deepEqual([...tries.keys()].sort(), ["config.json", "network.js", "reader.wasm", "search.js", "viewer.bin"]);
 });
 
 test("the page says so while the host has the viewer of another version, and opens the document once it has its own", async () => {

@@ -16,16 +16,16 @@ const shares = async (page, state) => (await texts(page, "#shares li")).filter((
 const room = await library.room("writer", { refreshSeconds: 2 });
 
 // The proxy cuts a reply off if its meddling throws.
-for (const file of ["zstd.wasm", "network.js", "search.js"]) {
+for (const file of ["reader.wasm", "network.js", "search.js"]) {
   test(`if ${file} never arrives, the page says that it cannot start`, async () => {
     proxy.meddle = ({ url }) => assert.ok(!url.endsWith(file));
     await sees(await enter(library.page("reader"), { isNew: true }), "#gate", "cannot start");
   });
 }
 
-test("if zstd.wasm is cut off at first, the page fetches it again", async () => {
+test("if reader.wasm is cut off at first, the page fetches it again", async () => {
   let cuts = 0;
-  proxy.meddle = ({ url }) => assert.ok(!url.endsWith("zstd.wasm") || ++cuts > 2);
+  proxy.meddle = ({ url }) => assert.ok(!url.endsWith("reader.wasm") || ++cuts > 2);
   await sees(await enter(library.page("reader"), { isNew: true }), "#count", "in the library");
   assert.ok(cuts > 2);
 });

@@ -2,8 +2,6 @@
 
 import { execFileSync } from "node:child_process";
 import { copyFileSync, readdirSync, rmSync } from "node:fs";
-import { createRequire } from "node:module";
-import { dirname, join } from "node:path";
 import { build } from "esbuild";
 
 process.chdir(import.meta.dirname);
@@ -15,6 +13,7 @@ const programs = (folder, pattern) =>
     .filter((file) => pattern.test(file))
     .map((file) => [file.replace(/\.ts$/, ""), `${folder}/${file}`]);
 
+execFileSync("../../scripts/wasm", ["build", "lanternfold-wasm", "web/reader/wasm"], { stdio: "inherit" });
 rmSync(outdir, { recursive: true, force: true });
 await build({ ...common, entryPoints: { index: "src/index.ts", worker: "src/worker.ts" } });
 const forNode = [
@@ -23,8 +22,5 @@ const forNode = [
   ...(forTests ? [...programs("test", /\.test\.ts$/), ...programs("bench", /\.ts$/)] : []),
 ];
 await build({ ...common, platform: "node", packages: "external", entryPoints: Object.fromEntries(forNode) });
-copyFileSync(
-  join(dirname(createRequire(import.meta.url).resolve("@bokuweb/zstd-wasm")), "zstd.wasm"),
-  `${outdir}/zstd.wasm`,
-);
+copyFileSync("wasm/lanternfold_wasm_bg.wasm", `${outdir}/reader.wasm`);
 if (!forTests) execFileSync("npx", ["tsc", "--project", "tsconfig.types.json"], { stdio: "inherit" });

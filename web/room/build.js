@@ -269,16 +269,11 @@ function licences() {
   return folders.flatMap(notices).join("");
 }
 
-const SEARCH_VERSION = JSON.stringify(sha256((await bundle({ search: "src/search/worker.ts" }))[0][1]));
 /** Those that the page fetches for itself, and checks. */
 const fetched = [
-  ...(await bundle(
-    { search: "src/search/worker.ts", network: "@lanternfold/reader/worker" },
-    // A worker's own address is a blob's, against which Zstandard's loader cannot resolve another.
-    { define: { SEARCH_VERSION, "import.meta.url": "location.origin" } },
-  )),
+  ...(await bundle({ search: "src/search/worker.ts", network: "@lanternfold/reader/worker" })),
   ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
-  ["zstd.wasm", readFileSync(join(here, "../node_modules/@bokuweb/zstd-wasm/dist/web/zstd.wasm"))],
+  ["reader.wasm", readFileSync(join(here, "../reader/wasm/lanternfold_wasm_bg.wasm"))],
 ];
 const HASHES = JSON.stringify(Object.fromEntries(fetched.map(([name, bytes]) => [name, sha256(bytes)])));
 const files = [

@@ -27,6 +27,12 @@ pub trait Network: Send + Sync {
         true
     }
 
+    /// A browser sends a request again by itself if its connection breaks before the reply has begun, and shows only the
+    /// second reply. So there, the refusal of a write may be that of a copy of one that was applied.
+    fn may_send_twice(&self) -> bool {
+        false
+    }
+
     /// Whoever does a relay's work for this device if the roster lists no relay, as `lanternfold open` does for its page.
     fn stand_in(&self) -> Option<Node> {
         None

@@ -38,6 +38,9 @@ pub enum Command {
     /// Carries packets over slow lines, for `bench/lines`
     #[command(hide = true)]
     Lines(Lines),
+    /// Turns a message into JSON or back, for the tests in `web/reader`
+    #[command(hide = true)]
+    Message(crate::message::Message),
     /// Runs a node, so that `--program` can name this program itself
     #[command(hide = true)]
     Serve { settings: PathBuf },

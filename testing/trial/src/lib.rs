@@ -9,6 +9,7 @@ pub mod faults;
 pub mod followers;
 pub mod lines;
 pub mod load;
+pub mod message;
 pub mod network;
 pub mod privacy;
 pub mod report;

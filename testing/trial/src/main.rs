@@ -16,6 +16,7 @@ fn main() -> ExitCode {
         Command::Follow(follow) => follow.run().map(|()| true),
         Command::Cluster(cluster) => cluster.run().map(|()| true),
         Command::Lines(lines) => lines.run().map(|()| true).map_err(Into::into),
+        Command::Message(message) => message.run().map(|()| true),
         Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
     };
     match kept_promises {

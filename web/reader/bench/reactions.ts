@@ -5,7 +5,6 @@
 // that goes straight on. |z| above 4 tells the two apart. The last row is a control: its caller takes 2 ms more for one.
 
 import { randomInt } from "node:crypto";
-import { Pin, Retrieve } from "../src/protocol/messages.ts";
 import { noise, prose, SLOT } from "../test/support/documents.ts";
 import { Library } from "../test/support/library.ts";
 
@@ -22,14 +21,14 @@ let previous: string | undefined;
 relays[0].conduct = {
   Pin: async (exchange) => {
     samples.get(previous!)?.next.push(exchange.arrived - replied);
-    exchange.reply(Pin, await exchange.honest(Pin));
+    exchange.reply(await exchange.honestBytes());
     replied = performance.now();
   },
   Retrieve: async (exchange) => {
     samples.get(current)!.query.push(exchange.arrived - replied);
-    const folds = await exchange.honest(Retrieve);
-    folds[0].masked[0] ^= Number(current === "spoiled");
-    exchange.reply(Retrieve, folds);
+    const folds = await exchange.honestBytes();
+    folds[folds.length - 1] ^= Number(current === "spoiled");
+    exchange.reply(folds);
     [previous, replied] = [current, performance.now()];
   },
 };

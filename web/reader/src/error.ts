@@ -34,3 +34,21 @@ export class ReaderError extends Error {
 
 export const inDoubt = (why: string) =>
   new ReaderError("unknown-outcome", `the write may or may not have been applied (${why}); look, or repeat it`);
+
+/** A `ReaderError` as WebAssembly throws it, and as it can be posted to another thread. */
+export type Problem = { kind: ErrorKind; message: string };
+
+/** @internal */
+export function problemOf(error: unknown): Problem {
+  const { kind, message } = Object(error) as Partial<Problem>;
+  return kind && message !== undefined ? { kind, message } : { kind: "unavailable", message: String(error) };
+}
+
+/** @internal */
+export function errorOf(error: unknown): ReaderError {
+  const { kind, message } = problemOf(error);
+  return error instanceof ReaderError ? error : new ReaderError(kind, message);
+}
+
+/** @internal Somebody else's words, made fit for a message. */
+export const printable = (words: string) => words.slice(0, 500).replace(/\p{Cc}/gu, " ");

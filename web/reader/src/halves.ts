@@ -1,26 +1,30 @@
 /** What a worker does with the one message that it is sent: it becomes one of the two halves. */
 
-import type { Handover } from "./handover.ts";
-import { NetworkHalf, type Setup } from "./network/half.ts";
-import type { Store } from "./network/store.ts";
-import { SecretHalf } from "./secret/half.ts";
+import { useModule } from "./module.ts";
+import { NetworkHalf, type News, type Setup } from "./network/half.ts";
+import { type Handover, SecretHalf } from "./secret.ts";
+import type { Store } from "./store.ts";
 import { connect, serve } from "./threads.ts";
 
 /** `caller` leads to the reader's own thread, and `other` to the other half. */
-export type Start = { caller: MessagePort; other: MessagePort; zstd?: ArrayBuffer } & (
-  { half: "secret" } | { half: "network"; setup: Setup; news: MessagePort }
+export type Start = { caller: MessagePort; other: MessagePort; module: WebAssembly.Module } & (
+  { half: "secret" } | { half: "network"; setup: Setup }
 );
 
-export function becomeHalf(start: Start, zstdLoaded: Promise<void>, openStore: (setup: Setup) => Promise<Store>) {
+export function becomeHalf(start: Start, openStore: (state: string, library: string) => Store) {
+  const { caller, other, module } = start;
+  const loaded = Promise.resolve(module).then(useModule);
   if (start.half === "secret") {
-    const half = zstdLoaded.then(() => new SecretHalf());
-    serve(start.caller, half);
-    serve(start.other, half);
+    const half = loaded.then(() => new SecretHalf());
+    serve(caller, half);
+    serve(other, half);
   } else {
-    const { setup, news, other } = start;
-    const half = Promise.all([openStore(setup), zstdLoaded]).then(([store]) =>
-      NetworkHalf.open(setup, store, connect<Handover>(other), (item) => news.postMessage(item)),
+    const { state, config } = start.setup;
+    const store = state === undefined ? undefined : openStore(state, config.library);
+    const tell = (news: News) => caller.postMessage({ news });
+    serve(
+      caller,
+      loaded.then(() => new NetworkHalf(start.setup, store, connect<Handover>(other), tell)),
     );
-    serve(start.caller, half);
   }
 }

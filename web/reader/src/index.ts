@@ -4,25 +4,23 @@
  *
  * The rule for all of this package: whatever leaves the device (bytes, sizes, counts, order, timing) may depend on the
  * snapshot, on fresh randomness and on what the network did, and never on the name asked for or on how decoding went.
- * It holds by structure. `secret/` knows the name and has no I/O, `network/` holds the connections, each runs in a
- * worker of its own, and `handover.ts` is all that passes between them.
+ * It holds by structure. `secret.ts` knows the name and has no I/O, `network/` holds the connections, and each runs
+ * `crates/client` as WebAssembly, in a worker of its own.
  */
 
 import { ReaderError } from "./error.ts";
 import type { Config } from "./types.ts";
 
 export { BLOCKS_IN_A_SEARCH } from "./limits.ts";
-export type { TextIndex } from "./catalog/manifest.ts";
-export { Listing, type ListingData, type ListingUpdate } from "./catalog/listing.ts";
-export { Table } from "./catalog/table.ts";
-export * from "./error.ts";
+export { Listing, type ListingData, type ListingUpdate } from "./listing.ts";
+export { type ErrorKind, inDoubt, type Problem, ReaderError } from "./error.ts";
+export { loadModule, type ModuleSource } from "./module.ts";
 export { type Fetch, fetchFromHolderOf } from "./network/forwarder.ts";
 export type { Check } from "./network/upkeep.ts";
 export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";
 export { type RenewalOptions, Session } from "./session/session.ts";
-export { reporterOf } from "./text/words.ts";
-export { rankText, type TextDelivery } from "./text/results.ts";
+export * from "./search.ts";
 export type * from "./types.ts";
 
 /** The file is small, but shares the line with the rest of a page. */

@@ -1,22 +1,18 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
-import { nameOfBlock } from "./catalog/blocks.ts";
-import type { Listing, ListingUpdate } from "./catalog/listing.ts";
-import type { TextIndex } from "./catalog/manifest.ts";
-import { checkName, lineOf, startOf } from "./catalog/names.ts";
-import { type DetailsAt, type ListedAt, RecentCommits } from "./catalog/recent.ts";
+import type { Bytes } from "./bytes.ts";
 import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
-import { BLOCKS_IN_A_SEARCH, CLIENT_DEADLINE_MS } from "./limits.ts";
+import { BLOCKS_IN_A_SEARCH, HEADING_BYTES } from "./limits.ts";
+import type { Listing, ListingUpdate } from "./listing.ts";
+import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import type { Check } from "./network/upkeep.ts";
-import { type Bytes, utf8 } from "./protocol/bytes.ts";
-import type { SecretHalf } from "./secret/half.ts";
+import { withinPause } from "./network/waiting.ts";
+import { type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
+import { rankText, type TextDelivery } from "./search.ts";
+import type { SecretHalf } from "./secret.ts";
 import type { Session } from "./session/session.ts";
-import { parseHeader } from "./text/header.ts";
-import { withinPause } from "./text/pause.ts";
-import { plan } from "./text/plan.ts";
-import { rankText, type TextDelivery } from "./text/results.ts";
 import { connect, type Remote } from "./threads.ts";
 import type {
   About,
@@ -31,6 +27,7 @@ import type {
   Receipt,
   Retrieved,
   Subject,
+  TextIndex,
   TextResults,
   WriteOptions,
 } from "./types.ts";
@@ -60,10 +57,10 @@ export interface Options {
   state?: string | null;
   /** Starts `@lanternfold/reader/worker`, for a program that bundles it under a name of its own. It is called twice. */
   worker?: () => Thread;
-  /** The bytes of `zstd.wasm`, for a page that has fetched them. Otherwise each worker fetches the file beside it. */
-  zstd?: ArrayBuffer;
+  /** The bytes of `reader.wasm`, for a page that has fetched them. Otherwise the file beside this script is fetched. */
+  wasm?: ModuleSource;
   onProgress?: (progress: Progress) => void;
-  /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
+  /** When to refuse a retrieval, not counting the time that its bytes need to arrive. */
   deadlineMs?: number;
   // It gains privacy, not speed: the first page of 30 real opinions took 0.3 s at worst to draw, and a second hides
   // that. Off because it holds up other tabs, and a program that draws nothing has no use for it. Turn it on in any
@@ -86,42 +83,47 @@ export class Reader {
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
+  readonly #module: WebAssembly.Module;
+  /** For each put that is under way, what gives its document's text. */
+  readonly #texts = new Map<number, () => void>();
+  #puts = 0;
   readonly #ended = new AbortController();
 
-  private constructor({ config, session, state = "lanternfold", onProgress, worker, zstd, ...options }: Options) {
+  private constructor(module: WebAssembly.Module, options: Options) {
+    const { config, session, state = "lanternfold", onProgress, worker, home, deadlineMs, quietMs = 0 } = options;
     const { signal } = this.#ended;
-    const [toNetwork, toSecret, between, news] = Array.from({ length: 4 }, () => new MessageChannel());
-    const start = (message: Start, ...ports: MessagePort[]) => {
+    const [toNetwork, toSecret, between] = Array.from({ length: 3 }, () => new MessageChannel());
+    const start = (message: Start) => {
       const thread = worker?.() ?? new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
       thread.onerror = () => this.#ended.abort(new ReaderError("unavailable", "the reader's worker has failed"));
-      thread.postMessage({ ...message, zstd }, [message.caller, message.other, ...ports]);
+      thread.postMessage(message, [message.caller, message.other]);
       signal.addEventListener("abort", () => thread.terminate());
     };
-    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = CLIENT_DEADLINE_MS, quietMs = 0 } = options;
     const { identity, renewable } = session;
     const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs, quietMs };
-    start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);
-    start({ half: "secret", caller: toSecret.port2, other: between.port2 });
+    start({ half: "network", caller: toNetwork.port2, other: between.port1, module, setup });
+    start({ half: "secret", caller: toSecret.port2, other: between.port2, module });
+    // Otherwise a browser that is short of room may make the device forget what it has seen.
+    if (state !== null && !config.via) globalThis.navigator?.storage?.persist?.().catch(() => {});
 
-    this.#session = session;
-    this.#network = connect(toNetwork.port1, signal);
+    [this.#session, this.#module] = [session, module];
     this.#secret = connect(toSecret.port1, signal);
-    news.port1.onmessage = ({ data }: MessageEvent<News>) => {
-      if ("about" in data) this.#about = data.about;
-      if ("check" in data) this.#onCheck?.(data.check);
-      if ("since" in data) this.#recent = new RecentCommits(data.since);
-      if ("commit" in data) this.#recent.note(data.commit, data.changes);
-      if ("progress" in data) onProgress?.(data.progress);
-      if ("renewed" in data) session.note(config, data.renewed);
-    };
-    signal.addEventListener("abort", () => news.port1.close());
+    this.#network = connect<NetworkHalf, News>(toNetwork.port1, signal, (news) => {
+      if ("about" in news) this.#about = news.about;
+      if ("check" in news) this.#onCheck?.(news.check);
+      if ("since" in news && news.since !== this.#recent.since) this.#recent = new RecentCommits(news.since);
+      if ("commits" in news) for (const commit of news.commits) this.#recent.note(commit);
+      if ("progress" in news) onProgress?.(news.progress);
+      if ("renewed" in news) session.note(config, news.renewed);
+      if ("wantsText" in news) this.#texts.get(news.wantsText)?.();
+    });
     const signOutIfDue = () => session.identity || this.#network.signOut().catch(() => {});
     session.addEventListener("change", signOutIfDue, { signal });
   }
 
   /** Starts a worker for each half. Sends nothing to the library yet. */
   static async open(options: Options): Promise<Reader> {
-    const reader = new Reader(options);
+    const reader = new Reader(await loadModule(options.wasm), options);
     try {
       // Both must have loaded all that they will ever need before any document is asked for.
       [reader.#about] = await Promise.all([reader.#network.about(), reader.#secret.ready()]);
@@ -154,7 +156,7 @@ export class Reader {
     const number = this.#retrievals++;
     const [, { opened }] = await Promise.all([
       this.#network.retrieve(number, slots),
-      this.#secret.want(number, { name, orText }),
+      this.#secret.want(number, { name, slots, orText }),
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened as Retrieved;
@@ -192,12 +194,11 @@ export class Reader {
       // Steps 2 and 3 of a search: learn the header, and choose the blocks.
       const index = await this.textIndex();
       if (index.switched === 0) return { subject, switched: 0 };
-      const header = parseHeader(index.header);
-      const made = await withinPause(CHOOSING_MS, () => plan(header, subject));
+      const numbers = await withinPause(CHOOSING_MS, () => chooseBlocks(index, subject));
       try {
         // Steps 4 and 5: fetch and verify them.
-        const blocks = await this.getBlocks(index, made.blocks);
-        return { subject, switched: index.switched, fetched: { header, plan: made, blocks } };
+        const blocks = await this.getBlocks(index, numbers);
+        return { subject, switched: index.switched, fetched: { header: index.header, blocks } };
       } catch (error) {
         if (!(error instanceof ReaderError && error.kind === "superseded") || tries === MOST_SEARCH_TRIES) throw error;
       }
@@ -217,11 +218,13 @@ export class Reader {
    */
   async getBlocks(index: TextIndex, numbers: BlockNumber[]): Promise<Uint8Array<ArrayBuffer>[]> {
     if (numbers.length > BLOCKS_IN_A_SEARCH) throw new ReaderError("input", "a search fetches at most 16 blocks");
-    const blocks = Array.from({ length: BLOCKS_IN_A_SEARCH }, (_, at) => nameOfBlock(index, numbers[at]));
+    const { switched, generations } = index;
+    const inRange = (number: number) => (number === number >>> 0 ? number : 2 ** 32 - 1);
+    const pairs = numbers.map(({ generation, block }): [number, number] => [inRange(generation), inRange(block)]);
     const number = this.#retrievals++;
     const [, { opened }] = await Promise.all([
-      this.#network.retrieveBlocks(number, index.switched),
-      this.#secret.want(number, { blocks }),
+      this.#network.retrieveBlocks(number, switched),
+      this.#secret.want(number, { switched, generations, numbers: pairs }),
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened!.outcome === "blocks" ? opened!.blocks.slice(0, numbers.length) : [];
@@ -261,14 +264,12 @@ export class Reader {
    * The way to the newest listing. The first update of a reader holds the whole listing, and later ones only what has
    * changed, so every one must be given to `Listing.updated`, in order. With `stored`, it sends nothing and gives what
    * the device has kept, or `undefined`. Peers see that this device lists, so never let the call depend on what was read.
-   * `held` is the `table.checkpoint` of the listing that will be updated, if that came from `Listing.from`.
    */
-  updateListing(options?: { stored?: false; held?: string }): Promise<ListingUpdate>;
-  updateListing(options: { stored?: boolean; held?: string }): Promise<ListingUpdate | undefined>;
-  updateListing({ stored = false, held }: { stored?: boolean; held?: string } = {}): Promise<
-    ListingUpdate | undefined
-  > {
-    return this.#network.updateListing(stored, held);
+  updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
+  updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
+  async updateListing({ stored = false }: { stored?: boolean } = {}): Promise<ListingUpdate | undefined> {
+    const update = await this.#network.updateListing(stored);
+    return update && { ...update, module: this.#module };
   }
 
   /** Every node's state, as a relay reports it. */
@@ -277,29 +278,25 @@ export class Reader {
   }
 
   /** Stores or replaces a document. Every retrieval that starts after this returns sees it. Uploads are not private. */
-  async put(
-    name: string,
-    bytes: Uint8Array,
-    { details = {}, heading, clearDetails = false, text, provisional = false, seen }: PutOptions = {},
-  ): Promise<Receipt> {
+  async put(name: string, bytes: Uint8Array, { details, heading, text, ...rest }: PutOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
     // Anything else would be stored as other bytes. `instanceof` would refuse one that another frame had made.
     if (bytes?.[Symbol.toStringTag] !== "Uint8Array") throw new ReaderError("input", "a document must be a Uint8Array");
-    const line = lineOf(details);
-    const document = await this.#network.pack(bytes as Bytes);
-    const words = document.parts.length > 1 ? await text?.() : undefined;
-    const encoded = words === undefined ? undefined : utf8(words);
-    const packed =
-      encoded && encoded.length <= this.about.documentBytes ? await this.#network.pack(encoded) : undefined;
-    const upload = {
-      kind: "put" as const,
-      document,
-      text: packed?.parts.length === 1 ? packed : undefined,
-      details: line,
-      clearsDetails: clearDetails,
-      heading: heading && { pdfTitle: heading.pdfTitle && startOf(heading.pdfTitle), text: startOf(heading.text) },
+    const title = heading?.pdfTitle && startOf(heading.pdfTitle);
+    const options = {
+      ...rest,
+      details: given(details),
+      heading: heading && { pdf_title: title, text: startOf(heading.text) },
     };
-    return this.#writing(() => this.#network.write(name, upload, provisional, seen));
+    const [number, thrown] = [this.#puts++, [] as unknown[]];
+    const readText = async () => ({ text: await text!() });
+    this.#texts.set(number, async () => {
+      const outcome = await readText().catch((error) => void thrown.push(error));
+      await this.#network.giveText(number, outcome).catch(() => {});
+    });
+    return this.#writing(() => this.#network.put(name, bytes, options, text && number))
+      .catch((error) => Promise.reject(thrown[0] ?? error))
+      .finally(() => this.#texts.delete(number));
   }
 
   /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
@@ -310,13 +307,13 @@ export class Reader {
   /** Deletes a document, and with a long PDF its text. */
   async delete(name: string, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#writing(() => this.#network.write(name, { kind: "delete" }, false, seen));
+    return this.#writing(() => this.#network.delete(name, { seen }));
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
   async describe(name: string, details: Details, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#writing(() => this.#network.write(name, { kind: "describe", details: lineOf(details) }, false, seen));
+    return this.#writing(() => this.#network.describe(name, { details: given(details), seen }));
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */
@@ -336,4 +333,26 @@ export class Reader {
     checkName(name);
     if (!this.canWrite) throw new ReaderError("not-authorised", "this is a reader's sign-in; writing takes a writer's");
   }
+}
+
+function checkName(name: string) {
+  if (typeof name !== "string" || !name.isWellFormed()) throw new ReaderError("input", "a name must be Unicode");
+  inModule(() => wasm.checkName(name));
+}
+
+/** An empty field of a form is no date. */
+const given = (details: Details = {}): Details => ({ ...details, date: details.date || undefined });
+
+/** As much of a heading as a librarian reads. */
+function startOf(text: string): string {
+  const { read } = new TextEncoder().encodeInto(text, new Uint8Array(HEADING_BYTES));
+  return text.slice(0, read).toWellFormed();
+}
+
+/** Step 3 of a search. */
+function chooseBlocks({ header }: { header: Bytes }, subject: Subject): BlockNumber[] {
+  const search = inModule(() => new wasm.Search(header, subject));
+  const numbers = search.blocks();
+  search.free();
+  return numbers;
 }

@@ -1,6 +1,6 @@
 /** Calls to an object in another thread, over a `MessagePort`. */
 
-import { type ErrorKind, ReaderError } from "./error.ts";
+import { errorOf, type Problem, problemOf } from "./error.ts";
 
 /** The object's methods, as its caller sees them. */
 export type Remote<T> = {
@@ -9,30 +9,37 @@ export type Remote<T> = {
     : never;
 };
 
-type Reply = { id: number; value?: unknown; error?: { kind: ErrorKind; message: string } };
+/** A reply, or `news` that nobody asked for. They share the port, and so keep their order. */
+type Message<News> = { id: number; value?: unknown; error?: Problem } | { news: News };
+
+type Methods = Record<string, (...args: unknown[]) => { transfer?: Transferable[] } | undefined>;
 
 /** Answers calls to the methods of `object`. A result's `transfer`, if it has one, lists buffers that are moved. */
 export function serve(port: MessagePort, object: Promise<object>) {
   port.onmessage = async ({ data: { id, method, args } }) => {
     try {
-      const value = await ((await object) as Record<string, Function>)[method](...args);
-      port.postMessage({ id, value } satisfies Reply, value?.transfer ?? []);
+      const value = await ((await object) as Methods)[method](...args);
+      port.postMessage({ id, value }, value?.transfer ?? []);
     } catch (error) {
-      const { kind, message } = error instanceof ReaderError ? error : new ReaderError("unavailable", String(error));
-      port.postMessage({ id, error: { kind, message } } satisfies Reply);
+      port.postMessage({ id, error: problemOf(error) });
     }
   };
   object.catch(() => {});
 }
 
 /** Once `ended` is aborted, every call fails with its reason. */
-export function connect<T>(port: MessagePort, ended?: AbortSignal): Remote<T> {
+export function connect<T, News = never>(
+  port: MessagePort,
+  ended?: AbortSignal,
+  onNews?: (news: News) => void,
+): Remote<T> {
   const waiting = new Map<number, { resolve(value: unknown): void; reject(error: unknown): void }>();
   let calls = 0;
-  port.onmessage = ({ data: { id, value, error } }: MessageEvent<Reply>) => {
-    if (error) waiting.get(id)?.reject(new ReaderError(error.kind, error.message));
-    else waiting.get(id)?.resolve(value);
-    waiting.delete(id);
+  port.onmessage = ({ data }: MessageEvent<Message<News>>) => {
+    if ("news" in data) return onNews?.(data.news);
+    if (data.error) waiting.get(data.id)?.reject(errorOf(data.error));
+    else waiting.get(data.id)?.resolve(data.value);
+    waiting.delete(data.id);
   };
   ended?.addEventListener("abort", () => {
     waiting.forEach(({ reject }) => reject(ended.reason));

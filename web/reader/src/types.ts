@@ -18,8 +18,6 @@ export interface Config {
   viaSecret?: string;
   /** In hexadecimal. Writes to `via` are sealed with this, which is never sent either. */
   viaKey?: string;
-  /** In base64. The newest head that the device behind `via` has seen. The reader accepts no older one. */
-  viaHead?: string;
   /** The role of whoever is behind `via`. */
   role?: Role;
 }
@@ -45,6 +43,14 @@ export type Retrieved = { snapshot: number } & (
   /** The document lies in more slots than were fetched. Only a person may decide to ask again with more. */
   | { outcome: "long"; parts: number }
 );
+
+/** Which blocks readers search. It is public. */
+export interface TextIndex {
+  /** The number of the snapshot that switched readers to it, or 0 if the library has none. */
+  switched: number;
+  header: Uint8Array<ArrayBuffer>;
+  generations: { id: { begun: number; nonce: number }; blocks: number }[];
+}
 
 /** One block of the index of the text. Those that a reader asks for tell its words. */
 export interface BlockNumber {
@@ -174,7 +180,7 @@ export interface NodeStatus {
   cell?: number;
   share?: number;
   operator?: string;
-  state: "ready" | "starting" | "catching-up" | "blocked" | "lying" | "down";
+  state: "ready" | "starting" | "catching-up" | "blocked" | "no-pages" | "lying" | "down";
   snapshot?: number;
   /** Snapshots behind the newest. */
   behind: number;

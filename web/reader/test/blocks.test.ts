@@ -3,11 +3,8 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { nameOfBlock } from "../src/catalog/blocks.ts";
+import { utf8 } from "../src/bytes.ts";
 import type { BlockNumber } from "../src/node/index.ts";
-import { utf8 } from "../src/protocol/bytes.ts";
-import { Retrieve } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap } from "./support/tap.ts";
@@ -71,8 +68,8 @@ test("a search leaves the queries that an open reader has sent ahead for its nex
   await sleep(1200);
   await reader.getBlocks(index, numbered(1));
   assert.equal((await reader.get("text 3")).outcome, "found");
-  const kinds = setsOf(relays[0]).map(({ request }) => decode(Retrieve.request, request).queries.kind);
-  assert.deepEqual(kinds, [...Array(4).fill("enclosed"), "parked"]);
+  const kinds = setsOf(relays[0]).map(({ asked }) => Object.keys(asked.queries)[0]);
+  assert.deepEqual(kinds, [...Array(4).fill("Enclosed"), "Parked"]);
 });
 
 test("an index that has been replaced is refused before any query is sent", async () => {
@@ -92,11 +89,11 @@ test("a search neither ends the quiet of a document that is being drawn, nor tak
   const index = await half.textIndex();
 
   const open = (number: number) => {
-    void secret.want(number, { name: "text 3", orText: false });
+    void secret.want(number, { name: "text 3", slots: 1, orText: false });
     return half.retrieve(number, 1);
   };
   const search = (number: number) => {
-    void secret.want(number, { blocks: Array(16).fill(nameOfBlock(index)) });
+    void secret.want(number, { switched: index.switched, generations: index.generations, numbers: [] });
     return half.retrieveBlocks(number, index.switched);
   };
   const silenceUntil = async (sending: () => Promise<unknown>) => {

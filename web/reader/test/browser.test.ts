@@ -21,7 +21,7 @@ const SCRIPT = `
   if (session) enter(session);
   else window.signIn = () => void Session.signIn(config).then(enter);`;
 const site = (process.env.LANTERNFOLD_PAGE = mkdtempSync(join(tmpdir(), "lanternfold-page-")));
-for (const file of ["index.js", "worker.js", "zstd.wasm"])
+for (const file of ["index.js", "worker.js", "reader.wasm"])
   copyFileSync(new URL(file, import.meta.url), join(site, file));
 writeFileSync(join(site, "index.html"), PAGE);
 writeFileSync(join(site, "page.js"), SCRIPT);

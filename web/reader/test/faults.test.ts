@@ -1,19 +1,15 @@
 // Servers that are down, and relays that are dead, slow or hostile. A reader gets the right bytes or a clear error.
 
 import assert from "node:assert/strict";
-import { createPrivateKey, randomBytes, sign } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { randomBytes } from "node:crypto";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Listing, loadProfile, type Reader } from "../src/node/index.ts";
-import { fromBase64 } from "../src/protocol/bytes.ts";
-import { GetBlob, GetManifests, GetOutline, Pin, Retrieve, Signed, statement } from "../src/protocol/messages.ts";
-import { decode, encode } from "../src/protocol/postcard.ts";
-import { Roster } from "../src/protocol/roster.ts";
 import { assertFound, noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
+import { rosterIn, signRoster } from "./support/wire.ts";
 
 const library = await Library.start(["--documents", "100", "--relays", "3", "--librarians", "2"]);
 const bytes = noise(SLOT);
@@ -45,38 +41,40 @@ const conducts: Record<string, (tap: Tap) => Tap["conduct"] | Promise<void>> = {
   "is behind a proxy that answers with a page of its own": () => ({
     any: (it) => it.response.writeHead(502).end("<html>"),
   }),
-  "says that it is full": () => ({ Retrieve: (it) => it.refuse({ kind: "busy" }) }),
-  "says that the person is over their rate": () => ({ Retrieve: (it) => it.refuse({ kind: "throttled" }) }),
-  "says that the servers are down": () => ({ Retrieve: (it) => it.refuse({ kind: "unavailable", why: "down" }) }),
-  "says that the sign-in has run out": () => ({ Pin: (it) => it.refuse({ kind: "denied", why: "expired" }, 401) }),
-  "says that there is a fork": () => ({ Pin: (it) => it.refuse({ kind: "fork", number: 2 }) }),
+  "says that it is full": () => ({ Retrieve: (it) => it.refuse("Busy") }),
+  "says that the person is over their rate": () => ({ Retrieve: (it) => it.refuse("Throttled") }),
+  "says that the servers are down": () => ({ Retrieve: (it) => it.refuse({ Unavailable: "down" }) }),
+  "says that the sign-in has run out": () => ({ Pin: (it) => it.refuse({ Denied: "expired" }, 401) }),
+  "says that there is a fork": () => ({ Pin: (it) => it.refuse({ Fork: 2 }) }),
   "says for ever that the snapshot has expired": () => {
     let head: any;
     return {
       Pin: async (it) => {
-        const round = await it.honest(Pin);
-        ({ head } = round.attestations[0]);
-        it.reply(Pin, round);
+        const round = await it.honest();
+        ({ head } = round.pinned.attestations[0][1]);
+        it.reply(round);
       },
-      Retrieve: (it) => it.refuse({ kind: "expired", head }),
+      Retrieve: (it) => it.refuse({ Expired: head }),
     };
   },
   "pins with too few servers": () => ({
     Pin: async (it) => {
-      const round = await it.honest(Pin);
-      it.reply(Pin, { ...round, attestations: round.attestations.slice(0, 20) });
+      const round = await it.honest();
+      round.pinned.attestations.length = 20;
+      it.reply(round);
     },
   }),
   "says that there is a newer roster and withholds it": () => ({
     Pin: async (it) => {
-      const round = await it.honest(Pin);
-      it.reply(Pin, { ...round, attestations: round.attestations.map((one) => ({ ...one, roster: 99 })) });
+      const round = await it.honest();
+      for (const [, attestation] of round.pinned.attestations) attestation.roster = 99;
+      it.reply(round);
     },
   }),
   "returns a fold of the wrong shape": () => ({
     Retrieve: async (it) => {
-      const [fold] = await it.honest(Retrieve);
-      it.reply(Retrieve, [{ ...fold, steps: fold.steps.map((step) => step.toReversed()) }]);
+      const [fold] = await it.honest();
+      it.reply([{ ...fold, steps: fold.steps.map((step: unknown[]) => step.toReversed()) }]);
     },
   }),
   "sends a reply without end": () => ({
@@ -86,15 +84,16 @@ const conducts: Record<string, (tap: Tap) => Tap["conduct"] | Promise<void>> = {
   }),
   "serves a false catalog": () => ({
     blob: (it) => it.response.end(noise(1000)),
-    GetBlob: (it) => it.reply(GetBlob, noise(1000)),
-    GetOutline: (it) => it.reply(GetOutline, { manifest: noise(200), contents: undefined }),
-    GetManifests: (it) => it.reply(GetManifests, [noise(200)]),
+    GetBlob: (it) => it.reply([...noise(1000)]),
+    GetOutline: (it) => it.reply({ manifest: [...noise(200)], contents: null }),
+    GetManifests: (it) => it.reply(Uint8Array.of(1, 100, ...noise(100))),
+    GetCatchUp: (it) => it.reply(noise(1000)),
   }),
   "drips the catalog": () => {
     const drip = async ({ response }: Exchange) => {
       for (; !response.destroyed; await sleep(100)) response.write(Uint8Array.of(1));
     };
-    return { blob: drip, GetBlob: drip, GetOutline: drip, GetManifests: drip };
+    return { blob: drip, GetBlob: drip, GetOutline: drip, GetManifests: drip, GetCatchUp: drip };
   },
 };
 
@@ -111,19 +110,17 @@ for (const [conduct, adopt] of Object.entries(conducts)) {
 
 test("a reader that knows of a replica takes no pin from servers that do not, as they may be old copies", async () => {
   const { config } = await loadProfile(join(library.home, "reader.toml"));
-  const first = decode(Roster, decode(Signed, fromBase64(config.roster)).encoded);
-  const [, seed] = /signing = "(\w+)"/.exec(readFileSync(join(library.home, "tenant.toml"), "utf8"))!;
-  const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
-  const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
-  const knowing = async (cells: typeof first.cells) => {
-    const encoded = encode(Roster, { ...first, version: 2, cells });
-    const signature = new Uint8Array(sign(null, statement("lanternfold roster 3", encoded), key));
-    const roster = Buffer.from(encode(Signed, { encoded, signature })).toString("base64");
+  const first = rosterIn(config);
+  const knowing = async (cells: unknown[]) => {
+    const roster = signRoster(library.home, { ...first, version: 2, cells }).toString("base64");
     return library.reader("reader", { config: { ...config, roster } });
   };
   await reads((await knowing(first.cells)).reader);
 
-  const servers = first.cells[0].servers.map((server) => ({ ...server, key: new Uint8Array(randomBytes(32)) }));
+  const servers = first.cells[0].servers.map(({ address }: { address: string }) => ({
+    address: address.replace("127.0.0.1", "127.0.0.9"),
+    key: randomBytes(32).toString("hex"),
+  }));
   const { reader, relays } = await knowing([...first.cells, { id: 1, slice: 0, since: 2, servers }]);
   await assert.rejects(reader.get("ruling"));
   assert.ok(relays.every(({ seen }) => seen.every(({ kind }) => kind !== "Retrieve")));
@@ -169,7 +166,7 @@ test("a relay's wrong fold is an error and never wrong bytes, and the next try t
 test("a replayed pin cannot hide an upload", async () => {
   const { reader, relays } = await library.reader();
   let old: any;
-  for (const relay of relays) relay.conduct = { Pin: async (it) => it.reply(Pin, (old ??= await it.honest(Pin))) };
+  for (const relay of relays) relay.conduct = { Pin: async (it) => it.reply((old ??= await it.honest())) };
   assert.equal((await reader.get("later")).outcome, "missing");
   await library.put("later", bytes);
   await assert.rejects(reader.get("later"), { kind: "verification" });
@@ -177,7 +174,7 @@ test("a replayed pin cannot hide an upload", async () => {
 
 test("when every relay is full, no more than two are asked and the reader says so", async () => {
   const { reader, relays } = await library.reader();
-  for (const relay of relays) relay.conduct = { Retrieve: (it) => it.refuse({ kind: "busy" }) };
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => it.refuse("Busy") };
   await assert.rejects(reader.get("ruling"), { kind: "overload" });
   assert.equal(
     relays.reduce((sum, relay) => sum + relay.count("Retrieve"), 0),
@@ -208,7 +205,7 @@ test("a write whose receipt is lost is applied once, and one that no librarian s
   assert.equal((await reader.put("once", bytes)).existed, false);
   assert.ok(librarians[0].count("Write") + librarians[1].count("Write") > 1);
 
-  for (const librarian of librarians) librarian.conduct = { Write: (it) => it.refuse({ kind: "undecided", why: "?" }) };
+  for (const librarian of librarians) librarian.conduct = { Write: (it) => it.refuse({ Undecided: "?" }) };
   await assert.rejects(reader.put("once", bytes), { kind: "unknown-outcome" });
   for (const librarian of librarians) await librarian.close();
   await assert.rejects(reader.put("once", bytes), { kind: "unavailable" });

@@ -3,13 +3,10 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { hex } from "../src/protocol/bytes.ts";
-import { GetNews, Prepare, Retrieve } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
-import { admits } from "../src/protocol/roster.ts";
 import { noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { type Exchange, spoiling, type Tap, withholding } from "./support/tap.ts";
+import { hex } from "./support/wire.ts";
 
 // News stays current for as long as writes take to settle, so a busy machine needs longer.
 const library = await Library.start(["--documents", "100", "--relays", "1", "--settling-ms", "3000"]);
@@ -23,19 +20,15 @@ async function until(condition: () => unknown) {
 }
 
 const of = (relay: Tap, kind: string, from = 0) => relay.seen.slice(from).filter((it) => it.kind === kind);
-const retrievalsOf = (relay: Tap, from = 0) =>
-  of(relay, "Retrieve", from).map((it) => decode(Retrieve.request, it.request));
+const retrievalsOf = (relay: Tap, from = 0) => of(relay, "Retrieve", from).map((it) => it.asked);
 
 /** Until the reader has parked a new set, and asked after it twice. Then it has had the first of those replies. */
 async function untilReady(relay: Tap) {
   const [from, aimed] = [
     relay.seen.length,
-    retrievalsOf(relay).map(({ queries }) => "id" in queries && hex(queries.id)),
+    retrievalsOf(relay).map(({ queries }) => queries.Parked && hex(queries.Parked)),
   ];
-  const isNew = ({ request }: Exchange) => {
-    const { parked } = decode(GetNews.request, request);
-    return parked && !aimed.includes(hex(parked));
-  };
+  const isNew = ({ asked: { parked } }: Exchange) => parked && !aimed.includes(hex(parked));
   await until(() => of(relay, "GetNews", from).filter(isNew).length >= 2);
 }
 
@@ -54,8 +47,8 @@ test("an open reader's aim leaves before its pin is answered, and its queries ha
   const got = await reader.get("full");
   assert.deepEqual(got.outcome === "found" && got.bytes, full);
   assert.deepEqual(
-    retrievalsOf(relay).map(({ queries }) => queries.kind),
-    ["parked"],
+    retrievalsOf(relay).map(({ queries }) => Object.keys(queries)[0]),
+    ["Parked"],
   );
 });
 
@@ -82,8 +75,8 @@ test("it sends the same for any name, and when verification fails", async () => 
 test("so it does if its relay withholds four keys, whose shares are sent nothing", async () => {
   const shares = [3, 11, 20, 31];
   const relay = await assertSendsTheSame({ Pin: withholding(shares) });
-  for (const { request } of of(relay, "Prepare")) {
-    const empty = decode(Prepare.request, request).sealed.flatMap((query, share) => (query.length > 0 ? [] : [share]));
+  for (const { asked } of of(relay, "Prepare")) {
+    const empty = asked.sealed.flatMap((query: number[], share: number) => (query.length > 0 ? [] : [share]));
     assert.deepEqual(empty, shares);
   }
 });
@@ -93,27 +86,26 @@ test("a set of queries is aimed once, even by retrievals that begin together", a
   await Promise.all([reader.get("full"), reader.get("missing"), reader.get("full")]);
   const parked = new Map(
     of(relay, "Prepare")
-      .map((it) => decode(Prepare.request, it.request))
+      .map((it) => it.asked)
       .map(({ id, sealed }) => [hex(id), sealed]),
   );
-  const sets = retrievalsOf(relay).map(({ queries }) =>
-    "id" in queries ? parked.get(hex(queries.id))! : queries.sealed,
-  );
+  const sets = retrievalsOf(relay).map(({ queries }) => queries.Enclosed ?? parked.get(hex(queries.Parked)));
   assert.deepEqual([sets.length, new Set(sets.map(([query]) => hex(query))).size], [3, 3]);
 });
 
 test("a relay that has lost the queries gets them again, with the same aim", async () => {
   const { reader, relay } = await openReader();
-  relay.conduct = { Retrieve: (it) => (relay.count("Retrieve") === 1 ? it.refuse({ kind: "missing" }) : it.pass()) };
+  relay.conduct = { Retrieve: (it) => (relay.count("Retrieve") === 1 ? it.refuse("Missing") : it.pass()) };
   assert.equal((await reader.get("full")).outcome, "found");
   const [first, second] = retrievalsOf(relay);
-  assert.deepEqual([first.queries.kind, second.queries.kind, second.aim], ["parked", "enclosed", first.aim]);
+  assert.ok(first.queries.Parked && second.queries.Enclosed);
+  assert.deepEqual(second.aim, first.aim);
 });
 
 test("old news cannot hide an upload, and the second try has queries of its own", async () => {
   const { reader, relay } = await openReader();
-  let old: Awaited<ReturnType<typeof GetNews.reply.read>> | undefined;
-  relay.conduct = { GetNews: async (it) => it.reply(GetNews, (old ??= await it.honest(GetNews))) };
+  let old: unknown;
+  relay.conduct = { GetNews: async (it) => it.reply((old ??= await it.honest())) };
   await until(() => old);
   await library.put("late", noise(9));
   await untilReady(relay);
@@ -121,14 +113,14 @@ test("old news cannot hide an upload, and the second try has queries of its own"
   relay.conduct.Pin = (pin) => until(() => relay.count("Retrieve") > 0).then(() => pin.pass());
   assert.equal((await reader.get("late")).outcome, "found");
   const [first, second] = retrievalsOf(relay);
-  assert.ok(first.head.id.number < second.head.id.number && second.queries.kind === "enclosed");
-  const parked = decode(Prepare.request, of(relay, "Prepare")[0].request);
-  assert.notDeepEqual(second.queries.sealed[0], parked.sealed[0]);
+  assert.ok(first.head.id.number < second.head.id.number && second.queries.Enclosed);
+  const parked = of(relay, "Prepare")[0].asked;
+  assert.notDeepEqual(second.queries.Enclosed[0], parked.sealed[0]);
 });
 
 test("a relay that withholds manifests cannot make the reader call between two ticks, again and again", async () => {
   const { relay } = await openReader();
-  relay.conduct = { GetNews: async (it) => it.reply(GetNews, { ...(await it.honest(GetNews)), manifests: [] }) };
+  relay.conduct = { GetNews: async (it) => it.reply({ ...(await it.honest()), manifests: [] }) };
   const from = relay.seen.length;
   for (const name of ["one", "two"]) {
     await library.put(name, noise(9));
@@ -151,11 +143,11 @@ test("a relay that holds its news back is not asked for signs of life, which wou
 
 test("the time that a retrieval says is left does not tell a relay how soon the reader reacted", async () => {
   const { reader, relay } = await openReader();
-  const loseLate = (it: Exchange) => sleep(300).then(() => it.refuse({ kind: "missing" }));
+  const loseLate = (it: Exchange) => sleep(300).then(() => it.refuse("Missing"));
   relay.conduct = { Retrieve: (it) => (relay.count("Retrieve") === 1 ? loseLate(it) : it.pass()) };
   await reader.get("full");
   const [first, second] = retrievalsOf(relay);
-  assert.equal(second.timeLeftMs, first.timeLeftMs);
+  assert.equal(second.time_left_ms, first.time_left_ms);
 });
 
 test("once a pin has gone unanswered, no aim leaves before a valid one", async () => {
@@ -178,7 +170,7 @@ test("many provisional writes are acknowledged by few calls, and are then seen",
 
 test("a receipt for a snapshot that never comes does not keep later writes from being acknowledged", async () => {
   const { reader: writer, librarians } = await library.reader("writer");
-  librarians[0].conduct = { Settle: (it) => it.refuse({ kind: "undecided", why: "there is no such snapshot" }) };
+  librarians[0].conduct = { Settle: (it) => it.refuse({ Undecided: "there is no such snapshot" }) };
   await assert.rejects(writer.settle(2 ** 50), { kind: "unknown-outcome" });
   librarians[0].conduct = {};
   await writer.settle((await writer.put("g", noise(9), { provisional: true })).snapshot);
@@ -199,19 +191,4 @@ test("a reader moves on from a snapshot that is admitted but dropped, when the n
     process.kill(pid, "SIGCONT");
     await write;
   }
-});
-
-test("which heads a pin admits", () => {
-  const head = (number: number, roster = 2, mark = 0) => {
-    const none = new Uint8Array();
-    return { id: { number, manifest: Uint8Array.of(mark) }, roster, signer: none, signature: none };
-  };
-  const pin = { head: head(10), settled: 8, since: 2 };
-  assert.deepEqual(
-    [7, 8, 10, 11].map((number) => admits(pin, head(number))),
-    [false, true, true, true],
-  );
-  assert.equal(admits(pin, head(9, 1)), false);
-  assert.equal(admits({ ...pin, settled: undefined }, head(9)), false);
-  assert.throws(() => admits(pin, head(10, 2, 1)), { reason: { kind: "fork", number: 10 } });
 });

@@ -43,7 +43,7 @@ test("a device that has seen a snapshot accepts neither an older one nor another
   await newcomer.put("ruling", noise(10));
   const { reader: restarted } = await library.reader("reader", { state });
   for (const reader of [running, restarted]) {
-    await assert.rejects(reader.get("ruling"), { kind: "verification", message: /two snapshots/ });
+    await assert.rejects(reader.get("ruling"), { kind: "verification", message: /two different snapshots/ });
   }
   await newcomer.put("ruling", noise(10));
   for (const reader of [running, restarted]) await assert.rejects(reader.get("ruling"), { kind: "verification" });
@@ -70,11 +70,18 @@ test("a device refuses a library that has been rolled back", async () => {
   await assert.rejects(later.get("order"), { name: "ReaderError" });
 });
 
-test("readers that share a folder keep the highest head that any has seen", async () => {
-  const raise = (version: number) =>
-    new FolderStore(join(library.dir, "shared")).raise("head", { version, bytes: Uint8Array.of(version) });
-  const versions = Array.from({ length: 60 }, (_, at) => (at * 37) % 60);
-  const held = await Promise.all(versions.map(raise));
-  held.forEach(({ version, bytes }, at) => assert.ok(version >= versions[at] && bytes[0] === version));
-  assert.equal((await raise(0)).version, 59);
+test("whoever looks into a folder while another replaces a key by a newer one sees one of them", async () => {
+  const [one, other] = [0, 1].map(() => new FolderStore(join(library.dir, "shared")));
+  await one.put("marks/00", Uint8Array.of(0), true);
+  let newest = 0;
+  const replacing = async () => {
+    for (const keyOf = (version: number) => `marks/${String(version).padStart(2, "0")}`; newest < 60; newest++) {
+      await one.put(keyOf(newest + 1), Uint8Array.of(newest + 1), true);
+      await one.removeAll(keyOf(newest));
+    }
+  };
+  const looking = async () => {
+    for (let least = 0; least < 60; least = newest) assert.ok((await other.getAll("marks/")).at(-1)![0] >= least);
+  };
+  await Promise.all([replacing(), looking()]);
 });

@@ -3,14 +3,10 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS } from "../src/limits.ts";
-import { hex } from "../src/protocol/bytes.ts";
-import { Pin, Prepare } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
 import { noise } from "./support/documents.ts";
-import { seal } from "../src/secret/sealing.ts";
 import { Library } from "./support/library.ts";
 import type { Tap } from "./support/tap.ts";
+import { hex } from "./support/wire.ts";
 
 const library = await Library.start(["--documents", "24", "--relays", "2", "--settling-ms", "3000"]);
 await library.put("brief", noise(100));
@@ -30,16 +26,16 @@ async function restartEverything() {
 const keysParkedAt = (relays: Tap[]) =>
   relays
     .flatMap(({ seen }) => seen.filter(({ kind }) => kind === "Prepare"))
-    .map(({ request }) => hex(decode(Prepare.request, request).sealed[0].subarray(0, 32)));
+    .map(({ asked }) => hex(asked.sealed[0].slice(0, 32)));
 
 test("a pin brings only the keys that the reader lacks", async () => {
   const { reader, relays } = await library.reader();
   const counts: number[] = [];
   for (const relay of relays) {
     relay.conduct.Pin = async (it) => {
-      const round = await it.honest(Pin);
+      const round = await it.honest();
       counts.push(round.keys.length);
-      it.reply(Pin, round);
+      it.reply(round);
     };
   }
   for (let pins = 0; pins < 2; pins++) await reader.refresh();
@@ -59,15 +55,15 @@ test("after all servers have lost their keys, an open reader's next pin has it p
 
 test("a relay that replays old keys is told so by the servers, and the reader seals afresh", async () => {
   const before = await library.reader();
-  let old: Awaited<ReturnType<typeof Pin.reply.read>> | undefined;
-  for (const relay of before.relays) relay.conduct.Pin = async (it) => it.reply(Pin, (old = await it.honest(Pin)));
+  let old: any;
+  for (const relay of before.relays) relay.conduct.Pin = async (it) => it.reply((old = await it.honest()));
   await before.reader.refresh();
   await restartEverything();
 
   const { reader, relays } = await library.reader();
   relays[0].conduct.Pin = async (it) => {
-    const round = await it.honest(Pin);
-    it.reply(Pin, relays[0].count("Retrieve") === 0 ? { ...round, keys: old!.keys } : round);
+    const round = await it.honest();
+    it.reply(relays[0].count("Retrieve") === 0 ? { ...round, keys: old!.keys } : round);
   };
   relays[1].conduct.Pin = (it) => it.hold();
   assert.equal((await reader.get("brief")).outcome, "found");
@@ -76,12 +72,12 @@ test("a relay that replays old keys is told so by the servers, and the reader se
 
 test("nothing is sealed to a key whose offer was made for another pin", async () => {
   const before = await library.reader();
-  let old: Awaited<ReturnType<typeof Pin.reply.read>> | undefined;
+  let old: any;
   for (const relay of before.relays) {
     relay.conduct.Pin = async (it) => {
-      const round = await it.honest(Pin);
+      const round = await it.honest();
       old ??= round;
-      it.reply(Pin, round);
+      it.reply(round);
     };
   }
   await before.reader.refresh();
@@ -90,39 +86,30 @@ test("nothing is sealed to a key whose offer was made for another pin", async ()
   const { reader, relays } = await library.reader();
   for (const relay of relays) {
     relay.conduct.Pin = async (it) => {
-      const round = await it.honest(Pin);
-      it.reply(Pin, { ...round, keys: [replayed, ...round.keys.filter(({ share }) => share !== replayed.share)] });
+      const round = await it.honest();
+      it.reply({ ...round, keys: [replayed, ...round.keys.filter(([share]: [number]) => share !== replayed[0])] });
     };
   }
   assert.equal((await reader.get("brief")).outcome, "found");
   const sent = relays.flatMap(({ seen }) => seen.filter(({ kind }) => kind === "Retrieve" || kind === "Prepare"));
-  assert.ok(sent.length > 0 && sent.every(({ request }) => !hex(request).includes(hex(replayed.offer.issue.key))));
+  assert.ok(sent.length > 0 && sent.every(({ request }) => !hex(request).includes(replayed[1].issue.key)));
 });
 
-test("nothing is sealed for a share whose key is withheld, even if the platform agrees on a secret of zeros", async ({
-  mock,
-}) => {
-  const deriveBits = crypto.subtle.deriveBits.bind(crypto.subtle);
-  mock.method(crypto.subtle, "deriveBits", async (algorithm: { name: string }, ...rest: [CryptoKey, number]) =>
-    algorithm.name === "X25519" ? new ArrayBuffer(32) : deriveBits(algorithm, ...rest),
-  );
-  const [library, seed, query] = [32, 16, 100].map((length) => new Uint8Array(length).fill(1));
-  assert.equal((await seal(library, 0, new Uint8Array(32), seed, query)).length, 0);
-});
+const LONG_LINE_MS = 2000;
 
 /** Has the relay say of so many sets that their keys have changed, each after the time that a long line would take. */
 function refuseKeys(relay: Tap, sets: number) {
   relay.conduct.Retrieve = async (it) => {
     if (relay.count("Retrieve") >= sets) delete relay.conduct.Retrieve;
-    if (relay.count("Retrieve") === 2) await sleep(ATTEMPT_LATE_MS);
-    it.refuse({ kind: "unknown-key" });
+    if (relay.count("Retrieve") === 2) await sleep(LONG_LINE_MS);
+    it.refuse("UnknownKey");
   };
 }
 
 test("keys that change twice in a read on a long line do not end it while no other relay has taken over", async () => {
   const { reader, relays } = await library.reader("reader", { deadlineMs: 30_000 });
   refuseKeys(relays[0], 2);
-  relays[1].conduct.Pin = (it) => it.refuse({ kind: "broken" });
+  relays[1].conduct.Pin = (it) => it.refuse("Broken");
   assert.equal((await reader.get("brief")).outcome, "found");
   assert.equal(relays[0].count("Retrieve"), 3);
 });
@@ -134,8 +121,8 @@ test("a relay that always says that the keys have changed is left for another", 
 });
 
 test("a read is refused if the only relay always says that the keys have changed", async () => {
-  const { reader, relays } = await library.reader("reader", { deadlineMs: CLIENT_DEADLINE_MS });
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 4400 });
   refuseKeys(relays[0], Infinity);
-  relays[1].conduct.Pin = (it) => it.refuse({ kind: "broken" });
+  relays[1].conduct.Pin = (it) => it.refuse("Broken");
   await assert.rejects(reader.get("brief"), /keys have changed|in time/);
 });

@@ -1,33 +1,26 @@
 /** The passes that a device makes for itself. */
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Membership } from "../src/network/membership.ts";
-import { Quiet } from "../src/network/quiet.ts";
-import { MemoryStore } from "../src/network/store.ts";
-import { GetRoster } from "../src/protocol/messages.ts";
-import { encode, uint } from "../src/protocol/postcard.ts";
+import { Fronts } from "../src/network/fronts.ts";
+import { Pace } from "../src/network/pace.ts";
+import "../src/node/index.ts";
 
-const known = JSON.parse(readFileSync(new URL("../../../docs/vectors/roots.json", import.meta.url), "utf8"));
 const DAY = 24 * 3600;
+const [library, node] = ["ab".repeat(32), "cd".repeat(32)];
 
 test("a pass that was made while the clock was a month behind is not shown once the clock is right", async (t) => {
-  const roster = Buffer.from(known.cases[0].held, "hex").toString("base64");
-  const config = { library: known.library, roster, via: "http://room/" };
-  const membership = await Membership.open(config, new MemoryStore(), new Quiet(0), () => {});
+  const fronts = new Fronts({ library, roster: "" }, new Pace(0), () => {});
   const { privateKey } = (await crypto.subtle.generateKey("Ed25519", false, ["sign"])) as CryptoKeyPair;
-  const none = new Uint8Array();
-  membership.identity = { secretKey: privateKey, publicKey: none, voucher: none, role: "reader" };
-  let [seconds, sent] = [0, none];
+  fronts.signInAs({ secretKey: privateKey, publicKey: new Uint8Array(32), voucher: { idToken: "" }, role: "reader" });
+  let seconds = 0;
   t.mock.method(Date, "now", () => seconds * 1000);
-  t.mock.method(globalThis, "fetch", async (_: string, { body }: { body: typeof none }) => {
-    sent = body;
-    throw new TypeError("no network");
-  });
   for (seconds of [1_800_000_000, 1_800_000_000 - 30 * DAY, 1_800_000_000]) {
-    await assert.rejects(membership.relays[0].call(GetRoster, { newerThan: 0 }, new AbortController().signal));
-    const until = encode(uint, seconds + DAY);
-    assert.deepEqual(sent.slice(4, 4 + until.length), until);
+    // Its end is in the five bytes before the signature, seven bits in each.
+    const until = (await fronts.passFor(node)).slice(-69, -64);
+    assert.equal(
+      until.reduceRight((sum, byte) => 128 * sum + (byte & 127), 0),
+      seconds + DAY,
+    );
   }
 });

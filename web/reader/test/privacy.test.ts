@@ -4,16 +4,14 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Handover } from "../src/handover.ts";
 import { FixedDelay } from "../src/network/fixed-delay.ts";
 import type { Slots } from "../src/node/index.ts";
-import { hex } from "../src/protocol/bytes.ts";
-import { Retrieve } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
+import type { Handover } from "../src/secret.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap, withholding } from "./support/tap.ts";
+import { hex } from "./support/wire.ts";
 
 const library = await Library.start(["--documents", "100", "--long-documents"]);
 const documents = { empty: noise(0), full: noise(SLOT), compressed: prose(3 * SLOT), long: noise(3 * SLOT) };
@@ -86,11 +84,9 @@ test("damage to any one slot of a long retrieval fails it, even past the documen
 test("a document that was just read is fetched again, with a new aim and a new key for each of the 40 queries", async () => {
   const { reader, relays } = await library.reader();
   for (let turn = 0; turn < 3; turn++) await reader.get("full");
-  const sets = relays[0].seen
-    .filter(({ kind }) => kind === "Retrieve")
-    .map((it) => decode(Retrieve.request, it.request));
+  const sets = relays[0].seen.filter(({ kind }) => kind === "Retrieve").map((it) => it.asked);
   const keys = sets.flatMap(({ queries }) =>
-    (queries.kind === "enclosed" ? queries.sealed : []).map((query) => hex(query.subarray(32, 64))),
+    (queries.Enclosed ?? []).map((query: number[]) => hex(query.slice(32, 64))),
   );
   assert.deepEqual([sets.length, new Set(sets.map(({ aim }) => hex(aim))).size, new Set(keys).size], [3, 3, 3 * 40]);
 });
@@ -103,13 +99,11 @@ test("the network half goes on at one of few moments, however long the secret ha
     const work = () => new Promise<never>((done) => setTimeout(done, workMs - 0.5));
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
-    const prepare = async () => ({ set: 0, id: new Uint8Array(), sealed: [] });
-    const [stock, unmask] = [async () => 0, async () => {}];
-    const secret: Handover = { prepareAhead: prepare, stock, prepare, aim: work, unmask, open: work, release };
+    const secret: Handover = { takeOrder: async () => 0, aim: work, unmask: async () => {}, open: work, release };
     const delay = new FixedDelay(secret);
-    void delay.aim(() => ({ retrieval: 0 }) as never).then(release);
+    void delay.aim(0, new Uint8Array()).then(release);
     // It is held up by the first, which must not show in it either.
-    void delay.finish(1, [{ set: 0, folds: [{ steps: [], masked: new Uint8Array(SLOT) }] }]);
+    void delay.finish(1, new Uint8Array(SLOT));
     while (seen.length < 2) {
       await new Promise(setImmediate);
       clock++;
@@ -135,19 +129,22 @@ test("a relay that makes unmasking slow does not use up the quiet that is meant 
     [releasedAt, sentAt.length] = [performance.now(), 0];
     refreshing = half.refresh();
   });
-  void secret.want(0, { name: "full", orText: false });
+  void secret.want(0, { name: "full", slots: 1, orText: false });
   await half.retrieve(0, 1);
   await refreshing;
   assert.ok(sentAt[0] - releasedAt >= 0.75 * QUIET_MS, `sent ${sentAt[0] - releasedAt} ms into the drawing`);
 });
 
 test("neither half imports the other, and the secret half has no way out", () => {
-  const sources = (folder: string) => {
-    const base = new URL(`../src/${folder}/`, import.meta.url);
-    return readdirSync(base).map((file) => readFileSync(new URL(file, base), "utf8"));
-  };
-  for (const source of sources("network")) assert.doesNotMatch(source, /secret\/|scheme\/retrieval/);
-  for (const source of ["secret", "scheme", "catalog", "protocol"].flatMap(sources)) {
-    assert.doesNotMatch(source, /network\/|\bfetch\(|indexedDB|"idb"|"node:|console\./);
+  const [secret, network] = [new URL("../src/secret.ts", import.meta.url), new URL("../src/network/", import.meta.url)];
+  for (const file of readdirSync(network)) {
+    assert.doesNotMatch(
+      readFileSync(new URL(file, network), "utf8"),
+      /import \{.*secret\.ts|wasm\.(SecretHalf|Wish|Retrieval)/,
+    );
   }
+  assert.doesNotMatch(
+    readFileSync(secret, "utf8"),
+    /network\/(?!waiting)|NetworkHalf|\bfetch\(|indexedDB|"idb"|"node:|console\./,
+  );
 });

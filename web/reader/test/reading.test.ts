@@ -19,7 +19,7 @@ const names = async () =>
     .split("\n");
 
 test("it retrieves what the Rust reader does", async () => {
-  const reader = await openReader(await loadProfile(join(library.home, "reader.toml")));
+  const reader = await openReader({ ...(await loadProfile(join(library.home, "reader.toml"))), state: null });
   try {
     for (const name of (await names()).filter((_, at) => at % 13 === 0)) {
       assertFound(await reader.get(name), await library.command("get", name));
@@ -84,14 +84,14 @@ test("the listing has what the Rust reader lists, and follows changes", async ()
 
   const details = { title: "Lafler v. Cooper", date: "2012-03-21", citations: ["566 U.S. 156", "132 S. Ct. 1376"] };
   await reader.put("lafler", noise(3 * SLOT), { details: { ...details, title: " Lafler \n v. Cooper" } });
-  await reader.delete(first.table.name(7));
+  await reader.delete([...first][7].name);
   const second = first.updated(await reader.updateListing());
   assert.deepEqual(second.get("lafler"), { name: "lafler", bytes: 3 * SLOT, parts: 3, isText: false, details });
   assert.deepEqual(
     Array.from(second, ({ name }) => name),
     await names(),
   );
-  assert.ok(second.table === first.table && second.size === first.size && !first.get("lafler"));
+  assert.ok(second.size === first.size && !first.get("lafler"));
 
   await reader.put("lafler", noise(10));
   assert.equal(second.updated(await reader.updateListing()).get("lafler")!.parts, 1);
@@ -147,9 +147,12 @@ test("a caller's mistake is refused, and sends no query and no write", async () 
   assert.equal(relays[0].seen.length + librarians[0].seen.length, 0);
   await assert.rejects((await library.reader()).reader.delete("x"), { kind: "not-authorised" });
   const profile = await loadProfile(join(library.home, "reader.toml"));
-  await assert.rejects(openReader({ ...profile, config: { ...profile.config, library: "ab".repeat(32) } }), {
-    kind: "input",
-  });
+  await assert.rejects(
+    openReader({ ...profile, state: null, config: { ...profile.config, library: "ab".repeat(32) } }),
+    {
+      kind: "input",
+    },
+  );
 });
 
 test("a long retrieval keeps to a low rate instead of failing", async () => {
@@ -157,7 +160,7 @@ test("a long retrieval keeps to a low rate instead of failing", async () => {
   let allowedAt = 0;
   relays[0].conduct = {
     Retrieve: (it) => {
-      if (it.arrived < allowedAt) return it.refuse({ kind: "throttled" });
+      if (it.arrived < allowedAt) return it.refuse("Throttled");
       allowedAt = it.arrived + 350;
       return it.pass();
     },
@@ -181,7 +184,7 @@ test("a device that is far behind catches up, to the listing that a newcomer rea
   }
   assertFound(await reader.get(nameOf(299)), bytes);
   const fresh = Listing.empty.updated(await (await library.reader()).reader.updateListing());
-  assert.ok(fresh.table.size > first.table.size + 60, "no checkpoint has the new names");
+  assert.ok(fresh.size > first.size + 60);
   assert.deepEqual([...first.updated(await reader.updateListing())], [...followed]);
   assert.deepEqual([...fresh], [...followed]);
   assert.deepEqual(
@@ -194,5 +197,6 @@ test("every call names the version of its messages, so that a later front does n
   const { reader, relays } = await library.reader();
   await reader.refresh();
   const calls = relays.flatMap(({ seen }) => seen).filter(({ body }) => body.length > 0);
-  assert.deepEqual([...new Set(calls.map(({ incoming }) => incoming.url))], ["/v1/call?wire=5"]);
+  const { newest } = JSON.parse(String(await library.command("status", "--json"))).nodes[0].wire;
+  assert.deepEqual([...new Set(calls.map(({ incoming }) => incoming.url))], [`/v1/call?wire=${newest}`]);
 });

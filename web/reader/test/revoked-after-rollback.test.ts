@@ -5,14 +5,10 @@ import { execFileSync } from "node:child_process";
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { FolderStore } from "../src/node/folder.ts";
 import { loadProfile } from "../src/node/index.ts";
-import { equal, fromBase64, fromHex, hex } from "../src/protocol/bytes.ts";
-import { Head, Signed } from "../src/protocol/messages.ts";
-import { decode } from "../src/protocol/postcard.ts";
-import { openRoster } from "../src/protocol/roster.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
+import { rosterIn } from "./support/wire.ts";
 
 test("a device keeps a lost head that a revocation has not made void", async (t) => {
   const library = await Library.start(["--relays", "1", "--librarians", "2"]);
@@ -22,7 +18,8 @@ test("a device keeps a lost head that a revocation has not made void", async (t)
   await library.pause();
   cpSync(library.home, backup, { recursive: true });
   assert.ok(await library.resume());
-  await (await device()).put("lost", noise(10));
+  const writer = await library.reader("writer", { state });
+  await writer.reader.put("lost", noise(10));
   await library.closeReaders();
   await library.pause();
   rmSync(library.home, { recursive: true });
@@ -30,15 +27,14 @@ test("a device keeps a lost head that a revocation has not made void", async (t)
   assert.ok(await library.resume());
 
   const { config } = await loadProfile(join(library.home, "reader.toml"));
-  const { librarians } = await openRoster(fromHex(config.library), decode(Signed, fromBase64(config.roster)));
-  const { signer } = decode(Head, (await new FolderStore(join(state, `web-${config.library}`)).held("head"))!);
+  const { librarians } = rosterIn(config);
   // The tenant's folder is put together from the files of `up`.
   cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
   for (const file of ["roster", "published/roster-1"]) {
     cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
   }
-  const other = librarians.find(({ key }) => !equal(key, signer))!;
-  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(other.key)]);
+  const other = librarians[writer.librarians.findLastIndex((one) => one.count("Write") === 0)];
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", other.key]);
 
   // The commit under a new roster may or may not have taken the lost snapshot's number by now.
   const kind = /verification|unavailable|deadline|overload/;
@@ -60,12 +56,12 @@ test("a reader that is open does not go back behind what another on its store ha
   await idle.get("ruling");
 
   const { config } = await loadProfile(join(library.home, "reader.toml"));
-  const { librarians } = await openRoster(fromHex(config.library), decode(Signed, fromBase64(config.roster)));
+  const { librarians } = rosterIn(config);
   cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
   for (const file of ["roster", "published/roster-1"]) {
     cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
   }
-  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(librarians[1].key)]);
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", librarians[1].key]);
   await library.put("ruling", noise(10));
   const { snapshot } = await (await device()).get("ruling");
 

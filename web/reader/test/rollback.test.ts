@@ -8,7 +8,6 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { loadConfig, openReader, type Reader, Session } from "../src/node/index.ts";
-import { Pin } from "../src/protocol/messages.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
@@ -52,10 +51,10 @@ test("a refresh is not refused if the device sees a later snapshot while its pin
   let written = 0;
   relays[0].conduct.Pin = async (exchange) => {
     delete relays[0].conduct.Pin;
-    const round = await exchange.honest(Pin);
+    const round = await exchange.honest();
     exchange.hold();
     written = (await reader.put("later", noise(10))).snapshot;
-    exchange.reply(Pin, round);
+    exchange.reply(round);
   };
   assert.equal(await reader.refresh(), written);
 });
@@ -185,7 +184,12 @@ async function pageUnderOpen(t: TestContext) {
   const [said] = await Promise.race([once(room.stdout, "data"), exited]);
   const config = await loadConfig(new URL("config.json", String(said).split("\n")[0]));
   const load = async () => {
-    const page = await openReader({ config, session: (await Session.resume(config))!, deadlineMs: 60_000 });
+    const page = await openReader({
+      config,
+      session: (await Session.resume(config))!,
+      state: null,
+      deadlineMs: 60_000,
+    });
     t.after(() => page.close());
     return page;
   };
@@ -215,7 +219,7 @@ test("nor does it, or one that is loaded later, take a longer history that leave
   // The device's newest head is now one of that history.
   await assert.rejects(library.command("get", "ruling"), /two (different )?snapshots/);
   room.kill("SIGCONT");
-  for (const reader of [page, await load()]) await assert.rejects(readOnceConnected(reader), /two snapshots/);
+  for (const reader of [page, await load()]) await assert.rejects(readOnceConnected(reader), /two different snapshots/);
 });
 
 /** The command has to find that its connections are gone. */

@@ -103,7 +103,7 @@ test("someone without a role keeps no refresh token", async () => {
 test("a librarian is not shown a mere reader's token, even when no relay will pin", async () => {
   provider.tokenSeconds = 600;
   const { reader, relays, librarians } = await signIn("ada");
-  for (const relay of relays) relay.conduct = { Pin: (it) => it.refuse({ kind: "busy" }) };
+  for (const relay of relays) relay.conduct = { Pin: (it) => it.refuse("Busy") };
   await assert.rejects(reader.get("x"), { name: "ReaderError" });
   assert.deepEqual(
     librarians.flatMap(({ seen }) => seen.map(({ kind }) => kind)),

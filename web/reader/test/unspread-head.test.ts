@@ -6,7 +6,6 @@ import { once } from "node:events";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Pin } from "../src/protocol/messages.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
@@ -63,13 +62,13 @@ test("where writes do not settle, a refresh pins again if one server alone has s
   const before = await reader.refresh();
   // The servers sign one nonce before a write and after it.
   relays[0].conduct.Pin = async (exchange) => {
-    relays[0].conduct.Pin = (again) => again.refuse({ kind: "busy" });
+    relays[0].conduct.Pin = (again) => again.refuse("Busy");
     exchange.hold();
-    const old = await exchange.honest(Pin);
+    const old = await exchange.honest();
     await library.put("new", noise(10));
-    const ahead = (await exchange.honest(Pin)).attestations.find(({ head }) => head.id.number > before)!;
-    const behind = old.attestations.filter(({ share }) => share !== ahead.share);
-    exchange.reply(Pin, { ...old, attestations: [ahead, ...behind] });
+    const ahead = (await exchange.honest()).pinned.attestations.find(([, { head }]: any) => head.id.number > before);
+    const behind = old.pinned.attestations.filter(([share]: [number]) => share !== ahead[0]);
+    exchange.reply({ ...old, pinned: { ...old.pinned, attestations: [ahead, ...behind] } });
   };
   const pins = relays[0].count("Pin");
   assert.ok((await reader.refresh()) > before, "and it goes on if that pin fails");

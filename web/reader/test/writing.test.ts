@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
-import { GetProof, Settle, Write } from "../src/protocol/messages.ts";
 import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import type { Exchange } from "./support/tap.ts";
@@ -15,7 +14,7 @@ after(() => library.stop());
 test("a receipt for a write that the servers do not hold is not believed, and the next librarian stores it", async () => {
   const { reader, librarians } = await library.reader("writer");
   const { snapshot } = await reader.put("other", bytes);
-  librarians[0].conduct = { Write: (it) => it.reply(Write, { snapshot, existed: false }) };
+  librarians[0].conduct = { Write: (it) => it.reply({ snapshot, existed: false }) };
   assert.ok((await reader.put("ruling", bytes)).snapshot > snapshot);
   assertFound(await reader.get("ruling"), bytes);
 });
@@ -23,7 +22,7 @@ test("a receipt for a write that the servers do not hold is not believed, and th
 test("a librarian's word that a write has settled is not believed", async () => {
   const { reader, librarians } = await library.reader("writer");
   const { snapshot } = await reader.put("unsettled", bytes, { provisional: true });
-  for (const librarian of librarians) librarian.conduct = { Settle: (it) => it.reply(Settle, {}) };
+  for (const librarian of librarians) librarian.conduct = { Settle: (it) => it.reply(new Uint8Array()) };
   await assert.rejects(reader.settle(snapshot), { kind: "unknown-outcome" });
 });
 
@@ -38,40 +37,39 @@ test("writes are settled although each librarian is away when it is first asked"
 
 test("writes are settled although the writer is over its rate, or the librarians busy, when it first asks", async () => {
   const { reader, librarians } = await library.reader("writer");
-  for (const kind of ["throttled", "busy"] as const) {
+  for (const kind of ["Throttled", "Busy"]) {
     const { snapshot } = await reader.put("in a hurry", bytes, { provisional: true });
     for (const librarian of librarians) {
-      librarian.conduct.Settle = (it) => (delete librarian.conduct.Settle, it.refuse({ kind }));
+      librarian.conduct.Settle = (it) => (delete librarian.conduct.Settle, it.refuse(kind));
     }
     await reader.settle(snapshot);
   }
 });
 
-test("a call to settle that has waited for another does not go round for as long again", async () => {
+test("a call to settle does not wait for another to give up, and then go round for as long again", async () => {
   const { reader, librarians } = await library.reader("writer");
   const asked: number[] = [];
   let beginTheSecond: (() => void) | undefined;
   const second = new Promise<void>((resolve) => (beginTheSecond = resolve)).then(() => reader.settle(2));
   for (const librarian of librarians) {
-    librarian.conduct.Settle = (it) => (asked.push(it.request[0]), beginTheSecond!(), it.response.destroy());
+    librarian.conduct.Settle = (it) => (asked.push(it.request[1]), beginTheSecond!(), it.response.destroy());
   }
   const outcomes = await Promise.allSettled([reader.settle(1), second]);
   assert.ok(outcomes.every(({ status }) => status === "rejected"));
-  const [first, later] = [1, 2].map((snapshot) => asked.filter((it) => it === snapshot).length / librarians.length);
-  assert.ok(later <= Math.max(2, first / 2), `${first} rounds, and then ${later}`);
+  assert.ok(asked.indexOf(2) < asked.lastIndexOf(1) / 2, "the second began only once the first was nearly over");
 });
 
 test("a proof is followed over several pages of manifests", async () => {
   const { reader, librarians } = await library.reader("writer");
   const cutShort = async (it: Exchange) => {
-    const proof = await it.honest(GetProof);
-    it.reply(GetProof, { ...proof, manifests: proof.manifests.slice(0, 1) });
+    const proof = await it.honest();
+    it.reply({ ...proof, manifests: proof.manifests.slice(0, 1) });
   };
   const overtake = async (it: Exchange) => {
     it.hold();
-    const receipt = await it.honest(Write);
+    const receipt = await it.honest();
     await library.put("later", bytes);
-    it.reply(Write, receipt);
+    it.reply(receipt);
   };
   for (const librarian of librarians) librarian.conduct = { Write: overtake, GetProof: cutShort };
   await reader.put("earlier", bytes);

@@ -82,9 +82,6 @@ export class Library {
 
   constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
     this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
-    // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
-    if (!config.via)
-      this.#inTurn(async () => this.#note({ catalog: await (await this.#catalog).restore(config.library) }));
     this.connected = this.#connect(config, session, programs);
     // A catalog kept from last time can be searched while the library is out of reach.
     this.#inTurn(() => this.connected.then(() => this.#indexKept())).catch(() => {});
@@ -211,7 +208,7 @@ export class Library {
   refresh(): Promise<ReaderError | undefined> {
     return (this.#nextRefresh ??= this.#inTurn(async () => {
       this.#nextRefresh = undefined;
-      const update = await this.#attempt(this.#reader.updateListing({ held: this.overview.catalog?.checkpoint }));
+      const update = await this.#attempt(this.#reader.updateListing());
       const refreshProblem = update instanceof ReaderError ? update : undefined;
       if (!(update instanceof ReaderError)) await this.#index(update);
       this.#note({ refreshProblem, download: undefined });
@@ -257,8 +254,7 @@ export class Library {
 
   /** Sends nothing. */
   async #indexKept() {
-    const held = this.overview.catalog?.checkpoint;
-    await this.#index(await this.#reader.updateListing({ stored: true, held }).catch(() => undefined));
+    await this.#index(await this.#reader.updateListing({ stored: true }).catch(() => undefined));
   }
 
   async #index(update: ListingUpdate | undefined) {
@@ -289,11 +285,11 @@ export class Library {
 }
 
 /** Starts the reader's workers anew for as long as they neither answer nor fail. They have sent nothing by then. */
-async function openReader(options: Options, { network, zstd }: Programs): Promise<Reader> {
+async function openReader(options: Options, { network }: Programs): Promise<Reader> {
   for (let patience = LOCAL_PATIENCE_MS; ; patience *= 2) {
     const workers: Worker[] = [];
     const worker = () => (workers.push(startWorker(network)), workers.at(-1)!);
-    const reader = await Promise.race([Reader.open({ ...options, worker, zstd }), sleep(patience)]);
+    const reader = await Promise.race([Reader.open({ ...options, worker }), sleep(patience)]);
     if (!reader || patience > LOCAL_PATIENCE_MS)
       showDelay(reader ? undefined : "The browser has not started the page’s workers, or not opened its storage.");
     if (reader) return reader;

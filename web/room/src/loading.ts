@@ -3,10 +3,11 @@
  * gateway's error page nor a file of another version is taken for it. Nothing here depends on a document.
  */
 
+import { loadModule } from "@lanternfold/reader";
 import { byId, setText, sleep } from "./dom.ts";
 import { addressOf } from "./workers.ts";
 
-type Name = "network.js" | "search.js" | "viewer.bin" | "zstd.wasm";
+type Name = "network.js" | "search.js" | "viewer.bin" | "reader.wasm";
 /** build.js fills them in. */
 declare const HASHES: Record<Name, string>;
 
@@ -19,13 +20,13 @@ const SILENCE_MS = 15_000;
 export interface Programs {
   network: string;
   search: string;
-  zstd: ArrayBuffer;
 }
 
 export async function loadPrograms(): Promise<Programs> {
-  const names = ["network.js", "search.js", "zstd.wasm"] as const;
-  const [network, search, zstd] = await Promise.all(names.map((name) => tryAFewTimes(() => fetchFile(name))));
-  return { network: addressOf(network), search: addressOf(search), zstd };
+  const fetched = (name: Name) => tryAFewTimes(() => fetchFile(name));
+  const files = [fetched("network.js"), fetched("search.js"), loadModule(fetched("reader.wasm"))] as const;
+  const [network, search] = await Promise.all(files);
+  return { network: addressOf(network), search: addressOf(search) };
 }
 
 /** It never gives up, since the person may have signed in by now, and a reload would sign them out. */

@@ -41,7 +41,8 @@ function giveUp(problem: Error) {
 }
 
 async function start() {
-  const [[config, session], programs] = await Promise.all([signIn(), loadPrograms()]);
+  // A credential is read by the module, which must be the one that is checked against its hash.
+  const [programs, [config, session]] = await Promise.all([loadPrograms(), signIn()]);
   await enter(config, session, programs);
 }
 

@@ -9,6 +9,7 @@ const STATES: Record<NodeStatus["state"], [Tone, string]> = {
   starting: ["warn", "Starting"],
   "catching-up": ["warn", "Catching up"],
   blocked: ["bad", "Needs help"],
+  "no-pages": ["warn", "Up, but not for pages"],
   lying: ["bad", "Answers wrongly"],
   down: ["bad", "Down"],
 };

@@ -1,12 +1,15 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { reporterOf } from "@lanternfold/reader";
+import { loadModule, reporterOf } from "@lanternfold/reader";
 import shared from "../../../crates/text/cases.json" with { type: "json" };
 import { citationOf, fileName } from "../src/names.ts";
 import { whoseWords } from "../src/running-head.ts";
 import { isSameCase } from "../src/same-case.ts";
 import { findCitations } from "../src/viewer/citations.ts";
 import { reflow } from "../src/viewer/reflow.ts";
+
+await loadModule(readFileSync("../reader/wasm/lanternfold_wasm_bg.wasm"));
 
 const shown = (pages: string[]) => reflow(pages).map((page) => page.map(({ kind, text }) => `${kind}: ${text}`));
 

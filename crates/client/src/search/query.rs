@@ -76,7 +76,9 @@ pub struct Hit {
 }
 
 impl Hit {
-    pub(super) fn new(listing: &Listing, name: &str, near: Option<Near>, unconfirmed: bool) -> Self {
+    /// # Panics
+    /// If the listing has no such document.
+    pub fn new(listing: &Listing, name: &str, near: Option<Near>, unconfirmed: bool) -> Self {
         let listed = listing.get(name).expect("an index holds only what its listing does");
         let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
         let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);

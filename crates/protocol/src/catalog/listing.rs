@@ -100,13 +100,15 @@ impl Listing {
 
     /// This listing after what [`Self::update_from`] gave. It fails if that leads from another.
     pub fn updated(&self, update: &[u8]) -> Result<Self, Malformed> {
-        let (id, from, base, changes): (_, Option<SnapshotId>, _, Vec<_>) = decode(update)?;
+        let (id, from, base, changes): (_, Option<SnapshotId>, _, Vec<(String, _)>) = decode(update)?;
         let mut listing = match base {
             Some(base) => Self { id, base, changes: BTreeMap::new() },
             None if from == Some(self.id) => Self { id, ..self.clone() },
             None => return Err(Malformed),
         };
-        listing.changes.extend(changes);
+        for (name, change) in changes {
+            listing.changes.insert(Name::stored(&name).map_err(|_| Malformed)?, change);
+        }
         Ok(listing)
     }
 

@@ -70,6 +70,9 @@ pub fn decode_sharing<T: DeserializeOwned>(message: &Bytes) -> Result<T, Malform
 /// Serde for bytes that are the bulk of their message. They keep all of the message in memory for as long as they
 /// live, so this is not for anything that is cached.
 pub fn shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    if from.is_human_readable() {
+        return Bytes::deserialize(from);
+    }
     let field = <&[u8]>::deserialize(from)?;
     MESSAGE.with_borrow(|message| match message.as_ptr_range().contains(&field.as_ptr()) {
         true => Ok(message.slice_ref(field)),

@@ -1,14 +1,8 @@
 /** Tells `lanternfold open` from whoever listens at its address once it has stopped (docs/web-api.md). */
 
-import { type Bytes, fromHex, hex, randomBytes } from "../protocol/bytes.ts";
+import { type Bytes, fromHex, hex, randomBytes } from "../bytes.ts";
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
-
-/** How the calls to a room differ from those to a front. */
-export interface Forwarder {
-  send?: Fetch;
-  seal?: Seal;
-}
 
 /** A `fetch` that fails, as if nobody listened, unless the response comes from someone who knows `secret`. */
 export function fetchFromHolderOf(secret: string): Fetch {
@@ -22,16 +16,6 @@ export function fetchFromHolderOf(secret: string): Fetch {
     if (response.headers.get("lanternfold-proof") === hex(new Uint8Array(proof))) return response;
     void response.body?.cancel().catch(() => {});
     throw new TypeError("someone else listens at the room's address");
-  };
-}
-
-/** A `fetch` that hands over what each response says that the device has seen, before the reply is read. */
-export function heeding(send: Fetch, onSeen: (seen: Bytes) => void): Fetch {
-  return async (url, init) => {
-    const response = await send(url, init);
-    const seen = response.headers.get("lanternfold-seen");
-    if (seen) onSeen(fromHex(seen));
-    return response;
   };
 }
 

@@ -6,21 +6,26 @@
  * is chosen beforehand. Waiting for the drawing to end would tell the relay exactly how long it took.
  */
 
-import { now, roughly, sleep } from "./waiting.ts";
+import { now, roughly, sleepOrWake } from "./waiting.ts";
 
 export class Quiet {
   readonly #ms: number;
+  readonly #onChange: () => void;
   readonly #otherTabs?: BroadcastChannel;
   /** Until when this tab may be drawing, and until when another may. */
   #own = -Infinity;
   #others = -Infinity;
+  readonly #waiting = new Set<() => void>();
 
   /** `ms` is how long a document is given to be drawn. With 0, nothing is ever held back. */
-  constructor(ms: number) {
-    this.#ms = ms;
+  constructor(ms: number, onChange: () => void) {
+    [this.#ms, this.#onChange] = [ms, onChange];
     if (ms === 0) return;
     this.#otherTabs = new BroadcastChannel("lanternfold drawing");
-    this.#otherTabs.onmessage = () => (this.#others = Math.max(this.#others, now() + roughly(ms)));
+    this.#otherTabs.onmessage = () => {
+      this.#others = Math.max(this.#others, now() + roughly(ms));
+      onChange();
+    };
   }
 
   /** When the latest quiet ends, or ended. */
@@ -38,6 +43,7 @@ export class Quiet {
       if (!willBeDrawn()) return;
       this.#otherTabs?.postMessage(null);
       this.#own = now() + roughly(this.#ms);
+      this.#onChange();
     };
     begin();
     const renewing = setInterval(begin, this.#ms / 4);
@@ -52,10 +58,12 @@ export class Quiet {
   /** The person has asked for another document in this tab, which ends the drawing of the last. */
   end() {
     this.#own = Math.min(this.#own, now());
+    this.#onChange();
+    for (const wake of this.#waiting) wake();
   }
 
   /** Waits until sending is allowed. */
   async pass() {
-    while (this.until > now()) await sleep(this.until - now());
+    while (this.until > now()) await sleepOrWake(this.until - now(), this.#waiting);
   }
 }

@@ -3,17 +3,14 @@
  * caller, so nothing that the caller's thread does with a document can delay or stop it.
  */
 
-import { type ErrorKind, ReaderError } from "../error.ts";
+import { type Problem, problemOf } from "../error.ts";
 import type { LibraryStatus } from "../types.ts";
-import { roughly, sleep } from "./waiting.ts";
+import { now, roughly, sleep, sleepOrWake } from "./waiting.ts";
 
 /** Until there is a listing nothing can be searched, so the first one is tried for more often. */
 const FIRST_LISTING_RETRY_MS = 5000;
 /** So that a page does not go on reporting an outage long after its end. */
 const OUTAGE_RETRY_MS = 30_000;
-
-/** A `ReaderError`, as it can be posted to another thread. */
-export type Problem = { kind: ErrorKind; message: string };
 
 /** What was found. After a listing with no problem, `updateListing({ stored: true })` has the changes. */
 export type Check = { of: "listing"; problem?: Problem } | { of: "status"; status?: LibraryStatus; problem?: Problem };
@@ -30,6 +27,8 @@ export class Upkeep {
   readonly #tell: (check: Check) => void;
   #isHeld = false;
   #round?: Promise<unknown>;
+  #nextRound = Infinity;
+  readonly #sleeping = new Set<() => void>();
 
   constructor(chores: Chores, tell: (check: Check) => void) {
     this.#chores = chores;
@@ -41,8 +40,14 @@ export class Upkeep {
       while (this.#isHeld) await sleep(roughly(Math.min(OUTAGE_RETRY_MS, everyMs)));
       let wait = (await (this.#round = this.#checkAll())) ? everyMs : OUTAGE_RETRY_MS;
       if (!(await this.#chores.hasListing())) wait = FIRST_LISTING_RETRY_MS;
-      await sleep(roughly(Math.min(wait, everyMs)));
+      this.#nextRound = now() + roughly(Math.min(wait, everyMs));
+      while (now() < this.#nextRound) await sleepOrWake(this.#nextRound - now(), this.#sleeping);
     }
+  }
+
+  noteOutage() {
+    this.#nextRound = Math.min(this.#nextRound, now() + roughly(OUTAGE_RETRY_MS));
+    for (const wake of this.#sleeping) wake();
   }
 
   /** While it is held the clock starts nothing. Resolves once what it had started is over. */
@@ -79,9 +84,4 @@ export class Upkeep {
       return false;
     }
   }
-}
-
-function problemOf(error: unknown): Problem {
-  const { kind, message } = error instanceof ReaderError ? error : new ReaderError("unavailable", String(error));
-  return { kind, message };
 }

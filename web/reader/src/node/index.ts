@@ -1,14 +1,21 @@
 /** The reader for Node. It is the page's, with worker threads for its halves and a folder for its state. */
 
+import { readFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
+import { homedir } from "node:os";
+import { join } from "node:path";
 import { Worker } from "node:worker_threads";
 import { type Config, type Options, Reader, ReaderError, Session, type Thread } from "../index.ts";
+import { useModule } from "../module.ts";
 
 export * from "../index.ts";
 
-/** As `Reader.open`. Without `state`, the newest head and the catalog last only as long as the reader. */
-export function openReader(options: Options): Promise<Reader> {
-  return Reader.open({ worker: startThread, ...options, state: options.state ?? null });
+useModule(new WebAssembly.Module(readFileSync(new URL("./reader.wasm", import.meta.url))));
+
+/** As `Reader.open`. Unless `state` says otherwise, it remembers in the folder that the command uses too. */
+export function openReader({ state, ...options }: Options): Promise<Reader> {
+  const usual = () => join(process.env.XDG_DATA_HOME || join(homedir(), ".local/share"), "lanternfold");
+  return Reader.open({ worker: startThread, ...options, state: state === undefined ? usual() : state });
 }
 
 /** Reads a profile that the tenant issued, such as `reader.toml`. */

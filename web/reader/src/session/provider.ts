@@ -1,11 +1,8 @@
 /** Signing in through the tenant's OpenID Connect provider: the authorization code flow with PKCE, and renewal. */
 
 import * as oauth from "oauth4webapi";
-import { ReaderError } from "../error.ts";
-import { base64url, type Bytes, concat, fromBase64, fromHex, fromUtf8, sha256, utf8 } from "../protocol/bytes.ts";
-import { Voucher } from "../protocol/messages.ts";
-import { encode } from "../protocol/postcard.ts";
-import { printable } from "../protocol/refusal.ts";
+import { printable, ReaderError } from "../error.ts";
+import { base64url, type Bytes, concat, fromBase64, fromHex, fromUtf8, sha256, utf8 } from "../bytes.ts";
 import type { Config, SignInSettings } from "../types.ts";
 import { fetchWhole } from "./fetch-whole.ts";
 import type { Identity } from "./identity.ts";
@@ -136,7 +133,7 @@ export function identityOf(config: Config, { secretKey, publicKey, idToken, rene
     throw new ReaderError("not-authorised", `you are signed in, but ${whyNoRole(claims, rolesClaim, values)}`);
   }
   const person = [claims.name, claims.preferred_username, claims.email].find((it) => typeof it === "string");
-  const voucher = encode(Voucher, { kind: "provider", idToken, renewal });
+  const voucher = { idToken, renewal };
   return { secretKey, publicKey, voucher, role: has(writers) ? "writer" : "reader", person };
 }
 

@@ -5,7 +5,7 @@
  */
 
 import { ReaderError } from "../error.ts";
-import { fromBase64, fromHex } from "../protocol/bytes.ts";
+import { fromBase64, fromHex } from "../bytes.ts";
 import type { Config, Role } from "../types.ts";
 import { type Identity, identityOfCredential } from "./identity.ts";
 import { beginSignIn, finishSignIn, identityOf, lifetimeMs, revoke, type SignedIn } from "./provider.ts";

@@ -3,27 +3,24 @@
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { NetworkHalf } from "../../src/network/half.ts";
-import { MemoryStore } from "../../src/network/store.ts";
 import { loadProfile } from "../../src/node/index.ts";
-import { loadZstd } from "../../src/protocol/zstd.ts";
-import { SecretHalf } from "../../src/secret/half.ts";
+import { SecretHalf } from "../../src/secret.ts";
 import type { Library } from "./library.ts";
 
 export const QUIET_MS = 400;
 
 /** `sentAt` gathers the moment of each request. */
-export async function openHalves(library: Library, mock: TestContext["mock"], deadlineMs = 4400) {
+export async function openHalves(library: Library, mock: TestContext["mock"]) {
   // A real channel would keep this process running.
   Object.assign(globalThis, {
     BroadcastChannel: class {
       postMessage() {}
     },
   });
-  await loadZstd();
   const { config, session } = await loadProfile(join(library.home, "reader.toml"));
-  const setup = { config, identity: session.identity, home: 0, deadlineMs, quietMs: QUIET_MS };
+  const setup = { config, identity: session.identity, home: 0, quietMs: QUIET_MS };
   const secret = new SecretHalf();
-  const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
+  const half = new NetworkHalf(setup, undefined, secret, () => {});
 
   const [send, sentAt] = [fetch, [] as number[]];
   mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {

@@ -100,6 +100,7 @@ export class Library {
     const reader: Reader = await openReader({
       ...profile,
       home: 0,
+      state: null,
       worker: () => detouredWorker(detours),
       ...options,
     });

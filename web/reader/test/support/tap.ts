@@ -4,35 +4,43 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
-import { type Bytes, concat, readU32, u32 } from "../../src/protocol/bytes.ts";
-import * as messages from "../../src/protocol/messages.ts";
-import { decode, encode, type Of } from "../../src/protocol/postcard.ts";
+import { type Bytes, concat, u32 } from "../../src/bytes.ts";
+import { decode, encode } from "./wire.ts";
 
-const KINDS = new Map(
-  Object.entries(messages).flatMap(([name, it]) => (it && Object(it).tag >= 0 ? [[Object(it).tag, name]] : [])),
-);
+/** A request begins with the number of its kind. */
+const KINDS = new Map<number, string>();
+
+function kindOf(request: Bytes): string {
+  if (!KINDS.has(request[0])) KINDS.set(request[0], Object.keys(decode("Request", request))[0]);
+  return KINDS.get(request[0])!;
+}
 
 /** One request, and the ways to answer it. */
 export class Exchange {
   /** The name of a call, such as `Pin`, or `blob` or `alive`. */
   readonly kind: string;
-  /** The encoded request, without its tag. */
+  /** The encoded request. */
   readonly request: Bytes;
   readonly arrived = performance.now();
   readonly incoming: IncomingMessage;
   readonly response: ServerResponse;
   readonly body: Bytes;
   readonly #front: string;
+  #asked?: unknown;
   #beats?: NodeJS.Timeout;
 
   constructor(front: string, incoming: IncomingMessage, body: Bytes, response: ServerResponse) {
-    const call = body.subarray(8 + readU32(body, 0));
-    this.kind = body.length > 0 ? KINDS.get(call[0])! : incoming.url!.split("/")[2];
-    this.request = call.subarray(1);
+    this.request = body.subarray(body.length && 8 + new DataView(body.buffer).getUint32(0, true));
+    this.kind = body.length > 0 ? kindOf(this.request) : incoming.url!.split("/")[2];
     this.#front = front;
     this.incoming = incoming;
     this.body = body;
     this.response = response;
+  }
+
+  /** The request's fields. */
+  get asked(): any {
+    return (this.#asked ??= decode("Request", this.request)[this.kind]);
   }
 
   /** As the front would, byte for byte and beat for beat. */
@@ -48,17 +56,25 @@ export class Exchange {
   }
 
   /** The front's own reply, which is not passed on. */
-  async honest<Reply>(call: messages.Call<never, Reply> | messages.Call<any, Reply>): Promise<Reply> {
+  async honest(): Promise<any> {
+    return decode(this.kind, await this.honestBytes());
+  }
+
+  async honestBytes(): Promise<Bytes> {
     const bytes = new Uint8Array(await (await this.ask()).arrayBuffer());
-    return decode(call.reply, bytes.subarray(bytes.indexOf(1) + 5));
+    const outcome = bytes.subarray(bytes.findIndex(Boolean));
+    if (outcome[0] !== 1) throw new Error("the front has refused");
+    return outcome.subarray(5);
   }
 
-  reply<Reply>(call: messages.Call<any, Reply>, reply: Reply) {
-    this.#end(200, 1, encode(call.reply, reply));
+  /** With these fields, or these very bytes. */
+  reply(reply: unknown) {
+    this.#end(200, 1, reply instanceof Uint8Array ? reply : encode(this.kind, reply));
   }
 
-  refuse(refusal: Of<typeof messages.Refusal>, status = 200) {
-    this.#end(status, 2, encode(messages.Refusal, refusal));
+  /** Such as `"Busy"`, or `{ Denied: "why" }`. */
+  refuse(refusal: string | object, status = 200) {
+    this.#end(status, 2, encode("Refusal", refusal));
   }
 
   /** Shows signs of life until there is a reply, or for ever. */
@@ -67,7 +83,7 @@ export class Exchange {
     this.response.on("close", () => clearInterval(this.#beats));
   }
 
-  #end(status: number, kind: number, bytes: Bytes) {
+  #end(status: number, kind: number, bytes: Uint8Array) {
     clearInterval(this.#beats);
     if (!this.response.headersSent) this.response.writeHead(status);
     this.response.end(concat([Uint8Array.of(kind), u32(bytes.length), bytes]));
@@ -118,13 +134,14 @@ export class Tap {
 
 /** A relay's conduct: one bit of its fold is wrong, this far from the end. */
 export const spoiling = (fromEnd: number) => async (exchange: Exchange) => {
-  const folds = await exchange.honest(messages.Retrieve);
-  folds[0].masked[folds[0].masked.length - 1 - fromEnd] ^= 1;
-  exchange.reply(messages.Retrieve, folds);
+  // The last fold's bytes end the reply.
+  const reply = await exchange.honestBytes();
+  reply[reply.length - 1 - fromEnd] ^= 1;
+  exchange.reply(reply);
 };
 
 /** A relay's conduct: its pins lack the keys of these shares. */
 export const withholding = (shares: number[]) => async (exchange: Exchange) => {
-  const round = await exchange.honest(messages.Pin);
-  exchange.reply(messages.Pin, { ...round, keys: round.keys.filter(({ share }) => !shares.includes(share)) });
+  const round = await exchange.honest();
+  exchange.reply({ ...round, keys: round.keys.filter(([share]: [number]) => !shares.includes(share)) });
 };

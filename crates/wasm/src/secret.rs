@@ -1,0 +1,106 @@
+//! The secret half. It is given no way to send anything.
+
+use js_sys::{Array, Uint8Array};
+use lanternfold_client::apart::{self, Opened};
+use lanternfold_client::{BlockNumber, Class, Generation, Limits, MAX_PARTS, TextIndex};
+use lanternfold_protocol::catalog::{Packed, unpack};
+use serde::Deserialize;
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+
+use crate::values::{Outcome, Problem, from_js, name_of, to_js, with_field};
+
+#[wasm_bindgen]
+pub struct SecretHalf(apart::SecretHalf);
+
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct Retrieval(apart::Retrieval);
+
+#[wasm_bindgen]
+pub struct Wish(apart::Wish);
+
+#[derive(Deserialize)]
+struct Blocks {
+    switched: u64,
+    generations: Vec<Generation>,
+    numbers: Vec<(usize, u32)>,
+}
+
+#[wasm_bindgen]
+impl SecretHalf {
+    /// Code is compiled when it is first run, and again once it has run for a while. So this expands a few documents, or
+    /// the first one that is compressed would take longer than others.
+    #[wasm_bindgen(constructor)]
+    pub fn start() -> Self {
+        let limits = Limits { slot_bytes: 1 << 16, parts: MAX_PARTS };
+        let sample = Vec::from_iter((0..1 << 16).map(|at: u64| ((at * at) >> 5) % 61).map(|byte| byte as u8));
+        let slots = Vec::from_iter(Packed::new(limits, sample.into()).expect("it fits a slot").slots());
+        (0..8).for_each(|_| drop(std::hint::black_box(unpack(limits.slot_bytes, &slots))));
+        Self(apart::SecretHalf::default())
+    }
+
+    #[wasm_bindgen(js_name = takeOrder)]
+    pub fn take_order(&mut self, retrieval: &mut Retrieval, order: &[u8]) -> Outcome<()> {
+        self.0.take_order(&mut retrieval.0, order).map_err(Problem::input)
+    }
+}
+
+#[wasm_bindgen]
+impl Wish {
+    pub fn document(name: &str, slots: usize, or_text: bool) -> Outcome<Self> {
+        Ok(Self(apart::Wish::document(&name_of(name)?, Class::long(slots).unwrap_or_default(), or_text)))
+    }
+
+    pub fn blocks(blocks: JsValue) -> Outcome<Self> {
+        let Blocks { switched, generations, numbers } = from_js(&blocks)?;
+        let numbers = Vec::from_iter(numbers.into_iter().map(|(generation, block)| BlockNumber { generation, block }));
+        Ok(Self(apart::Wish::blocks(&TextIndex { switched, generations, ..TextIndex::default() }, &numbers)?))
+    }
+}
+
+#[wasm_bindgen]
+impl Retrieval {
+    #[wasm_bindgen(constructor)]
+    pub fn begin() -> Self {
+        Self::default()
+    }
+
+    pub fn rehearse(&self) {
+        self.0.rehearse();
+    }
+
+    pub fn aim(&mut self, wish: &Wish) -> Outcome<Vec<u8>> {
+        Ok(self.0.aim(&wish.0).map_err(Problem::input)?.into())
+    }
+
+    /// Returns the `keys` of the keystreams, end to end, and the `length` of each keystream.
+    #[wasm_bindgen(js_name = takeReplies)]
+    pub fn take_replies(&mut self, replies: &[u8]) -> Outcome<JsValue> {
+        let (keys, length) = self.0.take_replies(replies).map_err(Problem::input)?;
+        Ok(with_field(&json!({ "length": length }), "keys", Uint8Array::from(keys.as_flattened())))
+    }
+
+    pub fn unmask(&mut self, keystreams: Vec<Uint8Array>) {
+        self.0.unmask(|position, bytes| keystreams[position].copy_to(bytes));
+    }
+
+    /// A failure is a value here, so that nothing but the caller can learn of it.
+    pub fn open(&self, wish: &Wish) -> JsValue {
+        match self.0.open(&wish.0) {
+            Ok(Opened::Found { snapshot, bytes, is_text }) => {
+                let found = json!({ "outcome": "found", "snapshot": snapshot, "isText": is_text });
+                with_field(&found, "bytes", Uint8Array::from(&bytes[..]))
+            }
+            Ok(Opened::Missing { snapshot }) => to_js(&json!({ "outcome": "missing", "snapshot": snapshot })),
+            Ok(Opened::Long { snapshot, parts }) => {
+                to_js(&json!({ "outcome": "long", "snapshot": snapshot, "parts": parts }))
+            }
+            Ok(Opened::Blocks(blocks)) => {
+                let blocks = Array::from_iter(blocks.iter().map(|block| Uint8Array::from(&block[..])));
+                with_field(&json!({ "outcome": "blocks" }), "blocks", blocks)
+            }
+            Err(error) => to_js(&json!({ "outcome": "failed", "why": Problem::from(error).message })),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+/** Every document's name and details: what listing and searching need, and a retrieval does not. */
+
+import type { Bytes } from "./bytes.ts";
+import { inModule, useModule, wasm } from "./module.ts";
+import type { Listed } from "./types.ts";
+
+/** So many documents are taken out of WebAssembly at a time. */
+const AT_ONCE = 1000;
+
+/** What leads from one listing to the next. It is fit for `postMessage(update, update.transfer)`. */
+export interface ListingUpdate {
+  snapshot: number;
+  transfer: ArrayBuffer[];
+  /** @internal */
+  since: number;
+  /** @internal */
+  bytes: Bytes;
+  /** @internal For a worker that has no instance yet. */
+  module: WebAssembly.Module;
+}
+
+/** A listing as plain data, which a program may keep for its next start with the same version of this package. */
+export interface ListingData {
+  snapshot: number;
+  since: number;
+  bytes: Uint8Array;
+}
+
+/** The documents at one snapshot. It never changes, and shares most of its memory with the one that it was made from. */
+export class Listing implements Iterable<Listed> {
+  static readonly empty: Listing = new Listing(0, 0, () => new wasm.Listing());
+
+  readonly snapshot: number;
+  /** It rises when the tenant sets a part of the history aside, after which a number may be that of another snapshot. */
+  readonly since: number;
+  #held: wasm.Listing | (() => wasm.Listing);
+  #size?: number;
+
+  private constructor(snapshot: number, since: number, held: unknown) {
+    [this.snapshot, this.since, this.#held] = [snapshot, since, held as wasm.Listing];
+  }
+
+  /** A listing from its `data`. It is quicker than the first update, which must still be applied when it comes. */
+  static from({ snapshot, since, bytes }: ListingData): Listing {
+    return new Listing(snapshot, since, () => Listing.empty.held.updated(bytes));
+  }
+
+  /** @internal */
+  get held(): wasm.Listing {
+    return typeof this.#held === "function" ? (this.#held = inModule(this.#held)) : this.#held;
+  }
+
+  get data(): ListingData {
+    return { snapshot: this.snapshot, since: this.since, bytes: this.held.whole() };
+  }
+
+  /** How many documents there are. */
+  get size(): number {
+    return (this.#size ??= this === Listing.empty ? 0 : this.held.size());
+  }
+
+  updated({ snapshot, since, bytes, module }: ListingUpdate): Listing {
+    useModule(module);
+    const held = inModule(() => this.held.updated(bytes));
+    return new Listing(snapshot, since, held);
+  }
+
+  get(name: string): Listed | undefined {
+    return this === Listing.empty ? undefined : this.held.get(name);
+  }
+
+  /** The documents whose names are `first` or come after it, in the order of the names' UTF-8 bytes. */
+  *startingAt(first: string): Generator<Listed> {
+    for (let next = this === Listing.empty ? undefined : first; next !== undefined;) {
+      const page: Listed[] = this.held.page(next, AT_ONCE + 1);
+      next = page[AT_ONCE]?.name;
+      yield* page.slice(0, AT_ONCE);
+    }
+  }
+
+  [Symbol.iterator](): Generator<Listed> {
+    return this.startingAt("");
+  }
+}

@@ -1,0 +1,139 @@
+/** Searching a listing, by name or with the blocks that a search of the text has fetched. None of it sends anything. */
+
+import type { Bytes } from "./bytes.ts";
+import { Listing, type ListingUpdate } from "./listing.ts";
+import { inModule, wasm } from "./module.ts";
+import type { Details, Listed, Subject, TextResults } from "./types.ts";
+
+/** Nobody reads further. */
+const MOST_RESULTS = 1000;
+
+/** What came back for a search. It is plain data, fit for `postMessage`, and as secret as the words. */
+export interface TextDelivery {
+  subject: Subject;
+  /** The snapshot that switched readers to the index, or 0 if the library has none. Rank with a listing that is no older. */
+  switched: number;
+  /** @internal */
+  fetched?: { header: Bytes; blocks: Bytes[] };
+}
+
+/** A search and the page that is wanted, as for the local API of docs/search.md. */
+export interface SearchRequest {
+  q?: string;
+  court?: string;
+  year?: string;
+  after?: string;
+  limit?: number;
+}
+
+/** One page of results, likewise. */
+export interface SearchPage {
+  snapshot: number;
+  total: number;
+  found: number;
+  next: string | null;
+  documents: SearchHit[];
+}
+
+export interface SearchHit extends Details {
+  name: string;
+  near: "beginning" | "spelling" | "details" | "words" | null;
+  unconfirmed: boolean;
+  inferred?: boolean;
+  bytes: number;
+  slots: number;
+  text: string | null;
+}
+
+export interface SearchTextPage extends SearchPage {
+  indexed: number | null;
+  without_text: number;
+  unsearched: number;
+  left_out: string[];
+}
+
+/**
+ * Ranks on this thread, for a time that depends on the words. It can be called again with another filter or a newer
+ * listing, and sends nothing.
+ */
+export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
+  const { page, scores } = rank(delivery, listing, { limit: MOST_RESULTS }, filter);
+  const { total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
+  const documents = page.documents.map(({ name, inferred = false }, at) => ({
+    ...listing.get(name)!,
+    score: scores[at],
+    inferred,
+  }));
+  return { total, documents, ...(indexed !== null && { indexed }), withoutText, unsearched, leftOut };
+}
+
+function rank(
+  { fetched, subject }: TextDelivery,
+  { held }: Listing,
+  request: SearchRequest,
+  filter?: (listed: Listed) => boolean,
+): { page: SearchTextPage; scores: number[] } {
+  if (!fetched) return wasm.Search.withoutIndex(held);
+  const search = inModule(() => new wasm.Search(fetched.header, subject));
+  // What the filter throws cannot pass through WebAssembly.
+  const thrown: unknown[] = [];
+  const passes = (listed: Listed) => {
+    try {
+      return thrown.length === 0 && filter!(listed);
+    } catch (error) {
+      return void thrown.push(error);
+    }
+  };
+  const ranked = inModule(() => search.rank(fetched.blocks, held, request, filter && passes));
+  search.free();
+  if (thrown.length > 0) throw thrown[0];
+  return ranked;
+}
+
+/** One spelling for a reporter whose words are run together in lower case, or `undefined` if it is not a known one. */
+export const reporterOf = (joined: string): string | undefined => inModule(() => wasm.reporterOf(joined));
+
+/** The newest listing with an index of its names. Indexing 400,000 takes two seconds, so give it a worker of its own. */
+export class Finder {
+  #listing = Listing.empty;
+  #names?: wasm.Names;
+
+  get listing(): Listing {
+    return this.#listing;
+  }
+
+  /** How many documents can be found. The text of a long PDF does not count. */
+  get documents(): number {
+    return this.#names?.documents() ?? 0;
+  }
+
+  /** Each court once, in order. */
+  get courts(): string[] {
+    return this.#listing.held.courts();
+  }
+
+  /** Takes the next of a reader's updates. The listing that it had until then can no longer be used. */
+  update(update: ListingUpdate) {
+    const [listing, names] = [this.#listing, this.#names];
+    this.#listing = listing.updated(update);
+    this.#names = names?.updated(this.#listing.held) ?? new wasm.Names(this.#listing.held);
+    // A collector does not know how much memory hangs on these.
+    names?.free();
+    if (listing !== Listing.empty) listing.held.free();
+  }
+
+  /** The document of this name, as a search would give it. */
+  get(name: string): SearchHit | undefined {
+    return this.#names && this.#listing.held.hit(name);
+  }
+
+  /** By name, title, citation and docket number. */
+  search(request: SearchRequest): SearchPage {
+    return inModule(() => (this.#names ??= new wasm.Names(this.#listing.held)).search(request));
+  }
+
+  /** A page of what a search of the text has found. */
+  rank(delivery: TextDelivery, request: SearchRequest): SearchTextPage {
+    return rank(delivery, this.#listing, request).page;
+  }
+}
