@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
 
-FORMAT = b"\3"
+FORMAT = b"\4"
 NO_TEXT_INDEX = uint(0) + string(b"") + listed([])
 GENERATION = (2, 0xC0FFEE)
 WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")
@@ -103,6 +103,18 @@ def columns(rows):
     return cells
 
 
+def hash_of(manifest):
+    return sha256(b"\2" + manifest[1:33] + sha256(manifest))
+
+
+def root_of(manifests):
+    """Of the tree of RFC 9162 over their hashes."""
+    if len(manifests) < 2:
+        return sha256(b"\0" + hash_of(manifests[0])) if manifests else bytes(32)
+    left = 1 << (len(manifests) - 1).bit_length() - 1
+    return sha256(b"\1" + root_of(manifests[:left]) + root_of(manifests[left:]))
+
+
 class Library:
     """Begins at snapshot 0, with a checkpoint of it. Commits follow."""
 
@@ -131,7 +143,7 @@ class Library:
         self.changed.append(block_name(number))
 
     def id(self):
-        return uint(len(self.manifests)) + (sha256(self.manifests[-1]) if self.manifests else bytes(32))
+        return uint(len(self.manifests)) + (hash_of(self.manifests[-1]) if self.manifests else bytes(32))
 
     def header(self, *counts):
         return FORMAT + len(self.manifests).to_bytes(8, "little") + self.id()[-32:] + le32(*counts)
@@ -156,6 +168,7 @@ class Library:
         self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
         summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
         summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
+        summary += listed([]) + listed([])  # And no history.
         self.sections = [self.index(), self.listing(), summary, planes([row.slot for _, row in self.sorted_rows()])]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
         self.changed = []
@@ -182,6 +195,7 @@ class Library:
             self.stripes[at : at + 1] = [Stripe(self.scheme, at, self.rows, attempt)]
         self.manifests.append(
             FORMAT
+            + root_of(self.manifests)
             + uint(number)
             + self.id()[-32:]
             + attempt

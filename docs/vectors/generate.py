@@ -10,12 +10,12 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import roots
-from catalog import GENERATION, Library, block_name, climb, pack, part_name
+from catalog import GENERATION, Library, block_name, climb, hash_of, pack, part_name, root_of
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
 
 ROSTER_VERSION, KEYS_SINCE, UNTIL = 3, 2, 4_102_444_800
-GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE = map(uint, (3, 4, 6, 12, 13, 18))
+GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE, GET_ANCESTRY = map(uint, (3, 4, 6, 12, 13, 18, 33))
 DOCUMENTS, BLOCKS = uint(0), uint(1)
 LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
 ADDED, LONG = "rulings/In-re-Müller.txt", "records/transcript.pdf"
@@ -55,7 +55,7 @@ class World:
         self.head = self.head_of(len(self.library.manifests), ROSTER_VERSION)
 
     def head_of(self, number, roster):
-        head = uint(number) + sha256(self.library.manifests[number - 1]) + uint(roster)
+        head = uint(number) + hash_of(self.library.manifests[number - 1]) + uint(roster)
         return head + self.librarian.public + self.librarian.sign("lanternfold head 1", self.tenant.public + head)
 
     def roster(self, root=None, charters=listed([]), version=ROSTER_VERSION, is_draft=False):
@@ -77,6 +77,7 @@ class World:
             + uint(is_draft)
             + listed([self.relay.public + string("https://relay.example.org")])
             + option(None)
+            + listed([])  # No epochs.
         )
         return (root or self.tenant).signed("lanternfold roster 3", roster)
 
@@ -125,12 +126,14 @@ class World:
         return {"nonce": nonces[1], "request": request, "reply": reply, "challenge": challenge}
 
     def catching_up(self):
-        """A newcomer's calls for the index."""
+        """A newcomer's calls for the index, and the proof that a device which had seen the genesis would ask for."""
         library, index = self.library, self.library.sections[0]
+        first, second, third = library.manifests
         calls = [
             (GET_OUTLINE + library.id(), string(library.manifests[-1]) + option(string(zstd(library.contents)))),
             (GET_BLOB + uint(0) + sha256(index), string(zstd(index))),
             (GET_MANIFESTS + library.id() + uint(0), listed(map(string, reversed(library.manifests)))),
+            (GET_ANCESTRY + uint(1) + library.id(), sha256(third) + root_of([first]) + listed([root_of([second])])),
         ]
         return [{"request": request, "reply": reply} for request, reply in calls]
 

@@ -1,5 +1,7 @@
 # Bug 493: a device cannot notice a fork that lies behind the oldest manifest
 
+**Closed** by [provable history](../decisions/provable-history.md), which replaced terms. `going_back.rs` among the operators' tests has both stories on real processes. What follows is from before.
+
 **Partly fixed.**
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. A device read a corrected document. Every server and the register were then put back to an earlier backup,
@@ -9,7 +11,7 @@ and 30,000 files were imported before that device, or any other that knew better
 A device with no catalog, such as one that has only written, starts from the newest checkpoint, and one can be due after 128 changes.
 The correction is by then on no disk, so what was missing is the error.
 
-**The fix.** A librarian's first commit after each start begins a [term](../../crates/protocol/src/catalog/terms.rs), and every manifest lists the last 32. No librarian follows the register back, so the first commit after a rollback begins one.
+**The fix.** A librarian's first commit after each start begins a term, and every manifest lists the last 32. No librarian follows the register back, so the first commit after a rollback begins one.
 A device notes the number and the term of the newest manifest that it has taken, in catching up or in a write's proof. A manifest that has another term for that number is a fork.
 Later commits only add later terms and drop the first, so no snapshot can contradict one that it descends from. A revocation makes a device forget the note with its catalog. No message changes.
 

@@ -1,5 +1,7 @@
 # Bug 621: under `lanternfold open`, the page went back behind what the device had seen
 
+**Closed** by [provable history](../decisions/provable-history.md): the page keeps its marks in the command's store, which has no lock. What follows is from before.
+
 **Fixed, but for the last case below.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.

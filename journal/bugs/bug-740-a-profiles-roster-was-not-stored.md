@@ -1,5 +1,7 @@
 # Bug 740: a running room passed over the device's head if its roster had come in a profile
 
+**Closed** by [provable history](../decisions/provable-history.md): no roster makes a device let a head go, but by an epoch, so a profile's roster is no longer stored. What follows is from before.
+
 **Partly fixed.** Found by a tester on real processes, in a review made within the project, apart from the code. The last fix of [bug 622](bug-622-a-search-lacked-what-the-device-had-seen.md) had left this out.
 
 **How it showed.** After `replace-root`, a librarian was replaced while `open` ran, and the person took the new roster with `profile update` or a new profile. `v1/search` went on listing a document that `rm` had deleted.

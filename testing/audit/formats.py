@@ -30,7 +30,7 @@ def other_formats(record, folder):
     """A server's folder, the register and a reader's state are made to look as a later release would leave them."""
     library, device = begin(record, folder)
 
-    def stops(who, data, words, numbers=(3, 4)):
+    def stops(who, data, words, numbers=(4, 5)):
         before = contents(data)
         try:
             ran = subprocess.run(words, capture_output=True, text=True, timeout=10)
@@ -45,23 +45,23 @@ def other_formats(record, folder):
     originals = contents(server["data"]) | contents(librarian["data"])
     for file, data in originals.items():
         if file.name.startswith("head-"):
-            file.write_bytes(b"\5" + hashlib.sha256(b"\5" + data[33:]).digest() + data[33:])
+            file.write_bytes(b"\6" + hashlib.sha256(b"\6" + data[33:]).digest() + data[33:])
         elif file.name.startswith("piece-"):
-            file.write_bytes(b"\5" + data[1:])
+            file.write_bytes(b"\6" + data[1:])
         elif file.name == "register":
-            line = data.rsplit(b" ", 1)[0].replace(b"register-3", b"register-4")
+            line = data.rsplit(b" ", 1)[0].replace(b"register-4", b"register-5")
             file.write_bytes(line + b" " + hashlib.sha256(line).hexdigest()[:16].encode() + b"\n")
-    stops("a server", server["data"], server["command"], (3, 5))
+    stops("a server", server["data"], server["command"], (5, 6))
     stops("a librarian", librarian["data"], librarian["command"])
     stops("`recover-register`", librarian["data"], [PROGRAM, "recover-register", librarian["command"][-1]])
     restore(originals)
     library.start(servers=[0], librarians=[0])
 
     state = device.folder / "state"
-    (mark,) = state.glob("*/format-3")
-    mark.rename(mark.with_name("format-4"))
+    (mark,) = state.glob("*/format-4")
+    mark.rename(mark.with_name("format-5"))
     stops("a reader", state, [PROGRAM, "get", "ruling", "--profile", device.profile, "--state", state])
-    mark.with_name("format-4").rename(mark)
+    mark.with_name("format-5").rename(mark)
     sleep(4)
     record.call(device, "put", "ruling", os.urandom(5000))
     record.call(device, "get", "ruling")

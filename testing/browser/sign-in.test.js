@@ -82,7 +82,7 @@ class Visitor {
   }
 
   async call(node = relay, request = PIN, pass = this.pass(node)) {
-    const response = await fetch(`${node.address}/v1/call?wire=5`, { method: "POST", body: bytes(sized(pass), sized(request)) });
+    const response = await fetch(`${node.address}/v1/call?wire=6`, { method: "POST", body: bytes(sized(pass), sized(request)) });
     const body = Buffer.from(await response.arrayBuffer());
     const outcome = body.subarray(body.findIndex((byte) => byte !== 0));
     assert.equal(outcome.readUInt32LE(1), outcome.length - 5);

@@ -56,6 +56,7 @@ impl Apart {
 
     /// The index of the text. One that is out of date costs a search only a pin, so this sends nothing if it has any.
     pub async fn text_index(&self) -> Result<Arc<TextIndex>, Error> {
+        self.client.network.resume().await;
         let held = self.client.network.index.view().map(|index| index.text_index().clone());
         match held.filter(|held| held.switched > 0) {
             Some(held) => Ok(held),
@@ -65,6 +66,7 @@ impl Apart {
 
     /// The listing's snapshot, and for [`Listing::updated`] what has changed since the last call. Sends nothing.
     pub async fn update_of_listing(&self) -> Option<(u64, Vec<u8>)> {
+        self.client.network.listing.load().await;
         let listing = self.client.listing()?;
         let older = self.posted_listing.lock().replace(Listing::clone(&listing));
         Some((listing.snapshot(), listing.update_from(older.as_ref())))
@@ -72,6 +74,7 @@ impl Apart {
 
     /// Whether there is a listing to be had without sending.
     pub async fn has_listing(&self) -> bool {
+        self.client.network.listing.load().await;
         self.client.listing().is_some()
     }
 
@@ -97,8 +100,9 @@ impl Apart {
                 }
             }
         };
+        let network = &self.client.network;
         let (received, ()) =
-            tokio::join!(self.client.network.retrieve(&self.client.newest, purpose, aimer), aim_on_order);
+            tokio::join!(network.remembering(network.retrieve(&self.client.marks, purpose, aimer)), aim_on_order);
         let folds = |(set, replies)| match replies {
             Replies::Folds(folds) => Ok((set, folds)),
             Replies::Answers(_) => Err(Refusal::Unreachable),

@@ -2,8 +2,8 @@ use std::io;
 use std::path::PathBuf;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{TextIndex, Unfit, UnpackError};
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::catalog::{SnapshotId, TextIndex, Unfit, UnpackError};
+use lanternfold_protocol::trust::{Epoch, EpochCause, Role};
 
 /// No variant holds a name that was asked for, so errors are safe to log.
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +32,7 @@ pub enum Error {
     /// The index of the documents' text has been replaced since the caller read it. That is public.
     #[error("the index of the documents' text has just been replaced; try again")]
     Superseded,
-    /// The folder in [`Options::state`](crate::Options::state) cannot be read or written.
+    /// The folder in [`Options::state`](crate::Options::state), or the store in its place, cannot be read or written.
     #[error("cannot use the reader's state in {}: {}", .0.display(), .1)]
     State(PathBuf, io::Error),
     /// The system would not start the client's threads.
@@ -128,6 +128,28 @@ pub enum Mismatch {
     LogPages,
     #[error("the log has been rewritten: its first {0} entries are not what they were")]
     LogEntries(u64),
+    /// Every read ends so until a person has been told, and [`Client::accept_loss`](crate::Client::accept_loss) is called.
+    #[error(transparent)]
+    Loss(#[from] DeclaredLoss),
+}
+
+/// The tenant has signed that the library goes on without a snapshot that this device has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the library's tenant has declared that {}, and snapshot {}, which this device has seen, is no longer in the library. \
+     What you read or wrote last may be gone, or back at an older version",
+    match .epoch.cause {
+        EpochCause::Migration => "it was moved to a new format as of an earlier snapshot",
+        EpochCause::Loss => "its newest changes were lost",
+        EpochCause::StolenRoot => "its root key was stolen",
+    },
+    .seen.number
+)]
+pub struct DeclaredLoss {
+    /// The device's mark.
+    pub seen: SnapshotId,
+    /// The tenant's word.
+    pub epoch: Epoch,
 }
 
 /// Who said that the profile does not allow an operation.
@@ -157,6 +179,9 @@ pub enum Doubt {
         "the library may have lost snapshot {0}, as by going back to a backup; keep your copies, and tell the tenant"
     )]
     OtherHistory(u64),
+    /// Were the library to lose the write, this device would not notice.
+    #[error("it is stored, but this device cannot remember that: {0}")]
+    Unremembered(String),
     #[error("this client has been disconnected")]
     Disconnected,
 }

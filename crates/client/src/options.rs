@@ -9,10 +9,11 @@ use crate::Mistake;
 
 use crate::Store;
 
-/// How a [`Client`](crate::Client) works. The default suits one person, but keeps nothing on disk.
+/// How a [`Client`](crate::Client) works. The default suits one person.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Where to keep the newest head, the catalog and the roster. Without it they last only as long as the client.
+    /// Where to keep the newest head, the catalog and the roster. The default is the folder that the command uses, in the
+    /// user's data folder. With `None` they last only as long as the client: see [`Self::forgetful`].
     pub state: Option<PathBuf>,
     /// Keeps all that in place of a folder, as a page must.
     pub store: Option<Arc<dyn Store>>,
@@ -42,10 +43,29 @@ pub struct Options {
     pub sleep_through_pauses: bool,
 }
 
+impl Options {
+    /// The default, but keeping nothing on the device.
+    ///
+    /// It needs no folder, and starts as a new device each time, as a test or a load generator wants. It is not the
+    /// default because such a client cannot tell that the library has gone back behind what an earlier one read.
+    /// See journal/decisions/provable-history.md.
+    pub fn forgetful() -> Self {
+        Self { state: None, ..Self::default() }
+    }
+
+    /// A user who has no data folder gets one in the working folder, rather than none. A page brings its own store.
+    fn usual_state() -> Option<PathBuf> {
+        #[cfg(not(target_family = "wasm"))]
+        return Some(dirs::data_dir().unwrap_or_default().join("lanternfold").join("state"));
+        #[cfg(target_family = "wasm")]
+        None
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
-            state: None,
+            state: Self::usual_state(),
             store: None,
             direct: false,
             follow: true,

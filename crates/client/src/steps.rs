@@ -1,10 +1,12 @@
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use lanternfold_protocol::catalog::{BlockNumber, Head, TextIndex};
 use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::search::SearchRequest;
-use crate::{About, Blocks, Client, Delivery, Error, Seen, TextDelivery, Traffic, Wanted};
+use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
 
 /// For a program that takes the client's steps itself. The command does, so that its own work on documents does not show
 /// either: it [fetches](Self::fetch) them all, [disconnects](Self::disconnect), and only then [opens](Delivery::open) them.
@@ -63,8 +65,8 @@ impl<'a> Steps<'a> {
     /// Brings the [listing](Client::listing) up to [`Self::seen_snapshot`] by the commits that the index has taken in since
     /// the first call. Sends nothing, so the listing stays behind if the index was downloaded anew.
     pub async fn level_listing(self) {
-        let limit = self.seen_snapshot().unwrap_or(0);
-        _ = self.0.ask(|network| async move { network.level_listing(limit).await }).await;
+        let mark = self.0.marks.last().map(|mark| mark.id).unwrap_or_default();
+        _ = self.0.ask(|network| async move { network.level_listing(mark).await }).await;
     }
 
     /// Closes every connection, for all clones and for good. Blocks until they are closed.
@@ -80,43 +82,17 @@ impl<'a> Steps<'a> {
     /// The newest snapshot of the index that no later retrieval goes back behind. The index may be further by a relay's
     /// news, and so must not be shown.
     pub fn seen_snapshot(self) -> Option<u64> {
-        Some(self.snapshot()?.min(self.0.newest.seen()?.number()))
+        Some(self.snapshot()?.min(self.0.marks.last()?.number()))
     }
 
-    /// The newest head that the device has seen, for another reader on it to start from. It reads the state folder.
+    /// The newest head that any process on the device has seen. It reads the state folder.
     pub fn newest_head(self) -> Option<Head> {
-        let roster = &self.0.members().roster;
-        let stored = self.0.network.state.iter().flat_map(|state| {
-            [state.shown(), state.head()].into_iter().flatten().filter(|head| !state.is_void(head, roster))
-        });
-        stored.chain(self.0.newest.seen().filter(|head| !head.is_void(roster))).max_by_key(Head::number)
+        self.0.marks.newest(&self.0.members().roster).now_or_never()?.ok()?
     }
 
-    /// That head, and what else the state folder knows that every later history must include.
-    pub fn seen(self) -> Option<Seen> {
-        Some(self.0.network.state.as_ref()?.seen_with(self.newest_head()?))
-    }
-
-    /// Holds the device to a head that another reader on it is about to see, if it is valid and the newest. It waits for
-    /// nobody, and only [`Self::note_head`] makes it outlast a power cut. Sends nothing.
-    pub fn note_shown(self, head: Head) {
-        let members = self.0.members();
-        if let Some(state) = &self.0.network.state
-            && self.newest_head().is_none_or(|newest| newest.number() < head.number())
-            && head.verify(&members.library, &members.roster).is_ok()
-        {
-            state.note_shown(head, &members.roster);
-        }
-    }
-
-    /// Stores a head that another reader on this device has seen, if it is valid and the newest. Sends nothing.
-    pub async fn note_head(self, head: Head) {
-        let (members, newest) = (self.0.members(), self.0.newest.clone());
-        let is_known =
-            newest.seen().is_some_and(|seen| seen.number() >= head.number() && !seen.is_void(&members.roster));
-        if !is_known && head.verify(&members.library, &members.roster).is_ok() {
-            _ = self.0.ask(|network| async move { network.note_acknowledged(&newest, head).await }).await;
-        }
+    /// Carries out a request of a page that [shares](crate::store::Shared) this client's store. Sends nothing.
+    pub async fn share_store(self, request: Bytes) -> Bytes {
+        crate::store::serve(self.0.network.state.store(), &request).await
     }
 
     /// Adopts a roster that another reader on this device was given, if the tenant published it and it is newer. Sends nothing.

@@ -2,9 +2,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::Network;
-use lanternfold_protocol::catalog::WriteId;
+use lanternfold_protocol::catalog::{Head, WriteId};
 
-use crate::network::NewestHead;
+use crate::network::Marks;
+use crate::state::{Mark, State};
 use crate::threads::Threads;
 use crate::{Change, Client, Error, Name, Options, Profile, Receipt};
 
@@ -18,9 +19,14 @@ impl Testing<'_> {
         Client::build(&profile.try_into()?, options, Threads::Simulated, network, Arc::default())
     }
 
-    /// Another reader with a pinned head of its own, kept in memory, that shares this one's catalog and connections.
+    /// Another reader with a mark of its own, kept in memory, that shares this one's catalog and connections.
     pub fn another_device(self) -> Client {
-        Client { newest: NewestHead::new(None).into(), ..self.0.clone() }
+        Client { marks: Marks::new(State::in_memory(), self.0.network.lineage.clone()).into(), ..self.0.clone() }
+    }
+
+    /// Leaves the device as if it had read at `head`, whether or not any library has that.
+    pub async fn mark(self, head: Head) -> Result<(), Error> {
+        self.0.network.state.keep_mark(&Mark { head, roster: self.0.members().roster.version }).await
     }
 
     /// Any change, under an id of the caller's that no other write may ever have.

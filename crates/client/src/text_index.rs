@@ -54,8 +54,8 @@ impl Admin<'_> {
         if self.0.role != Role::Admin {
             self.0.require(Role::Indexer, "storing the index")?;
         }
-        let (write, newest) = (WriteIndex { id, after: 0, change }, self.0.newest.clone());
-        let written = self.0.ask(|network| async move { network.write(write, &newest).await }).await;
+        let (write, marks) = (WriteIndex { id, after: 0, change }, self.0.marks.clone());
+        let written = self.0.ask(|network| async move { network.write(write, &marks).await }).await;
         let receipt = written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))?;
         if receipt.existed { Ok(receipt) } else { Err(Error::Superseded) }
     }

@@ -82,8 +82,8 @@ impl Client {
     /// If the library has lost a provisional write of this client or its clones, this and every later call ends in
     /// [`Doubt::OtherHistory`].
     pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
-        let newest = self.newest.clone();
-        let settled = self.ask(|network| async move { network.settle(snapshot, &newest).await }).await;
+        let marks = self.marks.clone();
+        let settled = self.ask(|network| async move { network.settle(snapshot, &marks).await }).await;
         settled.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 
@@ -96,8 +96,8 @@ impl Client {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
         let write =
             Write { id, after: 0, name, change, is_provisional: self.is_provisional, seen: self.seen, by: None };
-        let newest = self.newest.clone();
-        let written = self.ask(|network| async move { network.write(write, &newest).await }).await;
+        let marks = self.marks.clone();
+        let written = self.ask(|network| async move { network.write(write, &marks).await }).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 

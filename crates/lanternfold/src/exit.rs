@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
-use lanternfold_client::{Error, NameError, ProfileError};
+use lanternfold_client::{Error, Mismatch, NameError, ProfileError};
 use lanternfold_front::site::SiteError;
 use lanternfold_node::BadInput;
 use lanternfold_scheme::SettingsError;
@@ -55,6 +55,9 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
             match code {
                 Code::Refused if !error.is::<Outage>() => {
                     eprintln!("Try again shortly. `lanternfold status` shows which nodes are down or behind.")
+                }
+                _ if matches!(error.downcast_ref(), Some(Error::Verification(Mismatch::Loss(_)))) => {
+                    eprintln!("Keep any copies that you have. Then `lanternfold accept-loss` lets this device go on.")
                 }
                 Code::Verification => {
                     eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed.")

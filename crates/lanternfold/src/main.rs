@@ -1,5 +1,6 @@
 //! The `lanternfold` command.
 
+mod accept_loss;
 mod browse;
 mod doctor;
 mod exit;
@@ -56,6 +57,8 @@ enum Command {
     Search(browse::Search),
     /// Search, read and add documents in your browser
     Open(open::Open),
+    /// Go on reading after the tenant has declared that something which this device saw is lost
+    AcceptLoss(accept_loss::AcceptLoss),
     /// Parse a PDF for the reading room or for `put`, which start this themselves
     #[command(hide = true)]
     InspectPdf,
@@ -108,6 +111,7 @@ fn main() -> ExitCode {
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),
         Command::Open(open) => open.run(&session),
+        Command::AcceptLoss(accept) => accept.run(&session),
         Command::InspectPdf => lanternfold_intake::pdf::run_job().map_err(Into::into),
         Command::Status(status) => status.run(&session),
         Command::Doctor(doctor) => doctor.run(&session),

@@ -68,7 +68,7 @@ impl Put {
         require!(self.name.is_none() || is_one_file, "--name takes a single file");
         let profile = session.profile()?;
         // One wait for all to settle, in place of one for each.
-        let client = session.writer()?.provisional();
+        let client = session.reader(false)?.provisional();
         let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
         let details = self.details.as_deref().map(read).transpose()?;
         let (mut uploads, mut codes) = self.list(details.as_ref());
@@ -328,7 +328,7 @@ fn complain(path: &Path, error: &anyhow::Error) -> Code {
 
 impl Rm {
     pub fn run(self, session: &Session) -> Result<()> {
-        let (name, client) = (Name::new(&self.name)?, session.writer()?);
+        let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
     }
 }

@@ -39,11 +39,6 @@ impl Session {
         let state = self.state()?;
         Ok(Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?)
     }
-
-    /// A writer needs only the newest roster of that state, so it can do without a folder that it may write to.
-    pub fn writer(&self) -> Result<Client> {
-        self.reader(false).or_else(|_| Ok(Client::open(&self.profile()?, Options::default())?))
-    }
 }
 
 pub fn default_library() -> Result<PathBuf> {

@@ -30,8 +30,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Receipt, WriteId};
 use lanternfold_protocol::messages::{
-    Call, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, ReadRegister, Request, Settle, State, Status,
-    Write, WriteIndex,
+    Call, GetAncestry, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, ReadRegister, Request, Settle, State,
+    Status, Write, WriteIndex,
 };
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
@@ -254,6 +254,7 @@ impl Service for Librarian {
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(GetProof { snapshot }) => GetProof::reply(self.prove(account, snapshot).await),
             Request::ReadRegister(_) => ReadRegister::reply(self.readings.fresh().await),
+            Request::GetAncestry(wanted) => GetAncestry::reply(self.ancestry(account, wanted).await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
             Request::GetPiece(GetPiece { root, share }) => {
                 let kept = self.undelivered.lock().get(&(root, share));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lanternfold_net::gather::history::{self, Peers, Source};
 use lanternfold_net::gather::{ServerRecords, attestations};
-use lanternfold_protocol::catalog::{Manifest, SnapshotId};
-use lanternfold_protocol::messages::{GetManifests, Page, Pinned, Proof};
+use lanternfold_protocol::catalog::{Ancestry, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{GetAncestry, GetManifests, Page, Pinned, Proof};
 use lanternfold_protocol::timing::{REGISTER_LIMIT, WRITER_PATIENCE_IN_DOUBT};
 use lanternfold_protocol::{Account, Members, Recent, Refusal};
 use parking_lot::Mutex;
@@ -64,6 +64,13 @@ impl Proving {
 }
 
 impl Librarian {
+    /// Passes on the servers' proof, since a writer may reach nobody else.
+    pub(crate) async fn ancestry(&self, account: &Arc<Account>, wanted: GetAncestry) -> Result<Ancestry, Refusal> {
+        let members = self.membership.members();
+        let peers = Peers::new(members.servers(), wanted.earlier as usize).on_behalf_of(account, members.roster.scheme);
+        timeout(REGISTER_LIMIT, peers.ancestry(wanted)).await.unwrap_or(Err(Refusal::TimedOut))
+    }
+
     pub(crate) async fn prove(&self, account: &Arc<Account>, snapshot: Option<u64>) -> Result<Proof, Refusal> {
         let (members, proving) = (self.membership.members(), &self.proving);
         let prove = async {

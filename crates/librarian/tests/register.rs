@@ -13,12 +13,12 @@ fn line(format: u8) -> String {
 
 #[tokio::test]
 async fn a_register_in_another_format_is_refused_untouched_and_both_formats_are_named() {
-    for format in [4, 2, 1] {
+    for format in [5, 3, 1] {
         let folder = tempfile::tempdir().unwrap();
         let (path, register) = (folder.path().join("register"), FileRegister::new(folder.path()));
         fs::write(&path, line(format)).unwrap();
         let error = register.read().await.unwrap_err().to_string();
-        assert!(error.contains(&format!("format {format}")) && error.contains("format 3"), "{error}");
+        assert!(error.contains(&format!("format {format}")) && error.contains("format 4"), "{error}");
         assert!(register.swap(None, SnapshotId::default()).await.is_err());
         assert_eq!(fs::read_to_string(&path).unwrap(), line(format));
     }
@@ -27,7 +27,7 @@ async fn a_register_in_another_format_is_refused_untouched_and_both_formats_are_
 #[tokio::test]
 async fn a_flipped_bit_in_the_format_is_damage_and_what_recovery_replaces_is_set_aside() {
     let folder = tempfile::tempdir().unwrap();
-    let (register, flipped) = (FileRegister::new(folder.path()), line(3).replace("register-3", "register-4"));
+    let (register, flipped) = (FileRegister::new(folder.path()), line(4).replace("register-4", "register-5"));
     fs::write(folder.path().join("register"), &flipped).unwrap();
     assert_eq!(register.read().await.unwrap(), None);
     assert!(register.swap(None, SnapshotId::default()).await.unwrap());

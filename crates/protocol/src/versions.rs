@@ -33,13 +33,12 @@ pub struct Incompatible {
 impl Versions {
     /// Of the frames and messages. A release that adds one keeps the one before, so that operators can take turns.
     pub fn wire() -> Self {
-        Self::only(5)
+        Self::only(6)
     }
 
-    /// Of a server's files. It reads them all, and writes the newest. The two differ only in that a program which knows
-    /// just the first may not read the manifests.
+    /// Of a server's files. It reads them all, and writes the newest.
     pub fn folder() -> Self {
-        Self { oldest: 3, newest: 4 }
+        Self::only(5)
     }
 
     /// The run of one version.

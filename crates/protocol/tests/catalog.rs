@@ -24,7 +24,8 @@ fn stripe(number: u32) -> Stripe {
 }
 
 fn after(catalog: &Catalog, commit: Commit) -> Manifest {
-    Manifest::new(Commit { number: catalog.snapshot() + 1, parent: catalog.id().manifest, ..commit })
+    let Commit { history, number, parent, .. } = catalog.next_commit();
+    Manifest::new(Commit { history, number, parent, ..commit })
 }
 
 fn empty() -> Catalog {
@@ -256,7 +257,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let (write, tag) = ("dd".repeat(16), "ca978112ca1bbdcafac231b39a23dc4d");
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
     assert_eq!(manifest.bytes(), &bytes(&[
-        "03",                                  // format
+        "04", &zeros,                          // format, and the root of no history
         "01", &zeros,                          // number and parent
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
@@ -276,14 +277,14 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
     assert_eq!(checkpoint.section(Section::Index), &bytes(&[
-        "03 0100000000000000", &id,            // format and snapshot
+        "04 0100000000000000", &id,            // format and snapshot
         "01000000 03000000",                   // stripes and slots
         "55000000", &digest,                   // widths, digests
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
         text_index,
     ]));
     assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
-        "03 0100000000000000", &id, "01000000",                   // format, snapshot, names
+        "04 0100000000000000", &id, "01000000",                   // format, snapshot, names
         "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
         "01 00 00 00",                                            // lengths
         "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
@@ -296,6 +297,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "09 01", &Digest::of(&bytes(&[&zeros, &digest])).to_string(),  // age, and the end of the log
         "00", "01 08 01", &root,               // no volume of the log, and one of versions,
         "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged
+        "00 01", &Digest::of(&bytes(&["00", &id])).to_string(),  // no tile of the history, and one leaf
     ]));
     assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
 }

@@ -61,6 +61,8 @@ fn requests_keep_their_bytes() {
         (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
         (OfferHead(head).into(), &format!("1f {HEAD}")),
         (ReadRegister.into(), "20"),
+        (GetAncestry { earlier: 9, later: SnapshotId { number: 300, manifest: digest } }.into(), "21 09 ac02 aa*32"),
+        (GetTile(digest).into(), "22 aa*32"),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {

@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lanternfold_net::gather::history::{Peers, Source, page};
-use lanternfold_protocol::catalog::{Manifest, SnapshotId};
-use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
+use lanternfold_protocol::catalog::{Ancestry, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Outline};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, CLIENT_DEADLINE, LARGE_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Recent, Refusal};
@@ -89,6 +89,13 @@ impl Relay {
         let (blob, _) = self.peers(account, wanted.digest).fetch_blob(wanted).await?;
         self.cache.blobs.lock().insert(blob.digest, blob.compressed.clone(), blob.compressed.len() + 128);
         Ok(blob.compressed)
+    }
+
+    /// Few readers want the same, so it is not kept.
+    pub(crate) async fn ancestry(&self, account: &Arc<Account>, wanted: GetAncestry) -> Result<Ancestry, Refusal> {
+        let peers =
+            self.peers(account, Digest::of_parts([&wanted.earlier.to_le_bytes()[..], &wanted.later.manifest.0]));
+        timeout(ATTEMPT_LATE, peers.ancestry(wanted)).await.unwrap_or(Err(Refusal::TimedOut))
     }
 
     fn peers(&self, account: &Arc<Account>, wanted: Digest) -> Peers {

@@ -4,7 +4,6 @@
 //! A page can only speak to relays. For a reader who is to ask the servers themselves, a relay runs in this process.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use aws_lc_rs::{aead, hmac};
@@ -22,17 +21,13 @@ use lanternfold_front::respond::{self, Rejection};
 use lanternfold_front::site::Site;
 use lanternfold_front::site::host::REQUEST_BYTES;
 use lanternfold_front::{Upload, check_version};
-use lanternfold_net::gather::verify_pin;
 use lanternfold_net::transport::Dialer;
-use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetRoster, PinRound, Proof, Request};
-use lanternfold_protocol::timing::{BEAT, WATCH_PAUSE};
+use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Pass, Role};
 use lanternfold_protocol::{AccessControl, Caller, Membership, Peer, Refusal};
 use lanternfold_relay::Relay;
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
 
 struct Forwarder {
     client: Arc<Client>,
@@ -42,10 +37,6 @@ struct Forwarder {
     secret: Secret,
     /// Started at first use, since it keeps in touch with every server.
     own_relay: tokio::sync::OnceCell<Arc<Caller>>,
-    /// What the page has seen is stored in the order in which it came.
-    turn_to_store: tokio::sync::Mutex<()>,
-    /// When the store that is under way began.
-    storing_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone)]
@@ -91,21 +82,18 @@ pub fn site(client: &Client, secret: Secret) -> Result<Site> {
     Ok(site)
 }
 
-/// Serves `site`. A page at a new address remembers nothing, so each starts from the newest head that the device has seen.
+/// Serves `site`, with the newest roster that the client has.
 pub fn files(site: Site, client: Arc<Client>) -> Router {
     site.router_with(move |config| {
-        if let Some(head) = client.steps().newest_head() {
-            config["viaHead"] = BASE64_STANDARD.encode(encode(&head)).into();
-            config["roster"] = BASE64_STANDARD.encode(encode(&client.members().signed)).into();
-        }
+        config["roster"] = BASE64_STANDARD.encode(encode(&client.members().signed)).into();
     })
 }
 
 /// The routes that [`site`] tells the page of. `client` must be that of `profile`.
 pub fn router(client: Arc<Client>, profile: Profile, direct: bool, secret: Secret) -> Router {
     let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
-    let (own_relay, turn_to_store, storing_since) = Default::default();
-    routes.with_state(Arc::new(Forwarder { client, direct, profile, secret, own_relay, turn_to_store, storing_since }))
+    let routes = routes.route("/nodes/store", post(store));
+    routes.with_state(Arc::new(Forwarder { client, direct, profile, secret, own_relay: Default::default() }))
 }
 
 /// Answers the challenge that comes with each of the page's calls.
@@ -140,17 +128,16 @@ async fn call(
     };
     match read.await {
         Ok((request, callee)) => {
-            // Other programs on the device may have seen more since the page was loaded. This way it need not ask.
-            let seen = forwarder.client.steps().seen().map(|seen| hex::encode(encode(&seen)));
             let reply = forwarder.pass_on(callee.clone(), request);
-            let mut response = respond::stream(reply, move || callee.is_alive(), (), Arc::default());
-            if let Some(seen) = seen {
-                response.headers_mut().insert("lanternfold-seen", seen.parse().expect("it is hexadecimal"));
-            }
-            response
+            respond::stream(reply, move || callee.is_alive(), (), Arc::default())
         }
         Err(rejection) => upload.reject(rejection).await,
     }
+}
+
+/// A page at a new address remembers nothing, so it keeps its marks with the device's.
+async fn store(State(forwarder): State<Arc<Forwarder>>, request: Bytes) -> Bytes {
+    forwarder.client.steps().share_store(request).await
 }
 
 async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>) -> StatusCode {
@@ -162,48 +149,15 @@ async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>
 }
 
 impl Forwarder {
-    /// What the page sees must outlast its address, so the device stores the head before the page gets the reply.
+    /// The page will call the nodes of any roster that it is sent, so the client takes that up first.
     async fn pass_on(self: Arc<Self>, callee: Callee, request: Bytes) -> Result<Bytes, Refusal> {
         let reply = callee.call(request.clone()).await?;
-        let client = self.client.clone();
-        let Ok(request) = Request::decode_from(Role::Writer, &request) else { return Ok(reply) };
-        if let Request::GetRoster(_) = request {
-            // The page will call its nodes and believe their heads. It may wait no more than `WATCH_PAUSE` for this reply.
-            if let Ok(Some(roster)) = decode(&reply) {
-                self.store(WATCH_PAUSE / 2, async move { client.steps().note_roster(roster).await }).await;
-            }
-        } else if let Some(head) = self.head_seen(request, &reply) {
-            client.steps().note_shown(head);
-            self.store(WATCH_PAUSE, async move { client.steps().note_head(head).await }).await;
+        if let Ok(Request::GetRoster(_)) = Request::decode_from(Role::Writer, &request)
+            && let Ok(Some(roster)) = decode(&reply)
+        {
+            self.client.steps().note_roster(roster).await;
         }
         Ok(reply)
-    }
-
-    /// A suspended process can hold the state folder for longer than the page waits. So `work` goes on alone once it, or
-    /// the store that it is behind, has taken `patience`.
-    async fn store(self: Arc<Self>, patience: Duration, work: impl Future<Output = ()> + Send + 'static) {
-        let since = self.storing_since.lock().unwrap_or_else(Instant::now);
-        let stored = tokio::spawn(async move {
-            let _turn = self.turn_to_store.lock().await;
-            *self.storing_since.lock() = Some(Instant::now());
-            work.await;
-            *self.storing_since.lock() = None;
-        });
-        _ = timeout_at(since + patience, stored).await;
-    }
-
-    /// The head that a call lets the page read at, list or take as a receipt. It is the same for every name.
-    fn head_seen(&self, request: Request, reply: &Bytes) -> Option<Head> {
-        let (pinned, challenge) = match request {
-            Request::Retrieve(retrieve) => return Some(retrieve.head),
-            Request::Pin(_) => {
-                let PinRound { pinned, nonces, .. } = decode(reply).ok()?;
-                (pinned, PinRound::challenge(&nonces))
-            }
-            Request::GetProof(_) => (decode::<Proof>(reply).ok()?.pinned, Proof::CHALLENGE),
-            _ => return None,
-        };
-        Some(verify_pin(&self.client.members(), &pinned, challenge).ok()?.head)
     }
 
     async fn callee(&self, node: &str) -> Result<Callee, Refusal> {

@@ -54,7 +54,7 @@ pub fn message(input: &[u8]) {
         ($($call:ty),*) => { $(round_trip::<<$call as Call>::Reply>(input);)* };
     }
     replies!(GetStatus, GetRoster, OfferRoster, GetManifests, GetBlob, Attest, Ask, GetPiece, Write, Pin, Retrieve);
-    replies!(GetCatchUp, GetOutline);
+    replies!(GetCatchUp, GetOutline, GetAncestry);
     round_trip::<Refusal>(input);
     round_trip::<Request>(input);
     round_trip::<Option<Signed<Credential>>>(input);
@@ -108,7 +108,7 @@ pub fn texts() -> Vec<Vec<u8>> {
     let Profile { library, secret_key, .. } = FOUNDING.profile.clone();
     let settings = format!("library = '{library}'\nlisten = '[::1]:1'\nkeys = 'k'\nroster = 'r'\ndata = 'd'");
     let keys = toml::to_string(&NodeKeys { signing: secret_key });
-    let value = format!("lanternfold-register-3 7 {}", Digest::default());
+    let value = format!("lanternfold-register-4 7 {}", Digest::default());
     let register = format!("{value} {:.16}\n", Digest::of(value.as_bytes()));
     let texts = [FOUNDING.profile.to_toml(), settings, keys.unwrap(), register, DOCUMENTS.to_string()];
     texts.into_iter().chain(FOUNDING.disks[0].keys().cloned()).map(String::into_bytes).collect()

@@ -127,7 +127,7 @@ impl Library {
     }
 
     pub fn client(self: &Arc<Self>, direct: bool) -> Client {
-        let options = Options { direct, home: 0, ..Options::default() };
+        let options = Options { direct, home: 0, ..Options::forgetful() };
         Testing::open_over(&FOUNDING.profile, options, Arc::new(self.line(WRITER, 0))).unwrap()
     }
 

@@ -88,6 +88,8 @@ pub const UNBOUND_AIM: &str = "unbound-aim";
 pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
 /// Between its pin and its query, a reader takes longer over a name that exists.
 pub const DELAY_BY_NAME: &str = "delay-by-name";
+/// A reader keeps its mark only if it has found the document.
+pub const MARK_ONLY_IF_FOUND: &str = "mark-only-if-found";
 /// A reader takes 2 s to look a name up, which shows on the wire if it does so after sending anything.
 pub const SLOW_LOOKUP: &str = "slow-lookup";
 /// A reader takes half a second to decode, which shows on the wire if it has anything left to send.
@@ -111,7 +113,7 @@ pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 
-/// No bug: the program acts as a later release might. It adds wire version 6 and folder format 5, which differ from ours.
+/// No bug: the program acts as a later release might. It adds wire version 7 and folder format 6, which differ from ours.
 pub const NEXT_RELEASE: &str = "next-release";
-/// No bug: the program has dropped wire version 5.
+/// No bug: the program has dropped wire version 6.
 pub const RELEASE_AFTER_NEXT: &str = "release-after-next";

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use lanternfold_history::Outcome;
 use lanternfold_protocol::trust::{Digest, Role};
-use lanternfold_server::store::parse_head;
 use tokio::time::sleep;
 
 use crate::disk::Files;
@@ -35,42 +34,26 @@ fn is_refused_untouched(kind: &str, found: &str, change: impl Fn(&[u8]) -> Vec<u
         let (before, server) = (restart_with(load, kind, &change).await, load.library.machine("server-0.0"));
         assert!(server.drive.files() == before, "the folder was changed");
         let why = server.state.lock().last_words.clone().expect("the server started");
-        assert!(why.contains(found) && why.contains("format 3"), "{why}");
+        assert!(why.contains(found) && why.contains("format 5"), "{why}");
     });
 }
 
 #[test]
 fn a_folder_with_a_head_in_a_later_format_is_refused_untouched() {
     let body = b"whatever a later version keeps";
-    is_refused_untouched("head-1", "format 5", |_| [&[5], &Digest::of_parts([&[5][..], body]).0[..], body].concat());
+    is_refused_untouched("head-1", "format 6", |_| [&[6], &Digest::of_parts([&[6][..], body]).0[..], body].concat());
 }
 
-/// A program that knows only format 3 may take the manifests for damaged, so it must refuse the folder by its number.
 #[test]
-fn a_server_reads_a_folder_in_format_3_and_writes_its_heads_in_format_4() {
-    holds(Shape::small(), async |load| {
-        let server = load.library.machine("server-0.0");
-        let in_format_3 = |file: &[u8]| match parse_head(file) {
-            Some(_) => [&[3], &Digest::of_parts([&[3][..], &file[33..]]).0[..], &file[33..]].concat(),
-            None => file.to_vec(),
-        };
-        restart_with(load, "head", in_format_3).await;
-        let before = restart_with(load, "piece", |file| [&[3], &file[1..]].concat()).await;
-        let after = server.drive.files();
-        assert!(server.state.lock().server.is_some(), "it did not start");
-        let pieces = Vec::from_iter(after.iter().filter(|(name, _)| name.starts_with("piece")));
-        assert!(!pieces.is_empty() && pieces.iter().all(|&(name, file)| before.get(name) == Some(file)));
-        assert!(
-            after.iter().any(|(name, file)| name.starts_with("head") && file[0] == 4),
-            "no head has the new number"
-        );
-    });
+fn a_folder_in_the_format_before_is_refused_untouched() {
+    let in_format_4 = |file: &[u8]| [&[4], &Digest::of_parts([&[4][..], &file[33..]]).0[..], &file[33..]].concat();
+    is_refused_untouched("head", "format 4", in_format_4);
 }
 
 #[test]
 fn a_folder_whose_pieces_all_claim_a_later_format_is_refused_untouched() {
     holds(Shape { documents: 20, ..Shape::small() }, async |load| {
-        let before = restart_with(load, "piece", |file| [&[5], &file[1..]].concat()).await;
+        let before = restart_with(load, "piece", |file| [&[6], &file[1..]].concat()).await;
         assert!(load.library.machine("server-0.0").drive.files() == before, "the folder was changed");
     });
 }

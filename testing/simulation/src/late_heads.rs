@@ -205,6 +205,7 @@ fn a_stolen_librarians_commit_of_a_stripe_that_exists_nowhere_erases_nothing() {
         let (parent, network) = (library.truth.lock().newest(), network_of_node(load, "librarian-0"));
         let hollow = Stripe { width: 64, digest: Digest::default(), roots: [Digest::of(b"nowhere")].into() };
         let manifest = Manifest::new(Commit {
+            history: library.truth.lock().history_after(&[]),
             number: parent.number + 1,
             parent: parent.id().manifest,
             stripes: vec![(0, Some(hollow))],

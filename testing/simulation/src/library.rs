@@ -314,7 +314,9 @@ impl Library {
     }
 
     pub fn open_at_home(&self, profile: &Profile, options: Options, network: Arc<dyn Network>) -> Client {
-        let options = Options { follow: options.follow && self.shape.open_readers, ..options };
+        // The user's own folder is no part of a simulation.
+        let state = options.state.filter(|folder| Some(folder) != Options::default().state.as_ref());
+        let options = Options { state, follow: options.follow && self.shape.open_readers, ..options };
         Testing::open_over(profile, options, network).expect("a valid profile")
     }
 

@@ -132,7 +132,7 @@ fn a_download_that_was_interrupted_goes_on_in_the_next_process_without_fetching_
         });
         client.get(&load.name(0)).await.unwrap();
         let state = std::fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
-        assert!(state.join("index").exists() && !state.join("index.download").exists());
+        assert!(state.join("index/checkpoint").exists() && state.join("index/blobs").read_dir().unwrap().count() == 0);
     });
 }
 

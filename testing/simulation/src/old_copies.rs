@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternfold_client::{Client, Doubt, Error, Options};
 use lanternfold_protocol::Peer;
-use lanternfold_protocol::catalog::{Commit, Manifest, TERMS_KEPT};
+use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Pin, Stage, State};
 use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
 use lanternfold_server::store::File;
@@ -21,6 +21,8 @@ use crate::run::run;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// More than devices could once see past (bug 493).
+const MANY_STARTS: usize = 34;
 
 fn shape() -> Shape {
     Shape { replicas: 2, librarians: 1, ..Shape::small() }
@@ -454,7 +456,7 @@ fn a_writer_that_has_settled_does_so_again_however_often_the_librarian_has_start
         let (librarian, other) = (library.machine("librarian-0"), load.person(Role::Writer).client);
         let put = async || writer.settle(writer.put(load.name(0), vec![7]).await.unwrap().snapshot).await;
         put().await.unwrap();
-        for _ in 0..TERMS_KEPT + 2 {
+        for _ in 0..MANY_STARTS {
             inject(library, &librarian, MachineFault::Kill);
             sleep(SECOND).await;
             restore(library, &librarian);
@@ -470,7 +472,7 @@ fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
     crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
         let (librarian, mut last) = (library.machine("librarian-0"), 0);
-        for at in 0..TERMS_KEPT + 2 {
+        for at in 0..MANY_STARTS {
             last = writer.put(format!("imported-{at}").parse().unwrap(), "Granted.").await.unwrap().snapshot;
             inject(library, &librarian, MachineFault::Kill);
             sleep(SECOND).await;
@@ -481,17 +483,15 @@ fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
     });
 }
 
-/// No librarian starts, and nothing is lost. Each swap that goes unanswered, and that the other then wins, uses up a term.
+/// No librarian starts, and nothing is lost. Each swap goes unanswered, and the other then wins it. Bug 493.
 #[test]
-#[should_panic(expected = "unanswered swaps have used up the terms")]
-fn known_bug_493_a_write_is_settled_however_many_swaps_have_gone_unanswered_since() {
+fn a_write_is_settled_however_many_swaps_have_gone_unanswered_since() {
     crate::attacks::holds_once(Shape { replicas: 1, librarians: 2, settling_ms: 1000, ..shape() }, async |load| {
         let library = &load.library;
         let librarians = library.machines_of(&library.roster().librarians);
-        let [early, late] = [(); 2].map(|()| load.person(Role::Writer).client.provisional());
-        early.put(load.name(0), vec![7]).await.unwrap();
-        let written = late.put(load.name(1), vec![7]).await.unwrap().snapshot;
-        for turn in 0..TERMS_KEPT + 4 {
+        let writer = load.person(Role::Writer).client.provisional();
+        let written = writer.put(load.name(1), vec![7]).await.unwrap().snapshot;
+        for turn in 0..MANY_STARTS + 2 {
             let (loser, winner) = (&librarians[turn % 2], &librarians[1 - turn % 2]);
             let lose_the_swap = async {
                 inject(library, winner, MachineFault::Pause);
@@ -508,13 +508,8 @@ fn known_bug_493_a_write_is_settled_however_many_swaps_have_gone_unanswered_sinc
             tokio::join!(biased; lose_the_swap, writer.put(load.name(2), vec![turn as u8])).1.unwrap();
             restore(library, loser);
             sleep(5 * SECOND).await;
-            if turn == TERMS_KEPT - 4 {
-                early.settle(written).await.expect("fewer do no harm");
-            }
         }
-        let settled = late.settle(written).await;
-        assert!(!matches!(settled, Err(Error::UnknownOutcome(_))), "unanswered swaps have used up the terms");
-        settled.unwrap();
+        writer.settle(written).await.unwrap();
     });
 }
 

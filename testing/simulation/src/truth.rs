@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_history::Micros;
-use lanternfold_protocol::catalog::{Archive, Coded, Manifest, Receipt, SnapshotId, WriteId};
+use lanternfold_protocol::catalog::{Archive, Coded, Commit, History, Manifest, Receipt, SnapshotId, WriteId};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_server::store::File;
 
 use crate::library::Library;
@@ -70,6 +71,29 @@ impl Truth {
 
     pub fn newest(&self) -> Arc<Manifest> {
         self.committed.last().expect("there is a genesis").clone()
+    }
+
+    /// The [`Commit::history`] of a commit that follows the newest, and then `more`.
+    pub fn history_after(&self, more: &[Manifest]) -> Digest {
+        let mut history = History::default();
+        for manifest in self.committed.iter().map(|manifest| &**manifest).chain(more) {
+            history.apply(manifest).expect("each has the history before it");
+        }
+        history.root()
+    }
+
+    /// A commit that follows the newest, and changes nothing.
+    pub fn next_commit(&self) -> Commit {
+        let parent = self.newest();
+        Commit {
+            history: self.history_after(&[]),
+            number: parent.number + 1,
+            parent: parent.id().manifest,
+            roster: parent.roster,
+            checkpoint: parent.checkpoint,
+            stripe_count: parent.stripe_count,
+            ..Commit::default()
+        }
     }
 
     /// The version of the roster that the newest acknowledged commit was made under.

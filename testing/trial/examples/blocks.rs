@@ -24,7 +24,7 @@ enum Operation {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let options = Options { sleep_through_pauses: true, deadline: Duration::from_secs(20), ..Options::default() };
+    let options = Options { sleep_through_pauses: true, deadline: Duration::from_secs(20), ..Options::forgetful() };
     match Command::parse() {
         Command::Store { profile, blocks } => store(&Client::open(&Profile::load(profile)?, options)?, blocks).await,
         Command::Time { profile, operation, count, at_once, pause_ms } => {

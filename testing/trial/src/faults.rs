@@ -36,7 +36,7 @@ impl<'a> Saboteur<'a> {
         for node in faults.iter().flat_map(|fault| &fault.nodes) {
             process(library, *node)?;
         }
-        let watcher = Client::open(&library.reader()?, Options::default())?;
+        let watcher = Client::open(&library.reader()?, Options::forgetful())?;
         Ok(Self { library, network, cut_off: BTreeSet::new(), watcher, recoveries: JoinSet::new(), done: Vec::new() })
     }
 

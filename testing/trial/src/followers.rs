@@ -94,7 +94,7 @@ impl Follow {
         let profile = Profile::load(&self.profile)?;
         let tenant = tenant_in(&self.profile.with_file_name("")).context("there is no tenant.toml by the profile")?;
         let generated: Generated = profile.generated.as_deref().context("this is not a test library")?.parse()?;
-        let client = Client::open(&profile, Options { follow: false, ..Options::default() })?;
+        let client = Client::open(&profile, Options { follow: false, ..Options::forgetful() })?;
         let (snapshot, members) = (client.refresh().await?, client.members());
         let mut keys = SealingKeys::default();
         let relay = members.relays.first().context("the library has no relay")?;

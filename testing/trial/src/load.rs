@@ -98,7 +98,7 @@ impl Clients {
 
     /// As [`Self::open`], with readers that share the caller's threads.
     pub async fn open_devices(devices: &Devices, usual: Options, count: u16) -> anyhow::Result<(Self, u64)> {
-        let writer = Client::open(&devices.profile, Options::default())?;
+        let writer = Client::open(&devices.profile, Options::forgetful())?;
         let options = |index| Options { home: usual.home + index, ..usual.clone() };
         let opened = devices.open((0..count.into()).map(options).collect()).await?;
         let (readers, traffic): (Vec<Client>, _) = opened.into_iter().unzip();
@@ -111,11 +111,11 @@ impl Clients {
         direct: bool,
         readers: Option<u16>,
     ) -> anyhow::Result<(Self, u64)> {
-        let writer = open(Options::default())?;
+        let writer = open(Options::forgetful())?;
         let count = readers.map_or(4usize.next_multiple_of(writer.members().relays.len().max(1)), usize::from);
         // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
-        let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
-        let shared = Options { direct, threads, sleep_through_pauses: true, ..Options::default() };
+        let (first_home, threads) = (Options::forgetful().home * count, cores().div_ceil(count).clamp(2, 8));
+        let shared = Options { direct, threads, sleep_through_pauses: true, ..Options::forgetful() };
         let open = |index| open(Options { home: first_home + index, ..shared.clone() });
         let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
         let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;

@@ -159,7 +159,7 @@ async fn open_clients(run: &Run, profile: &Profile, library: &Path, scratch: &Pa
             let (follow, prepare) = (!run.no_following, !run.no_preparing);
             Clients::open_devices(
                 &devices,
-                Options { direct: run.direct, follow, prepare, ..Options::default() },
+                Options { direct: run.direct, follow, prepare, ..Options::forgetful() },
                 count,
             )
             .await

@@ -91,7 +91,7 @@ fn the_state_and_chatter_of_get_are_the_same_for_every_target(stage: &Stage) {
 
 fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
     let (wanted, missing) = (&stage.names.last, &stage.names.missing);
-    let client = Client::open(&stage.reader, Options::default()).unwrap();
+    let client = Client::open(&stage.reader, Options::forgetful()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let entry = (0..10).find_map(|_| runtime.block_on(client.admin().catalog(None)).ok()).unwrap().get(wanted).unwrap();
 

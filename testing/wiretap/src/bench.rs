@@ -108,6 +108,11 @@ impl<'a> Bench<'a> {
         self.fetch_and_leave(self.start_reader(script)?, names, class)
     }
 
+    /// Removes the reader's index, so that its next visit starts from a checkpoint, as after a long absence.
+    pub fn drop_index(&self) -> Result<()> {
+        Ok(std::fs::remove_dir_all(self.state.path().join(format!("{:.16}/index", self.profile.library)))?)
+    }
+
     fn start_reader(&self, script: Script) -> Result<Client> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
+use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
@@ -103,7 +105,7 @@ impl Stage {
         let mut library =
             runtime.block_on(Library::start_with(plan, program, &progress, |node| adjust(node, key_period)))?;
 
-        let writer = Client::open(&library.writer()?, Options::default())?;
+        let writer = Client::open(&library.writer()?, Options::forgetful())?;
         let catalog = runtime.block_on(patiently(|| writer.admin().catalog(None)))?;
         let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
         let by_slot: Vec<&str> = by_slot.into_values().collect();
@@ -167,6 +169,24 @@ impl Stage {
             Err(_) => return Ok(true),
         }
         Ok(false)
+    }
+
+    /// Writes until newcomers start from a later checkpoint than the present snapshot, whose number it returns. It changes
+    /// none of the documents that are read.
+    pub fn pass_a_checkpoint(&self) -> Result<u64> {
+        self.runtime.block_on(async {
+            let (present, servers) = (self.writer.refresh().await?, Peers::new(self.writer.members().servers(), 0));
+            let put = async |number: usize| {
+                anyhow::Ok(self.writer.put(Name::new(&format!("unread-{number}"))?, "Noted.").await?)
+            };
+            loop {
+                try_join_all((0..48).map(put)).await?;
+                let newest = self.writer.steps().newest_head().context("a writer has seen its write")?;
+                if servers.outline(newest.id).await?.0.checkpoint.number > present {
+                    return Ok(present);
+                }
+            }
+        })
     }
 
     /// What a correct retrieval returns.

@@ -60,7 +60,7 @@ pub(crate) async fn put_and_index(writer: &Client, folder: &Path) -> Result<()> 
     };
     try_join_all((0..TEXTS).map(put)).await?;
 
-    let admin = Client::open(&Profile::load(folder.join("admin.toml"))?, Options::default())?;
+    let admin = Client::open(&Profile::load(folder.join("admin.toml"))?, Options::forgetful())?;
     let settings = Settings {
         pdfs: Arc::new(Sandbox::new(Vec::new(), 1)),
         at_once: 4,

@@ -1,9 +1,11 @@
 //! Keeping the reader's copy of a part of the catalog up to date. Every reader fetches all of the part, whatever it reads.
+//!
+//! The copy is only a cache. If it contradicts a head that a pin has admitted, it is fetched anew.
 
 use std::collections::VecDeque;
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::catalog::{Contents, Head, Manifest, ReadersPart, SnapshotId};
@@ -12,7 +14,7 @@ use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 
 use super::lineage::Lineage;
-use crate::state::StateFolder;
+use crate::state::State;
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
@@ -26,8 +28,10 @@ const LONGEST_TRAIL: usize = 1024;
 pub struct Mirror<P> {
     /// Never changed while anyone else has the pointer. Nobody searches under this lock.
     current: Arc<Mutex<Option<Arc<P>>>>,
-    state: Option<Arc<StateFolder>>,
+    state: State,
     lineage: Arc<Lineage>,
+    /// Set once the stored copy has been read.
+    loaded: OnceLock<()>,
     /// Held by whoever fetches for all.
     fetching: tokio::sync::Mutex<()>,
     /// Held while the copy changes. Counts the changes since its checkpoint.
@@ -35,7 +39,7 @@ pub struct Mirror<P> {
     /// The newest snapshot that those who wait for `fetching` need. Were each to fetch only its own, they would queue
     /// without end whenever commits come faster than round trips.
     awaited: Mutex<SnapshotId>,
-    /// How often the copy has been forgotten. An update that began before the last time may lead to a thief's head.
+    /// How often the copy has been forgotten. An update that began before the last time may be of the history that it was dropped for.
     generation: AtomicU64,
     /// The manifests that came last, once another part [draws level](Self::draw_level) with this one.
     trail: Arc<Mutex<Option<VecDeque<Arc<Manifest>>>>>,
@@ -45,25 +49,43 @@ pub struct Mirror<P> {
 /// A source whose blobs stay on the device until the download is whole, so that the next can go on from there.
 struct Resuming<'a, P> {
     source: &'a dyn Source,
-    state: Option<Arc<StateFolder>>,
+    state: &'a State,
     part: PhantomData<P>,
 }
 
 impl<P: ReadersPart> Mirror<P> {
-    pub fn new(state: Option<Arc<StateFolder>>, lineage: Arc<Lineage>) -> Self {
-        let (part, changes) = state.as_ref().and_then(|state| state.load()).unzip();
-        let updating = Arc::new(changes.unwrap_or(0).into());
+    pub(crate) fn new(state: State, lineage: Arc<Lineage>) -> Self {
         Self {
-            current: Arc::new(Mutex::new(part.map(Arc::new))),
+            current: Arc::default(),
             state,
             lineage,
+            loaded: Default::default(),
             fetching: Default::default(),
-            updating,
+            updating: Arc::default(),
             awaited: Mutex::default(),
             generation: AtomicU64::new(0),
             trail: Arc::default(),
             progress: Progress::default(),
         }
+    }
+
+    /// Reads the stored copy, once and before any other use. That blocks, for up to a second if it is a listing. It yields
+    /// only if the store does.
+    pub async fn load(&self) {
+        if self.is_loaded() {
+            return;
+        }
+        let stored = self.state.part::<P>().await;
+        self.loaded.get_or_init(|| {
+            let Some((part, changes, manifests)) = stored.and_then(|stored| stored.open()) else { return };
+            self.lineage.learn(&manifests);
+            *self.updating.try_lock().expect("nothing else has used it") = changes;
+            *self.current.lock() = Some(Arc::new(part));
+        });
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.loaded.get().is_some()
     }
 
     /// The copy as it is now. It never changes.
@@ -79,9 +101,43 @@ impl<P: ReadersPart> Mirror<P> {
         self.id().is_none_or(|have| head.number() > have.number + SHORT_CATCH_UP)
     }
 
-    /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
-    /// fetch, but only until `patience` ends: their sources may be quicker.
+    /// Drops a copy that is as far as the admitted head `target` or further, unless it is shown to have come that way.
+    pub async fn drop_unless_related(&self, source: &dyn Source, target: SnapshotId) -> Result<(), Refusal> {
+        let Some(have) = self.id().filter(|have| have.number >= target.number) else { return Ok(()) };
+        match self.lineage.are_related(target, have, source).await {
+            Ok(true) => {}
+            Ok(false) | Err(Refusal::Missing | Refusal::Behind) => self.forget(have).await,
+            Err(refusal) => return Err(refusal),
+        }
+        Ok(())
+    }
+
+    /// Brings the copy up to the admitted head `target`, unless it is already there or beyond. If the two turn out to be
+    /// of different histories, it fails and drops the copy.
+    ///
+    /// Others who need the same wait for this fetch, but only until `patience` ends: their sources may be quicker.
     pub async fn advance(
+        &self,
+        source: &dyn Source,
+        target: SnapshotId,
+        patience: impl Future<Output = ()>,
+    ) -> Result<(), Refusal> {
+        if self.id().is_none_or(|have| have.number < target.number) {
+            let mut awaited = self.awaited.lock();
+            *awaited = target.max(*awaited);
+        }
+        let outcome = self.follow(source, target, patience).await;
+        // A source may merely say so.
+        if let (Err(Refusal::Fork(_)), Some(have)) = (&outcome, self.id())
+            && self.lineage.are_related(have, target, source).await == Ok(false)
+        {
+            self.forget(have).await;
+        }
+        outcome
+    }
+
+    /// The same for a relay's news, which nobody else is made to wait for, and which drops nothing.
+    pub async fn follow(
         &self,
         source: &dyn Source,
         target: SnapshotId,
@@ -95,10 +151,6 @@ impl<P: ReadersPart> Mirror<P> {
         if is_current(self.id())? {
             return Ok(());
         }
-        {
-            let mut awaited = self.awaited.lock();
-            *awaited = target.max(*awaited);
-        }
         let turn = self.fetching.lock().await;
         // Read once: a fetch that has given up its turn may move the copy on at any moment, even past the target.
         let have = self.id();
@@ -106,7 +158,7 @@ impl<P: ReadersPart> Mirror<P> {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
-        let source = Resuming { source, state: self.state.clone(), part: PhantomData::<P> };
+        let source = Resuming { source, state: &self.state, part: PhantomData::<P> };
         let mut fetch = std::pin::pin!(history::fetch(&source, have, target, &self.progress));
         let update = tokio::select! {
             biased;
@@ -119,19 +171,22 @@ impl<P: ReadersPart> Mirror<P> {
         self.apply(update?, generation).await
     }
 
-    /// Applies the manifests that `leader` has fetched since the first call, as far as they lead on from this copy.
-    /// It stops at snapshot `limit`, and sends nothing.
-    pub async fn draw_level(&self, leader: &Mirror<impl ReadersPart>, limit: u64) {
+    /// Applies the manifests that `leader` has fetched since the first call, as far as they lead on from this copy and
+    /// are known to lead to `mark`. It sends nothing.
+    pub async fn draw_level(&self, leader: &Mirror<impl ReadersPart>, mark: SnapshotId) {
         let (generation, mut manifests) = (self.generation.load(SeqCst), Vec::new());
         {
             let mut trail = leader.trail.lock();
             let (trail, Some(mut reached)) = (trail.get_or_insert_default(), self.id()) else { return };
             trail.retain(|manifest| manifest.number > reached.number);
             for manifest in &*trail {
-                if manifest.parent_id() == reached && manifest.number <= limit {
+                if manifest.parent_id() == reached && manifest.number <= mark.number {
                     reached = manifest.id();
                     manifests.push(manifest.clone());
                 }
+            }
+            if self.lineage.known(reached, mark) != Some(true) {
+                return;
             }
         }
         if !manifests.is_empty() {
@@ -145,9 +200,12 @@ impl<P: ReadersPart> Mirror<P> {
         self.trail.lock().replace(VecDeque::new()).unwrap_or_default().into()
     }
 
-    /// Drops the copy, so that the next advance begins from a checkpoint.
-    pub async fn forget(&self) {
+    /// Drops the copy, so that the next advance begins from a checkpoint. Another may have replaced what was `found` by now.
+    async fn forget(&self, found: SnapshotId) {
         let _updating = self.updating.lock().await;
+        if self.id() != Some(found) {
+            return;
+        }
         self.generation.fetch_add(1, SeqCst);
         *self.awaited.lock() = SnapshotId::default();
         self.trail.lock().iter_mut().for_each(VecDeque::clear);
@@ -164,14 +222,10 @@ impl<P: ReadersPart> Mirror<P> {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
-        let (current, state, trail) = (self.current.clone(), self.state.clone(), self.trail.clone());
-        let lineage = self.lineage.clone();
-        offload(move || {
-            if let Some(newest) = update.manifests.last() {
-                let stored = state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests));
-                stored.and_then(|()| lineage.check(&update.manifests)).inspect_err(|_| lineage.note_fork(newest))?;
-                lineage.follow(newest)?;
-            }
+        self.lineage.learn(&update.manifests);
+        let (current, trail, manifests) = (self.current.clone(), self.trail.clone(), update.manifests.clone());
+        let section = update.checkpoint.as_ref().and(update.sections.pop());
+        let _updating = offload(move || {
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
                 trail.extend(update.manifests.iter().cloned());
@@ -184,32 +238,30 @@ impl<P: ReadersPart> Mirror<P> {
             let in_place = current.lock().as_mut().filter(|_| is_small).and_then(Arc::get_mut).map(apply);
             if in_place.transpose()?.is_none() {
                 let old = current.lock().clone();
-                let Some(mut part) = update.checkpoint.or_else(|| old.as_deref().cloned()) else {
-                    // It was being forgotten as this update began.
-                    return Ok(());
-                };
+                let mut part = update.checkpoint.or_else(|| old.as_deref().cloned()).ok_or(Refusal::Behind)?;
                 apply(&mut part)?;
                 *current.lock() = Some(Arc::new(part));
             }
             let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
             *changes = if is_anew { new } else { *changes + new };
-            // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
-            if let Some(state) = state {
-                _ = is_anew.then(|| state.keep_checkpoint::<P>(&update.sections[0]));
-                _ = state.keep_manifests::<P>(&update.manifests);
-            }
-            Ok(())
+            Ok::<_, Refusal>(changes)
         })
-        .await
+        .await?;
+        // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
+        if let Some(section) = section {
+            _ = self.state.keep_checkpoint::<P>(|| section).await;
+        }
+        _ = self.state.keep_manifests::<P>(&manifests).await;
+        Ok(())
     }
 
     /// Merges a long log into the checkpoint.
     pub async fn tidy(&self) {
         let mut changes = self.updating.clone().lock_owned().await;
         let Some(old) = self.view().filter(|_| *changes > LONGEST_LOG) else { return };
-        let (current, state) = (self.current.clone(), self.state.clone());
+        let (current, stored) = (self.current.clone(), old.clone());
+        _ = self.state.keep_checkpoint::<P>(move || stored.to_bytes().into()).await;
         offload(move || {
-            _ = state.map(|state| state.keep_checkpoint::<P>(&old.to_bytes()));
             let compacted = Arc::new(old.compacted());
             *current.lock() = Some(compacted);
             *changes = 0;
@@ -229,195 +281,17 @@ impl<P: ReadersPart> Source for Resuming<'_, P> {
     }
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
-        let Some(state) = self.state.clone() else { return self.source.blob(wanted).await };
-        let (reader, name) = (state.clone(), wanted.clone());
-        if let Some(plain) = offload(move || reader.blob::<P>(&name)).await {
+        if !self.state.is_lasting() {
+            return self.source.blob(wanted).await;
+        }
+        if let Some(plain) = self.state.blob::<P>(&wanted).await {
             return Ok(plain);
         }
         let plain = self.source.blob(wanted.clone()).await?;
-        offload(move || {
-            _ = state.keep_blob::<P>(&wanted, &plain);
-            Ok(plain)
-        })
-        .await
+        _ = self.state.keep_blob::<P>(&wanted, &plain).await;
+        Ok(plain)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    use std::time::Duration;
-
-    use lanternfold_protocol::catalog::{Commit, Index, Name};
-    use lanternfold_protocol::trust::{Digest, SigningKey};
-    use tokio::time::{sleep, timeout};
-
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-
-    async fn patience() {
-        sleep(SECOND).await;
-    }
-
-    struct Counting {
-        chain: Vec<Arc<Manifest>>,
-        delay: Duration,
-        round_trips: AtomicUsize,
-    }
-
-    #[async_trait::async_trait]
-    impl Source for Counting {
-        async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-            self.round_trips.fetch_add(1, Relaxed);
-            tokio::time::sleep(self.delay).await;
-            history::page(&wanted, |id| self.chain.iter().find(|manifest| manifest.id() == id).cloned())
-        }
-
-        async fn blob(&self, _: GetBlob) -> Result<Vec<u8>, Refusal> {
-            Err(Refusal::Missing)
-        }
-    }
-
-    fn new_mirror() -> Mirror<Index> {
-        let mirror = Mirror::new(None, Arc::new(Lineage::new(None)));
-        *mirror.current.lock() = Some(Arc::default());
-        mirror
-    }
-
-    fn twenty_commits(delay: Duration) -> Counting {
-        let mut parent = Digest::default();
-        let commit = |number| {
-            let manifest = Manifest::new(Commit { number, parent, ..Commit::default() });
-            parent = manifest.id().manifest;
-            Arc::new(manifest)
-        };
-        Counting { chain: (1..=20).map(commit).collect(), delay, round_trips: AtomicUsize::new(0) }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn retrievals_that_queue_behind_an_update_share_the_next() {
-        let (mirror, source) = (new_mirror(), twenty_commits(SECOND / 2));
-        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id(), patience()));
-        futures::future::try_join_all(advances).await.unwrap();
-        assert_eq!(source.round_trips.load(Relaxed), 2);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_update_from_a_stalled_relay_holds_nobody_up_and_applies_only_what_is_still_new() {
-        for (stalled_target, quick_target) in [(19, 9), (9, 19)] {
-            let (mirror, stalled, quick) = (new_mirror(), twenty_commits(60 * SECOND), twenty_commits(Duration::ZERO));
-            let (first, second) = tokio::join!(
-                biased;
-                mirror.advance(&stalled, stalled.chain[stalled_target].id(), patience()),
-                timeout(2 * SECOND, mirror.advance(&quick, quick.chain[quick_target].id(), patience())),
-            );
-            assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
-            assert_eq!(mirror.id(), Some(quick.chain[19].id()));
-        }
-    }
-
-    #[tokio::test]
-    async fn a_part_draws_level_with_another_unless_it_has_missed_a_commit_or_that_one_was_forgotten() {
-        let (leader, other, source) = (new_mirror(), new_mirror(), twenty_commits(Duration::ZERO));
-        let advance = async |mirror: &Mirror<Index>, number: usize| {
-            mirror.advance(&source, source.chain[number - 1].id(), patience()).await.unwrap();
-        };
-        let draw_level = async || {
-            other.draw_level(&leader, u64::MAX).await;
-            other.id().unwrap().number
-        };
-        advance(&leader, 2).await;
-        assert_eq!(draw_level().await, 0);
-        advance(&leader, 5).await;
-        assert_eq!(draw_level().await, 0);
-        advance(&other, 3).await;
-        other.draw_level(&leader, 4).await;
-        assert_eq!(other.id().unwrap().number, 4);
-        assert_eq!(draw_level().await, 5);
-        advance(&leader, 9).await;
-        leader.forget().await;
-        assert_eq!(draw_level().await, 5);
-        assert_eq!(source.round_trips.load(Relaxed), 4);
-    }
-
-    /// It may be for a thief's head, and whoever began it may be gone before they can look.
-    #[tokio::test(start_paused = true)]
-    async fn an_update_that_began_before_the_copy_was_forgotten_is_not_applied_to_the_next() {
-        let (mirror, slow) = (new_mirror(), twenty_commits(2 * SECOND));
-        let start_afresh = async {
-            mirror.forget().await;
-            *mirror.current.lock() = Some(Arc::default());
-        };
-        _ = tokio::join!(biased; mirror.advance(&slow, slow.chain[19].id(), patience()), start_afresh);
-        assert_eq!(mirror.id(), Some(SnapshotId::default()));
-    }
-
-    #[tokio::test]
-    async fn a_longer_history_must_lead_through_the_head_that_another_process_has_stored() {
-        let (key, source) = (SigningKey::generate(), twenty_commits(Duration::ZERO));
-        let head = |manifest: &Manifest| Head::sign(&key.public(), manifest, &key);
-        let (parent, names) = (source.chain[4].id().manifest, vec![(Name::new("rival").unwrap(), None)]);
-        let rival = Manifest::new(Commit { number: 6, parent, names, ..Commit::default() });
-        for (seen_by_the_other, outcome, reached) in
-            [(&*source.chain[5], Ok(()), 9), (&rival, Err(Refusal::Fork(6)), 4)]
-        {
-            let folder = tempfile::tempdir().unwrap();
-            let open = || Arc::new(StateFolder::open(folder.path(), &key.public()).unwrap());
-            let (ours, other) = (open(), open());
-            let mirror = Mirror { state: Some(ours.clone()), ..new_mirror() };
-            let read_at = async |index: usize| {
-                let target = ours.raise_head(head(&source.chain[index])).unwrap().id;
-                mirror.advance(&source, target, patience()).await
-            };
-            read_at(4).await.unwrap();
-            other.raise_head(head(seen_by_the_other)).unwrap();
-            // By the second try, the other's head is no longer in the folder.
-            assert_eq!([read_at(8).await, read_at(9).await], [outcome.clone(), outcome.clone()]);
-            assert_eq!(mirror.id(), Some(source.chain[reached].id()));
-            let restarted = Mirror { state: Some(open()), ..new_mirror() };
-            assert_eq!(restarted.advance(&source, source.chain[9].id(), patience()).await, outcome);
-        }
-    }
-
-    /// These manifests have no terms, so only the hashes can tell.
-    #[tokio::test]
-    async fn without_a_folder_a_longer_history_must_lead_through_what_the_process_has_written_or_listed() {
-        let source = twenty_commits(Duration::ZERO);
-        let (parent, names) = (source.chain[4].id().manifest, vec![(Name::new("rival").unwrap(), None)]);
-        let rival = Manifest::new(Commit { number: 6, parent, names, ..Commit::default() });
-        for (taken, outcome) in [(&*source.chain[5], Ok(())), (&rival, Err(Refusal::Fork(6)))] {
-            let mirror = new_mirror();
-            mirror.lineage.follow(taken).unwrap();
-            mirror.lineage.follow(&source.chain[7]).unwrap();
-            assert_eq!(mirror.advance(&source, source.chain[9].id(), patience()).await, outcome);
-            mirror.lineage.forget();
-            mirror.advance(&source, source.chain[9].id(), patience()).await.unwrap();
-        }
-    }
-
-    #[test]
-    fn an_update_that_lands_just_as_another_begins_does_not_fail_that_one() {
-        let (mirror, source) = (new_mirror(), twenty_commits(Duration::ZERO));
-        let pause = || std::thread::sleep(SECOND / 10);
-        let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        std::thread::scope(|scope| {
-            // The locks stop it after it has found the copy behind, and before it asks for anything.
-            let turn = mirror.fetching.blocking_lock();
-            let advance = scope.spawn(|| runtime().block_on(mirror.advance(&source, source.chain[9].id(), patience())));
-            while mirror.awaited.lock().number == 0 {
-                pause();
-            }
-            let awaited = mirror.awaited.lock();
-            drop(turn);
-            pause();
-            runtime()
-                .block_on(
-                    mirror.apply(Update { checkpoint: None, sections: Vec::new(), manifests: source.chain.clone() }, 0),
-                )
-                .unwrap();
-            drop(awaited);
-            assert_eq!(advance.join().unwrap(), Ok(()));
-        });
-    }
-}
+mod tests;

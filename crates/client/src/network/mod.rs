@@ -5,18 +5,17 @@
 //! the servers. A [`failover`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
 //! each relay did. Between retrievals, [`upkeep`] keeps the reader ready for the next.
 
+mod admission;
 mod failover;
 mod first_catch_up;
 mod following;
-#[cfg(test)]
-mod fork_cases;
 mod half;
 mod history;
 mod line;
 mod lineage;
 mod long;
+mod marks;
 mod mirror;
-mod newest;
 mod outage;
 mod pin;
 mod plan;
@@ -27,10 +26,9 @@ mod retrieval;
 mod roster;
 mod route;
 mod status;
-mod unsettled;
 mod upkeep;
 mod writer;
 
 pub use half::NetworkHalf;
-pub use newest::NewestHead;
+pub use marks::Marks;
 pub use status::{LibraryStatus, NodeStatus};

@@ -93,7 +93,7 @@ impl Tenancy {
 
     fn client(&self, Caller { key, credential }: Caller, direct: bool) -> Client {
         let profile = Profile { secret_key: key, credential: credential.unwrap(), ..self.library.reader().unwrap() };
-        Client::open(&profile, Options { direct, ..Options::default() }).unwrap()
+        Client::open(&profile, Options { direct, ..Options::forgetful() }).unwrap()
     }
 
     async fn head(&self) -> Head {

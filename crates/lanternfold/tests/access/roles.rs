@@ -27,6 +27,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetManifests { newest: head.id, above: 0 }.into(), EVERYONE),
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
+        (GetAncestry { earlier: 1, later: head.id }.into(), EVERYONE),
+        (GetTile(digest).into(), &[Server]),
         (GetHeld.into(), EVERYONE),
         (GetHoldings(head.id).into(), EVERYONE),
         (GetErased.into(), &[Admin]),

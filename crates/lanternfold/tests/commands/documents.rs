@@ -125,12 +125,13 @@ fn a_reader_whose_catalog_is_damaged_fetches_it_again() {
     let names = user.run(&["ls", "--state", "state"]).lines();
     let folder = fs::read_dir(user.path("state")).unwrap().next().unwrap().unwrap().path();
     let document = user.run(&["get", "doc-000000", "--state", "state"]).bytes();
-    for file in ["listing", "listing.changes", "index", "index.changes", "roster"] {
+    for file in ["listing/checkpoint", "listing/changes/0", "index/checkpoint", "index/changes/0", "rosters/0"] {
+        fs::create_dir_all(folder.join(file).parent().unwrap()).unwrap();
         fs::write(folder.join(file), random_bytes(100)).unwrap();
         assert_eq!(user.run(&["ls", "--state", "state"]).lines(), names);
         assert!(user.run(&["get", "doc-000000", "--state", "state"]).bytes() == document);
     }
-    fs::write(folder.join("head"), "torn").unwrap();
+    fs::write(fs::read_dir(folder.join("marks")).unwrap().next().unwrap().unwrap().path(), "torn").unwrap();
     user.run(&["get", "doc-000000", "--state", "state"]).fails(1, &["damaged", "remove the folder"]);
 }
 

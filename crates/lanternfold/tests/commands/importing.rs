@@ -10,7 +10,7 @@ impl User {
     fn as_a_program(&self, work: impl AsyncFnOnce(Client)) {
         let profile = Profile::load(self.library("writer.toml")).unwrap();
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        runtime.block_on(async { work(Client::open(&profile, Options::default()).unwrap()).await });
+        runtime.block_on(async { work(Client::open(&profile, Options::forgetful()).unwrap()).await });
     }
 
     fn export_and_remove(&self, names: &[&str]) {

@@ -136,7 +136,7 @@ impl Small {
         let scheme = Shape { slot_bytes: 8192, ..Shape::default() }.try_into().unwrap();
         let plan = Plan { scheme, ..Plan::new(user.path("library"), 0) }.on_free_ports().unwrap();
         let library = Library::start(plan, PROGRAM.as_ref()).await.unwrap();
-        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
+        let writer = Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap();
         let small = Self { library, writer, user };
         let texts: Vec<String> =
             (0..50).map(|case| (0..1000).map(|word| format!("c{case}w{word} ")).collect()).collect();
@@ -179,7 +179,7 @@ impl Small {
 async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_they_are_due() {
     let (small, purging) = (Small::start().await, Duration::from_secs(2));
     let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
-    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
     let cache = small.user.path("cache");
     let settings = Settings {
         pdfs,
@@ -239,7 +239,7 @@ async fn a_pdf_whose_reader_is_killed_holds_up_no_other_document_and_is_indexed_
     small.put("a.pdf".into(), pdf).await;
     small.put("new".into(), "eviction").await;
 
-    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
     let (header_bytes, ignores) = (TextIndex::MOST_HEADER_BYTES, Box::new(|_: &lanternfold_client::Listed| false));
     let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes, ignores };
     let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
@@ -275,7 +275,7 @@ async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_t
 #[tokio::test(flavor = "multi_thread")]
 async fn documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index() {
     let (small, pdfs) = (Small::start().await, Arc::new(Sandbox::new(Vec::new(), 1)));
-    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
     let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes: 100, ignores: Box::new(|_| false) };
     let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
     small.put("new".into(), "eviction").await;

@@ -118,7 +118,9 @@ fn undoing_a_thief_leaves_an_upload_that_comes_after_the_log_was_read() {
     let mut restore = user.command(&["--profile", &user.library("admin.toml"), "--state", "admin"]);
     let mut admin = Running(restore.args(["restore", "--writer", &thief, "--since", "2"]).spawn().unwrap());
     let files = || walkdir::WalkDir::new(user.path("admin")).into_iter().flatten();
-    eventually("the log is read", || files().any(|file| file.file_name() == "log-end"));
+    eventually("the log is read", || {
+        files().any(|file| file.path().parent().is_some_and(|it| it.ends_with("log-ends")))
+    });
     signal(admin.0.id() as i32, Signal::STOP);
     signal(librarian, Signal::CONT);
     user.put("ruling", "mended");
@@ -227,7 +229,7 @@ fn an_earlier_snapshot_is_read_exactly_after_every_kind_of_write_or_not_at_all()
     user.admin(&["export", "before"]).succeeds();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
-    let client = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::default()).unwrap();
+    let client = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::forgetful()).unwrap();
     let then = runtime.block_on(client.admin().catalog(None)).unwrap();
     let read = || {
         let mut names = Vec::new();

@@ -69,13 +69,13 @@ impl Load {
 fn machines_are_replaced_and_a_replica_added_and_retired_with_no_failed_retrieval_or_write() {
     let (mut shell, runtime, load) = (Shell::with_library(), Runtime::new().unwrap(), Arc::new(Load::default()));
     let _context = runtime.enter();
-    let writer = shell.client("clerk.toml", Options::default());
+    let writer = shell.client("clerk.toml", Options::forgetful());
     for batch in (0..DOCUMENTS).collect::<Vec<_>>().chunks(48) {
         runtime.block_on(try_join_all(batch.iter().map(|&index| writer.put(name(index), document(index, 0))))).unwrap();
     }
     let mut tasks = vec![runtime.spawn(load.clone().write(writer))];
     for (direct, home) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
-        let client = shell.client("clerk.toml", Options { direct, home, ..Options::default() });
+        let client = shell.client("clerk.toml", Options { direct, home, ..Options::forgetful() });
         tasks.push(runtime.spawn(load.clone().read(format!("reader {home}, direct: {direct}"), client)));
     }
     for title in ["Replace a machine", "Add a replica", "Retire a replica"] {
@@ -134,7 +134,7 @@ fn a_disk_is_not_discarded_while_the_library_needs_it() {
 fn writers_follow_a_new_librarian_by_themselves() {
     let (mut shell, runtime) = (Shell::with_library(), Runtime::new().unwrap());
     let _context = runtime.enter();
-    let running = shell.client("clerk.toml", Options::default());
+    let running = shell.client("clerk.toml", Options::forgetful());
     runtime.block_on(running.put(name(0), document(0, 0))).unwrap();
     shell.run(Shell::commands("Replace a librarian").split_once("lanternfold --profile").unwrap().0);
     runtime.block_on(running.put(name(0), document(0, 1))).unwrap();

@@ -49,7 +49,7 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
         let generated = library.plan.generated;
         let mut expected: BTreeMap<String, _> =
             (0..200).map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index))).collect();
-        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
+        let writer = Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap();
         let (long, absolute) = ("n".repeat(1000), outside.join("absolute").display().to_string());
         for name in ["../x", "../../x", "../index.jsonl", &absolute, &long, ".", "a", "a/b", "a//b", "a/", "é/ü"] {
             writer.put(Name::new(name).unwrap(), name.to_owned()).await.unwrap();
@@ -59,7 +59,7 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
         expected.remove(generated.name(7).as_str());
 
         library.node(Role::Librarian, 0).unwrap().kill();
-        let reader = Client::open(&library.reader().unwrap(), Options::default()).unwrap();
+        let reader = Client::open(&library.reader().unwrap(), Options::forgetful()).unwrap();
         // A write waits for only 34 servers, and here every one that is left must have it.
         while !reader.status().await.unwrap().nodes[..80].iter().all(|n| n.behind == 0 && n.missing_pieces == 0) {}
         // Other shares in each slice.
@@ -132,7 +132,7 @@ fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
         let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
         let library = start(Plan { scheme, ..Plan::new(&dir, 5000) }).await;
         let (generated, writer) =
-            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::default()).unwrap());
+            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap());
         let mut expected: BTreeMap<String, _> = (0..5000)
             .map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index)))
             .collect();
@@ -187,7 +187,7 @@ fn outrun_an_export(keeping: Keeping) {
         let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
         let library = start(Plan { scheme, keeping, ..Plan::new(&dir, 5000) }).await;
         let (generated, writer) =
-            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::default()).unwrap());
+            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap());
         let mut export = begin(&dir, "admin", &copy);
         let pid = Pid::from_raw(export.id().unwrap() as i32).unwrap();
         while !copy.join("documents").exists() {

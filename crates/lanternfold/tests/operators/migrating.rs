@@ -83,6 +83,16 @@ fn up_migrates_a_library_whole_and_resumes_it() {
     assert!(up(&mut shell, "library", "--port $PORT").contains("Migrated snapshot"));
     assert_whole(&mut shell);
 
+    // Devices that the old program left. Two had seen a history that went on from a copy.
+    for device in ["earlier", "current", "another", "later"] {
+        let on = format!("--profile ada.toml --state devices/{device}");
+        if ["another", "later"].contains(&device) {
+            shell.refuses(&format!("{on} get last.txt"), 5, "accept-loss");
+            shell.prints(&format!("lanternfold {on} accept-loss"), "moved to a new format");
+        }
+        shell.prints(&format!("lanternfold {on} get last.txt"), "The last write.");
+    }
+
     let twins = format!("reader ls {TWINS} | while read -r name; do reader get \"$name\"; done | sort");
     assert_eq!(shell.run(&twins), "Composed.\nDecomposed.\n");
     shell.run(&format!("reader ls {TWINS} | while read -r name; do admin restore \"$name\" || true; done"));

@@ -65,10 +65,10 @@ fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
     shell.run("cp -a tenant backup; cp tenant/roster first; stop server-5");
     block_on(async {
         let name = Name::new("iqbal.txt").unwrap();
-        let adas = [false, true].map(|direct| shell.client("ada.toml", Options { direct, ..Options::default() }));
+        let adas = [false, true].map(|direct| shell.client("ada.toml", Options { direct, ..Options::forgetful() }));
         shell.run("lanternfold tenant issue temp --for 15s -o temp.toml");
         let (temp, expired) =
-            (shell.client("temp.toml", Options::default()), tokio::time::sleep(Duration::from_secs(16)));
+            (shell.client("temp.toml", Options::forgetful()), tokio::time::sleep(Duration::from_secs(16)));
         for client in [&temp, &adas[0], &adas[1]] {
             assert_eq!(client.get(&name).await.unwrap().bytes.unwrap(), b"Dismissed.\n");
         }

@@ -22,7 +22,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         plan.generated.sizes = Sizes::Full;
         let mut library = start(plan).await;
         // The links last only as long as their client.
-        let client = Client::open(&library.reader().unwrap(), Options::default()).unwrap();
+        let client = Client::open(&library.reader().unwrap(), Options::forgetful()).unwrap();
         let members = client.members();
         let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();

@@ -17,7 +17,7 @@ use crate::guide::Shell;
 fn forge_a_head(shell: &Shell) {
     let key = NodeSettings::load(&shell.path("librarian")).unwrap().load_keys().unwrap().signing;
     block_on(async {
-        let members = shell.client("clerk.toml", Options::default()).members();
+        let members = shell.client("clerk.toml", Options::forgetful()).members();
         let manifest = Manifest::new(Commit { number: 1 << 60, roster: 1, ..Commit::default() });
         let (head, dialer) = (Head::sign(&members.library, &manifest, &key), Arc::new(Dialer::new(key, None)));
         let publish = async |server: &Arc<Peer>| {

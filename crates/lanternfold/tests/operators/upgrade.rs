@@ -46,13 +46,13 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
         lanternfold node join librarian-b tenant/roster; start librarian-b; lanternfold tenant publish
         lanternfold node wait librarian-b; lanternfold tenant issue load --rate 100 -o load.toml"#,
     );
-    let writer = shell.client("clerk.toml", Options::default());
+    let writer = shell.client("clerk.toml", Options::forgetful());
     for batch in (0..DOCUMENTS).collect::<Vec<_>>().chunks(48) {
         runtime.block_on(try_join_all(batch.iter().map(|&index| writer.put(name(index), document(index, 0))))).unwrap();
     }
     let mut tasks = vec![runtime.spawn(load.clone().write(writer))];
     for (reader, direct) in (0..READERS).map(|reader| (reader, reader % 8 == 7)) {
-        let client = shell.client(["clerk.toml", "load.toml"][reader % 2], Options { direct, ..Options::default() });
+        let client = shell.client(["clerk.toml", "load.toml"][reader % 2], Options { direct, ..Options::forgetful() });
         tasks.push(runtime.spawn(load.clone().read(format!("reader {reader}, direct: {direct}"), client)));
     }
     // One more reader has the next release all along.
@@ -64,22 +64,22 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     let started = Instant::now();
     shell.follow("Upgrade");
     println!("upgraded in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, "5-6   the next release"), 43);
+    assert_eq!(nodes_with(&mut shell, "6-7   the next release"), 43);
 
     // The folders are now ones that the old program must leave alone.
     shell.run("stop server-0; cp -a server-0/data before-refusal");
-    shell.refuses("serve server-0", 1, "it is in format 5, and this version of Lanternfold reads only format 3-4");
+    shell.refuses("serve server-0", 1, "it is in format 6, and this version of Lanternfold reads only format 5");
     shell.run("diff -r server-0/data before-refusal; PATH=$NEW:$PATH start server-0; lanternfold node wait server-0");
     let formats = "for piece in server-0/data/piece-*; do od -An -tu1 -N1 $piece || true; done 2>/dev/null | sort -u";
-    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["4", "5"]);
+    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["5", "6"]);
     assert_eq!(shell.run("grep -l 'mending a damaged file' server-*/log || true"), "");
     shell.run("cp -al server-39/data.before kept");
 
     let started = Instant::now();
     shell.follow("Go back");
     println!("went back in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, &format!("5     {}", lanternfold_node::BUILD)), 43);
-    assert_eq!(shell.run(formats).trim(), "4");
+    assert_eq!(nodes_with(&mut shell, &format!("6     {}", lanternfold_node::BUILD)), 43);
+    assert_eq!(shell.run(formats).trim(), "5");
     assert_ne!(shell.run("find server-39/data -name 'piece-*' -links 2"), "", "going back fetched everything anew");
 
     load.over.store(true, SeqCst);
@@ -97,12 +97,12 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
 fn releases_with_no_version_in_common_say_who_must_upgrade() {
     let mut shell = Shell::with_library();
     install(&mut shell, RELEASE_AFTER_NEXT);
-    let operator = "the node speaks wire version 5 and its caller 6-7, so the node's operator must upgrade";
+    let operator = "the node speaks wire version 6 and its caller 7-8, so the node's operator must upgrade";
     for command in ["get iqbal.txt", "get --direct iqbal.txt", "put cases", "status"] {
         shell.prints(&format!("$NEW/lanternfold --profile clerk.toml {command} || true"), operator);
     }
 
-    let caller = "the node speaks wire version 6-7 and its caller 5, so the caller must upgrade";
+    let caller = "the node speaks wire version 7-8 and its caller 6, so the caller must upgrade";
     shell.run(
         "stop server-5; PATH=$NEW:$PATH start server-5; until grep -q 'must upgrade' server-5/log; do sleep 0.1; done",
     );

@@ -59,12 +59,10 @@ impl Model {
             let stripe = Stripe { width: row.width as u32, digest: Default::default(), roots: [].into() };
             stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
         }
-        let (parent, stripe_count) = (self.seating.catalog.id(), plan.stripe_count() as u32);
+        let (next, stripe_count) = (self.seating.catalog.next_commit(), plan.stripe_count() as u32);
         let (details, vacated, names) = (plan.details(), plan.vacated(), plan.names.into_iter().collect());
-        let commit = Commit { stripe_count, stripes, names, details, vacated, ..Commit::default() };
-        self.seating
-            .apply(&Manifest::new(Commit { number: parent.number + 1, parent: parent.manifest, ..commit }))
-            .unwrap();
+        let commit = Commit { stripe_count, stripes, names, details, vacated, ..next };
+        self.seating.apply(&Manifest::new(commit)).unwrap();
         self.check();
         tidied
     }

@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_protocol::catalog::{Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId};
-use lanternfold_protocol::messages::{GetBlob, GetManifests, Page};
+use lanternfold_protocol::catalog::{
+    Ancestry, Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId,
+};
+use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Page};
 use lanternfold_protocol::{Refusal, offload};
 
 pub use crate::gather::peers::Peers;
@@ -27,6 +29,11 @@ pub trait Source: Sync {
     /// A snapshot's manifest, and the contents of its checkpoint if those came in the same round trip.
     async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
         Ok((self.manifests(GetManifests { newest, above: newest.number - 1 }).await?.swap_remove(0), None))
+    }
+
+    /// A proof that leads to the later snapshot.
+    async fn ancestry(&self, _: GetAncestry) -> Result<Ancestry, Refusal> {
+        Err(Refusal::Missing)
     }
 }
 

@@ -32,10 +32,8 @@ pub struct Description {
     // again. Turn it on if the library must hold such documents. See journal/decisions/long-documents.md.
     #[serde(default)]
     long_documents: bool,
-    // Off (0) if it is left out, though a new description sets it. It took about 100 ms off a retrieval, but each
-    // upload is acknowledged 1.0 s later, and two readers may differ over one that is not yet acknowledged. Turn it
-    // on where reads matter more than those. See journal/decisions/one-round-trip.md, and journal/measurements/caseworkers-line.md for the
-    // figures.
+    // It takes about 100 ms off a retrieval, and adds itself to each upload. If it is 0 or left out, any but a test library
+    // gets the usual. See journal/decisions/one-round-trip.md.
     #[serde(default)]
     settling_ms: u16,
     restore_days: Option<f64>,
@@ -67,7 +65,7 @@ impl Description {
              test = false\n\
              # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
              long_documents = false\n\
-             # Uploads wait this long to be acknowledged, so that reads take one round trip. At 0, reads take two or three.\n\
+             # Uploads wait this long to be acknowledged, so that reads take one round trip.\n\
              settling_ms = {settling_ms}\n\
              # What is deleted or replaced can be restored for this long. Lowering it erases older versions at once.\n\
              restore_days = {days}\n\
@@ -134,6 +132,8 @@ impl Description {
         let web = Web { fronts, sign_in };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, settling_ms, .. } = self;
+        let is_unset = settling_ms == 0 && !test && scheme.can_settle();
+        let settling_ms = if is_unset { Roster::USUAL_SETTLING_MS } else { settling_ms };
         let days = self.restore_days.unwrap_or(Keeping::default().days());
         let gigabytes = self.restore_gigabytes.unwrap_or(Keeping::default().gigabytes());
         ensure!(

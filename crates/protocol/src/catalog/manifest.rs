@@ -6,9 +6,8 @@ use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{
-    ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TERMS_KEPT, Term, TextIndex,
-};
+use crate::catalog::history::manifest_hash;
+use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
 use crate::trust::Digest;
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode_after};
 
@@ -24,12 +23,17 @@ const MOST_ITEMS: usize = 4096;
 pub struct Manifest {
     commit: Commit,
     bytes: Bytes,
+    /// The hash of the bytes alone.
+    content: Digest,
     digest: Digest,
 }
 
 /// What a [`Manifest`] says.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commit {
+    /// The root of the [history](crate::catalog::History) of all earlier snapshots. It comes first, so that a manifest can
+    /// be hashed before it is decoded.
+    pub history: Digest,
     /// The number of the snapshot that it makes.
     pub number: u64,
     /// The hash of the manifest before it.
@@ -65,34 +69,12 @@ pub struct Commit {
     pub text_index: Option<TextIndex>,
     /// What it adds to the log and to the earlier versions. Readers pass over this.
     pub archive: ArchiveChanges,
-    /// The last terms, oldest first. They follow the rest in a manifest, unless there are none.
-    #[serde(skip)]
-    pub terms: Vec<Term>,
-}
-
-#[derive(Deserialize)]
-struct Terms(#[serde(deserialize_with = "at_most::<TERMS_KEPT, _, _>")] Vec<Term>);
-
-/// The [`Term::idle`] of each. They follow the terms, unless all are 0.
-#[derive(Deserialize)]
-struct Idles(#[serde(deserialize_with = "at_most::<TERMS_KEPT, _, _>")] Vec<u32>);
-
-fn parse_terms(bytes: &[u8]) -> Result<Vec<Term>, Malformed> {
-    let (Terms(mut terms), rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
-    if !rest.is_empty() {
-        let Idles(idles) = decode(rest)?;
-        if idles.len() != terms.len() || idles.iter().all(|&idle| idle == 0) {
-            return Err(Malformed);
-        }
-        terms.iter_mut().zip(idles).for_each(|(term, idle)| term.idle = idle);
-    }
-    if terms.is_empty() { Err(Malformed) } else { Ok(terms) }
 }
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitAttempt {
-    /// Drawn at random by a librarian each time it starts, and changed if the library may have lost a commit of its own.
+    /// Drawn at random by a librarian each time it starts.
     pub author: u64,
     /// Rises with each commit that this author stages.
     pub count: u64,
@@ -147,26 +129,24 @@ impl Manifest {
 
     /// Encodes and hashes a commit.
     pub fn new(commit: Commit) -> Self {
-        let bytes = encode_after(vec![FORMAT], &commit);
-        let bytes = if commit.terms.is_empty() { bytes } else { encode_after(bytes, &commit.terms) };
-        let idles = Vec::from_iter(commit.terms.iter().map(|term| term.idle));
-        let bytes = Bytes::from(if idles.iter().all(|&idle| idle == 0) { bytes } else { encode_after(bytes, &idles) });
-        Self { commit, digest: Digest::of(&bytes), bytes }
+        let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
+        let content = Digest::of(&bytes);
+        Self { digest: manifest_hash(&commit.history, &content), commit, bytes, content }
     }
 
     /// For bytes from someone who is not trusted: they are decoded only once they are known to be the manifest `id`.
     pub fn parse_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
-        let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == id.manifest).ok_or(Malformed)?;
+        let history = bytes.get(1..).and_then(|body| body.first_chunk()).ok_or(Malformed)?;
+        if manifest_hash(&Digest(*history), &Digest::of(&bytes)) != id.manifest {
+            return Err(Malformed);
+        }
         Self::parse(bytes).ok().filter(|manifest| manifest.number == id.number).ok_or(Malformed)
     }
 
     /// Reads a manifest. The caller must compare its [id](Self::id) with one that it trusts.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
-        let (mut commit, rest) = postcard::take_from_bytes::<Commit>(body.ok_or(Malformed)?).map_err(|_| Malformed)?;
-        if !rest.is_empty() {
-            commit.terms = parse_terms(rest)?;
-        }
+        let commit: Commit = decode(body.ok_or(Malformed)?)?;
         if commit.checkpoint.number >= commit.number || commit.stripe_count.max(commit.block_stripe_count) > MAX_STRIPES
         {
             return Err(Malformed);
@@ -174,7 +154,12 @@ impl Manifest {
         if commit.earlier_checkpoints.iter().any(|&earlier| earlier > commit.checkpoint.number) {
             return Err(Malformed);
         }
-        Ok(Self { commit, digest: Digest::of(&bytes), bytes })
+        let content = Digest::of(&bytes);
+        Ok(Self { digest: manifest_hash(&commit.history, &content), commit, bytes, content })
+    }
+
+    pub(crate) fn content(&self) -> Digest {
+        self.content
     }
 
     /// The snapshot that it makes.

@@ -3,12 +3,13 @@
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 //! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
-//! The [`Archive`] has the log and the earlier versions of documents.
+//! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
 mod archive;
 mod checkpoint;
 mod details;
 mod head;
+mod history;
 mod index;
 mod listing;
 mod manifest;
@@ -18,7 +19,6 @@ mod piece;
 mod seat;
 mod select;
 mod table;
-mod terms;
 mod text_index;
 mod volume;
 mod whole;
@@ -27,6 +27,7 @@ pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, 
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use details::{Date, Details, DetailsError, Fields, Heading};
 pub use head::{Head, SnapshotId};
+pub use history::{Ancestry, History, Tile};
 pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
 pub use manifest::{Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
@@ -34,7 +35,6 @@ pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, parts_of, unpack};
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
-pub use terms::{Sighting, TERMS_KEPT, Term};
 pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
 pub use volume::{Action, Item, LogEntry, LogPage, Loss, Person, Version};
 pub use whole::{Catalog, Fork, Summary};

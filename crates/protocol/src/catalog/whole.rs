@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::table::{Row, Table};
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Details, Entry, GenerationId, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt,
-    Section, SnapshotId, Stripe, TextIndex, WriteId,
+    Archive, Checkpoint, Commit, Details, Entry, GenerationId, History, Index, Listing, Manifest, Name, Part,
+    ReadersPart, Receipt, Section, SnapshotId, Stripe, TextIndex, WriteId,
 };
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -39,6 +39,7 @@ pub struct Summary {
     forgotten: u64,
     text_index: TextIndex,
     archive: Archive,
+    history: History,
 }
 
 /// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
@@ -79,6 +80,12 @@ impl Catalog {
     /// That snapshot's number.
     pub fn snapshot(&self) -> u64 {
         self.id().number
+    }
+
+    /// A commit that follows this snapshot, with nothing else filled in.
+    pub fn next_commit(&self) -> Commit {
+        let (id, history) = (self.id(), self.summary.history.root());
+        Commit { history, number: id.number + 1, parent: id.manifest, ..Commit::default() }
     }
 
     /// Every stripe by its number, with `None` for one that is empty.
@@ -152,6 +159,7 @@ impl Part for Catalog {
     }
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        self.summary.history.check(manifest)?;
         // A thief's manifest may have a name twice.
         let names = BTreeSet::from_iter(manifest.names.iter().map(|(name, _)| name.as_str()));
         let bytes_in = |listing: &Listing| names.iter().filter_map(|name| listing.row(name)).map(bytes_of).sum::<u64>();
@@ -176,6 +184,11 @@ impl Summary {
     pub fn archive(&self) -> &Archive {
         &self.archive
     }
+
+    /// The hashes of its manifest and of all before it.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
 }
 
 impl Part for Summary {
@@ -191,7 +204,8 @@ impl Part for Summary {
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         manifest.follows(self.id)?;
-        let Self { id, stripes, receipts, forgotten, text_index, archive } = self;
+        let Self { id, stripes, receipts, forgotten, text_index, archive, history } = self;
+        history.apply(manifest)?;
         archive.apply(&manifest.archive);
         if let Some(new) = &manifest.text_index {
             text_index.clone_from(new);

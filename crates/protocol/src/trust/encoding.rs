@@ -14,7 +14,7 @@ pub struct Malformed;
 
 /// The format of what a whole library shares: its roster, its register and its catalog, which readers store too. Raise it
 /// with any change that the version before could not read. [`Versions`](crate::Versions) has what can change node by node.
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 
 /// Stored data that is intact, but is in this other format. Whoever meets it must stop and change nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

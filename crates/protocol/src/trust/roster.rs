@@ -54,7 +54,6 @@ pub struct Roster {
     /// How pages get in.
     pub web: Web,
     /// The breaks in the library's history, oldest first. The list only ever grows.
-    #[serde(skip)]
     pub epochs: Vec<Epoch>,
 }
 

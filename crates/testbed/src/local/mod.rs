@@ -193,7 +193,7 @@ impl Library {
     }
 
     async fn until_ready(&mut self) -> Result<()> {
-        let client = Client::open(&self.reader()?, Options { direct: true, ..Options::default() })?;
+        let client = Client::open(&self.reader()?, Options { direct: true, ..Options::forgetful() })?;
         let (started, mut serving_since) = (Instant::now(), None);
         loop {
             let status = client.status().await?;

@@ -69,6 +69,7 @@ impl HostileRelay {
             Request::GetOutline(_)
             | Request::GetManifests(_)
             | Request::GetBlob(_)
+            | Request::GetAncestry(_)
             | Request::GetNews(_)
             | Request::GetCatchUp(_)
                 if has(Trick::Garble) =>

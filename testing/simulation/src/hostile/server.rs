@@ -84,6 +84,8 @@ impl HostileServer {
             Request::GetOutline(_)
             | Request::GetManifests(_)
             | Request::GetBlob(_)
+            | Request::GetAncestry(_)
+            | Request::GetTile(_)
             | Request::GetPiece(_)
             | Request::AwaitPiece(_)
                 if has(Trick::Garble) =>

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_net::transport::{Dialer, bind, serve};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, write, write_toml};
-use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, Manifest};
+use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, History, Manifest};
 use lanternfold_protocol::messages::{
     Call, GetHoldings, GetStatus, Holdings, Publish, Request, Stage as StageCommit, State, Status,
 };
@@ -46,6 +46,8 @@ pub struct Snapshot {
     pub head: Head,
     pub summaries: Summaries,
     manifest: Manifest,
+    /// Up to its parent.
+    history: History,
 }
 
 pub struct ServerProcess {
@@ -134,7 +136,10 @@ impl Stage {
         let (parent, server) = (self.newest(), &self.librarian.cells[0][0]);
         let number = rand::random_range(0..parent.summaries.stripes());
         let (stripe, piece, lanes) = self.summariser.random_stripe(number);
+        let mut history = parent.history.clone();
+        history.apply(&parent.manifest)?;
         let manifest = Manifest::new(Commit {
+            history: history.root(),
             number: parent.manifest.number + 1,
             parent: parent.head.id.manifest,
             attempt: CommitAttempt { author: 1, count: parent.manifest.number },
@@ -147,7 +152,7 @@ impl Stage {
 
         let mut summaries = parent.summaries.clone();
         summaries.set(number, &lanes);
-        *self.newest.lock().unwrap() = Arc::new(Snapshot { head, summaries, manifest });
+        *self.newest.lock().unwrap() = Arc::new(Snapshot { head, summaries, manifest, history });
         Ok(())
     }
 }
@@ -170,7 +175,7 @@ async fn found(disk: &Folder, tenant: &SigningKey, summariser: &Summariser, argu
     let rest = [(File::Manifest(head.id), manifest.bytes().clone()), (File::Head(false), head_file(&head))];
     disk.sync_everything()?;
     disk.write(blobs.chain(rest).map(|(file, bytes)| (file.to_string(), bytes)).collect()).await?;
-    Ok(Snapshot { head, summaries: Summaries::new(&lanes), manifest })
+    Ok(Snapshot { head, summaries: Summaries::new(&lanes), manifest, history: History::default() })
 }
 
 impl ServerProcess {

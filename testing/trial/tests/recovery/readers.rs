@@ -41,11 +41,11 @@ async fn a_reader_never_accepts_an_older_snapshot_even_after_every_server_was_ro
     scene.until_in_state(&servers(0..40), "blocked").await;
     // Its head alone is enough, and damage to that is not taken for a fresh start.
     let state = files_in(&scene.scratch("reader")).remove(0);
-    flip_a_bit(&state.join("index"));
+    flip_a_bit(&state.join("index/checkpoint"));
     assert_refuses(&scene, &[4]).await;
-    flip_a_bit(&state.join("head"));
+    flip_a_bit(&files_in(&state.join("marks"))[0]);
     assert_refuses(&scene, &[1]).await;
-    flip_a_bit(&state.join("head"));
+    flip_a_bit(&files_in(&state.join("marks"))[0]);
 
     scene.strike(Kill, &everyone).await;
     copy_folder(&new, &data);

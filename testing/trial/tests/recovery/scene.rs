@@ -93,7 +93,7 @@ impl Scene {
         let load = Some(tokio::spawn(async move { clients.offer(requests, clock).await }));
         let admin = Profile::load(library.plan.dir.join("admin.toml")).unwrap();
         let (operator, faults, by_hand) =
-            (Client::open(&admin, Options::default()).unwrap(), Vec::new(), Record::default());
+            (Client::open(&admin, Options::forgetful()).unwrap(), Vec::new(), Record::default());
         Self { library, operator, clock, faults, seed, load, load_is_over, by_hand, folder, _turn: turn }
     }
 

@@ -51,7 +51,7 @@ async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
     let mut scene = Scene::start(|plan| plan.keeping.seconds = 0).await;
-    let writer = Client::open(&scene.library.writer().unwrap(), Options::default()).unwrap();
+    let writer = Client::open(&scene.library.writer().unwrap(), Options::forgetful()).unwrap();
     let (name, document) = (Name::new("sealed").unwrap(), Vec::from_iter((0..8000).map(|_| rand::random::<u8>())));
     writer.put(name.clone(), document.clone()).await.unwrap();
     scene.go_on_for(4).await;
@@ -88,7 +88,7 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     const NAMES: usize = 800;
     let mut scene = Scene::start(|plan| (plan.generated.documents, plan.keeping.seconds) = (24, 0)).await;
     let (first, writer) =
-        (catalog(&scene).await, Client::open(&scene.library.writer().unwrap(), Options::default()).unwrap());
+        (catalog(&scene).await, Client::open(&scene.library.writer().unwrap(), Options::forgetful()).unwrap());
     // Long and random, so that neither the log nor a checkpoint can hide them by compression.
     let name = |index: usize| Name::new(&format!("churn/{}", Digest::of(&index.to_le_bytes()))).unwrap();
     let churn = async |turn: usize| {

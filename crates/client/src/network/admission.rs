@@ -1,0 +1,121 @@
+//! Holding the heads of reads, listings, news and writes to the device's [`Marks`], with the proofs that each can get.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lanternfold_net::gather::history::{Peers, Source};
+use lanternfold_protocol::catalog::{Ancestry, Head, Manifest};
+use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests};
+use lanternfold_protocol::runtime::timeout;
+use lanternfold_protocol::timing::WRITER_SHORT_PATIENCE;
+use lanternfold_protocol::{Peer, Refusal};
+
+use super::failover::AttemptError;
+use super::marks::{Evidence, Objection};
+use super::route::Route;
+use super::{Marks, NetworkHalf};
+use crate::{Doubt, Error, Mismatch};
+
+impl NetworkHalf {
+    /// The head to read or list at: the later of `offered` and the device's mark, which it then is.
+    pub(super) async fn admit(&self, marks: &Marks, route: &Route, offered: Head) -> Result<Head, AttemptError> {
+        let (members, source) = (self.members(), self.history(route, false));
+        // Our roster is newer than the pin's, or than the news.
+        if offered.is_void(&members.roster) {
+            return Err(AttemptError::Afresh);
+        }
+        self.keep_roster().await;
+        match marks.admit(offered, Evidence { roster: &members.roster, source: &source }).await {
+            // No server would take that one from us.
+            Ok(mark) if mark != offered && members.verify(&mark).is_err() => Err(lacking(mark.number())),
+            Ok(head) => Ok(head),
+            Err(Objection::Unproven(refusal)) => Err(of_history(refusal)),
+            Err(Objection::Final(error)) => Err(AttemptError::Final(error)),
+        }
+    }
+
+    /// The head that [`Self::admit`] is likely to return. Nothing is proved yet, so nothing may be shown at it.
+    pub(super) async fn no_earlier_than_the_mark(&self, marks: &Marks, offered: Head) -> Result<Head, AttemptError> {
+        let members = self.members();
+        match marks.newest(&members.roster).await.map_err(AttemptError::Final)? {
+            Some(mark) if mark.number() > offered.number() => {
+                members.verify(&mark).map(|()| mark).map_err(|_| lacking(mark.number()))
+            }
+            _ => Ok(offered),
+        }
+    }
+
+    /// Whether the index may follow a relay's news. Nothing is shown at that head, so the mark stays.
+    pub(super) async fn check_news(&self, marks: &Marks, head: Head, source: &dyn Source) -> Result<(), Refusal> {
+        let roster = &self.members().roster;
+        if head.is_void(roster) {
+            return Err(Refusal::Behind);
+        }
+        match marks.check(head, Evidence { roster, source }).await {
+            Ok(()) => Ok(()),
+            Err(Objection::Unproven(refusal)) => Err(refusal),
+            // The next retrieval reports it.
+            Err(Objection::Final(_)) => Err(Refusal::Behind),
+        }
+    }
+
+    /// The device has now seen `head`, which holds a write of its own, and must never read a history without it.
+    pub(super) async fn note_written(&self, marks: &Marks, head: Head) -> Result<(), Error> {
+        let members = self.members();
+        let librarians = members.librarians.iter().filter(|it| !members.roster.revoked.contains(&it.node.key));
+        let source = Brief(Peers::new(librarians, self.librarian.load(Relaxed)));
+        let noted = marks.add(head, Evidence { roster: &members.roster, source: &source }).await;
+        noted.map_err(|error| Error::UnknownOutcome(Doubt::Unremembered(error.to_string())))
+    }
+
+    /// Fails unless `head` lies in one history with every provisional write of ours.
+    pub(super) async fn confirm_held(&self, librarian: &Peer, head: Head) -> Result<(), Refusal> {
+        let members = self.members();
+        let source = Brief(Peers::new(members.librarians.iter().filter(|it| it.node == librarian.node), 0));
+        let newest = self.unsettled.last().map_or(0, |newest| newest.number());
+        match self.unsettled.check(head, Evidence { roster: &members.roster, source: &source }).await {
+            Ok(()) => Ok(()),
+            Err(Objection::Unproven(Refusal::Missing)) if newest > head.number() => Err(Refusal::Fork(newest)),
+            Err(Objection::Unproven(Refusal::Fork(_))) => Err(Refusal::Malformed),
+            Err(Objection::Unproven(refusal)) => Err(refusal),
+            Err(Objection::Final(Error::Verification(Mismatch::Message(fork)))) => Err(fork),
+            Err(Objection::Final(_)) => Err(Refusal::Fork(newest)),
+        }
+    }
+}
+
+/// A source of proofs alone, for which a write does not wait long.
+struct Brief(Peers);
+
+#[async_trait::async_trait]
+impl Source for Brief {
+    async fn manifests(&self, _: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        Err(Refusal::Missing)
+    }
+
+    async fn blob(&self, _: GetBlob) -> Result<Vec<u8>, Refusal> {
+        Err(Refusal::Missing)
+    }
+
+    async fn ancestry(&self, wanted: GetAncestry) -> Result<Ancestry, Refusal> {
+        timeout(WRITER_SHORT_PATIENCE, self.0.ancestry(wanted)).await.unwrap_or(Err(Refusal::Broken))
+    }
+}
+
+/// What a refusal of history means for an attempt.
+pub(super) fn of_history(refusal: Refusal) -> AttemptError {
+    match refusal {
+        // History has no such refusals. They would start the attempt afresh, which during a download is never late.
+        Refusal::Expired(_) | Refusal::UnknownKey => Refusal::Broken.into(),
+        // Only the marks tell a fork.
+        Refusal::Fork(_) => Refusal::Malformed.into(),
+        refusal => refusal.into(),
+    }
+}
+
+pub(super) fn lacking(snapshot: u64) -> AttemptError {
+    let why = format!(
+        "the servers lack snapshot {snapshot}, which this device has seen; if that lasts, tell the library's tenant"
+    );
+    AttemptError::Final(Refusal::Unavailable(why).into())
+}

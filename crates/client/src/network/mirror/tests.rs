@@ -1,0 +1,135 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternfold_protocol::catalog::{Commit, Index};
+use lanternfold_protocol::trust::Digest;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn patience() {
+    sleep(SECOND).await;
+}
+
+struct Counting {
+    chain: Vec<Arc<Manifest>>,
+    delay: Duration,
+    round_trips: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Source for Counting {
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        self.round_trips.fetch_add(1, Relaxed);
+        tokio::time::sleep(self.delay).await;
+        history::page(&wanted, |id| self.chain.iter().find(|manifest| manifest.id() == id).cloned())
+    }
+
+    async fn blob(&self, _: GetBlob) -> Result<Vec<u8>, Refusal> {
+        Err(Refusal::Missing)
+    }
+}
+
+fn new_mirror() -> Mirror<Index> {
+    let mirror = Mirror::new(State::in_memory(), Arc::default());
+    *mirror.current.lock() = Some(Arc::default());
+    mirror
+}
+
+fn twenty_commits(delay: Duration) -> Counting {
+    let mut parent = Digest::default();
+    let commit = |number| {
+        let manifest = Manifest::new(Commit { number, parent, ..Commit::default() });
+        parent = manifest.id().manifest;
+        Arc::new(manifest)
+    };
+    Counting { chain: (1..=20).map(commit).collect(), delay, round_trips: AtomicUsize::new(0) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retrievals_that_queue_behind_an_update_share_the_next() {
+    let (mirror, source) = (new_mirror(), twenty_commits(SECOND / 2));
+    let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id(), patience()));
+    futures::future::try_join_all(advances).await.unwrap();
+    assert_eq!(source.round_trips.load(Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_from_a_stalled_relay_holds_nobody_up_and_applies_only_what_is_still_new() {
+    for (stalled_target, quick_target) in [(19, 9), (9, 19)] {
+        let (mirror, stalled, quick) = (new_mirror(), twenty_commits(60 * SECOND), twenty_commits(Duration::ZERO));
+        let (first, second) = tokio::join!(
+            biased;
+            mirror.advance(&stalled, stalled.chain[stalled_target].id(), patience()),
+            timeout(2 * SECOND, mirror.advance(&quick, quick.chain[quick_target].id(), patience())),
+        );
+        assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
+        assert_eq!(mirror.id(), Some(quick.chain[19].id()));
+    }
+}
+
+#[tokio::test]
+async fn a_part_draws_level_with_another_unless_it_has_missed_a_commit_or_that_one_was_forgotten() {
+    let (leader, source) = (new_mirror(), twenty_commits(Duration::ZERO));
+    let other = Mirror { lineage: leader.lineage.clone(), ..new_mirror() };
+    let advance = async |mirror: &Mirror<Index>, number: usize| {
+        mirror.advance(&source, source.chain[number - 1].id(), patience()).await.unwrap();
+    };
+    let draw_level = async || {
+        other.draw_level(&leader, leader.id().unwrap_or(source.chain[8].id())).await;
+        other.id().unwrap().number
+    };
+    advance(&leader, 2).await;
+    assert_eq!(draw_level().await, 0);
+    advance(&leader, 5).await;
+    assert_eq!(draw_level().await, 0);
+    advance(&other, 3).await;
+    other.draw_level(&leader, SnapshotId { number: 4, ..SnapshotId::default() }).await;
+    assert_eq!(other.id().unwrap().number, 3, "it followed news that does not lead to the mark");
+    other.draw_level(&leader, source.chain[3].id()).await;
+    assert_eq!(other.id().unwrap().number, 4);
+    assert_eq!(draw_level().await, 5);
+    advance(&leader, 9).await;
+    leader.forget(source.chain[8].id()).await;
+    assert_eq!(draw_level().await, 5);
+    assert_eq!(source.round_trips.load(Relaxed), 4);
+}
+
+/// It may be for a thief's head, and whoever began it may be gone before they can look.
+#[tokio::test(start_paused = true)]
+async fn an_update_that_began_before_the_copy_was_forgotten_is_not_applied_to_the_next() {
+    let (mirror, slow) = (new_mirror(), twenty_commits(2 * SECOND));
+    let start_afresh = async {
+        mirror.forget(SnapshotId::default()).await;
+        *mirror.current.lock() = Some(Arc::default());
+    };
+    _ = tokio::join!(biased; mirror.advance(&slow, slow.chain[19].id(), patience()), start_afresh);
+    assert_eq!(mirror.id(), Some(SnapshotId::default()));
+}
+
+#[test]
+fn an_update_that_lands_just_as_another_begins_does_not_fail_that_one() {
+    let (mirror, source) = (new_mirror(), twenty_commits(Duration::ZERO));
+    let pause = || std::thread::sleep(SECOND / 10);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    std::thread::scope(|scope| {
+        // The locks stop it after it has found the copy behind, and before it asks for anything.
+        let turn = mirror.fetching.blocking_lock();
+        let advance = scope.spawn(|| runtime().block_on(mirror.advance(&source, source.chain[9].id(), patience())));
+        while mirror.awaited.lock().number == 0 {
+            pause();
+        }
+        let awaited = mirror.awaited.lock();
+        drop(turn);
+        pause();
+        runtime()
+            .block_on(
+                mirror.apply(Update { checkpoint: None, sections: Vec::new(), manifests: source.chain.clone() }, 0),
+            )
+            .unwrap();
+        drop(awaited);
+        assert_eq!(advance.join().unwrap(), Ok(()));
+    });
+}

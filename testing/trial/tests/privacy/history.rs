@@ -1,0 +1,47 @@
+//! A device that has been away asks for a proof of its last snapshot. That must not show how its last retrieval ended.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternfold_planted::{MARK_ONLY_IF_FOUND, plant};
+use lanternfold_protocol::messages::Request;
+use lanternfold_wiretap::{Bench, Condition, Move, Post, Route, Stage};
+
+use crate::with_stage;
+
+/// Over visits that each come long after one for another target: for each proof that the relay was asked for, whether it was
+/// of the snapshot of that earlier visit.
+fn proofs_asked(stage: &Stage) -> BTreeSet<Vec<bool>> {
+    let (bench, names) = (Bench::new(stage, Route::Relayed, 0).unwrap(), &stage.names);
+    let visit_after = |(name, is_spoiled)| {
+        let script = Condition::Healthy.script(stage.scheme, Route::Relayed, is_spoiled);
+        let first = bench.visit(std::slice::from_ref(name), script).unwrap();
+        assert_eq!(first.deliveries[0].as_ref().unwrap().open().is_err(), is_spoiled);
+        let seen = stage.pass_a_checkpoint().unwrap();
+        bench.drop_index().unwrap();
+        let next = bench.visit(std::slice::from_ref(&names.first), Arc::new(|_, request, _| Move::pass(request)));
+        let events = next.unwrap().events;
+        let calls = events.iter().filter(|event| event.post == Post::Relay).filter_map(|event| event.request());
+        let proof = |call: &Request| match call {
+            Request::GetAncestry(wanted) => Some(wanted.earlier == seen),
+            _ => None,
+        };
+        calls.filter_map(proof).collect()
+    };
+    let targets = [(&names.first, false), (&names.missing, false), (&names.first, true)];
+    targets.into_iter().map(visit_after).collect()
+}
+
+#[test]
+fn the_request_for_a_proof_is_the_same_after_a_document_that_was_found_missing_or_spoiled() {
+    with_stage(|stage| assert_eq!(proofs_asked(stage), [vec![true]].into()));
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn a_mark_that_depends_on_the_outcome_shows_in_the_next_request_for_a_proof() {
+    with_stage(|stage| {
+        let _bug = plant(MARK_ONLY_IF_FOUND);
+        assert!(proofs_asked(stage).len() > 1);
+    });
+}
