@@ -2,25 +2,35 @@
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Change, Details, Heading, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId,
+    Change, Details, EarlierDetails, Heading, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId,
 };
 use lanternfold_protocol::messages::Write;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Role;
 
+use crate::vetting::{self, Caution};
 use crate::{Client, Doubt, Error, Mistake};
 
-/// What a put does with the details that the name had.
+/// What became of a [put](Client::put_with).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EarlierDetails {
-    /// The new ones are laid [over](Details::over) them.
-    Keep,
-    /// They are dropped.
-    Clear,
+pub struct Stored {
+    /// What the librarian says of it.
+    pub receipt: Receipt,
+    /// If it is a long PDF and was sent without its text, why.
+    pub lacks_text: Option<Caution>,
+}
+
+impl std::ops::Deref for Stored {
+    type Target = Receipt;
+
+    fn deref(&self) -> &Receipt {
+        &self.receipt
+    }
 }
 
 impl Client {
-    /// Stores or replaces a document, which keeps its details. Every retrieval that starts after this returns sees it.
+    /// Stores or replaces a document. Every retrieval that starts after this returns sees it. Other bytes than the name
+    /// had do not keep its details.
     pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
         let upload = self.pack(document.into()).await?;
         self.change(name, Change::Put(upload)).await
@@ -38,16 +48,20 @@ impl Client {
         heading: Option<Heading>,
         earlier: EarlierDetails,
         text: impl Future<Output = std::io::Result<Option<String>>>,
-    ) -> Result<Receipt, Error> {
-        let clears_details = earlier == EarlierDetails::Clear;
-        let mut upload = Upload { details, clears_details, heading, ..self.pack(document).await? };
-        let limits = self.limits();
-        if upload.document.is_long()
-            && let Some(text) = text.await.map_err(Error::Unread)?
-        {
-            upload = offload(move || upload.with_text(limits, text.into())).await;
+    ) -> Result<Stored, Error> {
+        let is_pdf = vetting::is_pdf(&document);
+        let mut upload = Upload { details, earlier, heading, ..self.pack(document).await? };
+        let (limits, mut lacks_text) = (self.limits(), None);
+        if upload.document.is_long() {
+            if let Some(text) = text.await.map_err(Error::Unread)? {
+                upload = offload(move || upload.with_text(limits, text.into())).await;
+                lacks_text = upload.text.is_none().then_some(Caution::TextTooLong);
+                lacks_text = lacks_text.or(name.of_text().is_none().then_some(Caution::TextHasNoName));
+            } else {
+                lacks_text = is_pdf.then_some(Caution::TextUnread);
+            }
         }
-        self.change(name, Change::Put(upload)).await
+        Ok(Stored { receipt: self.change(name, Change::Put(upload)).await?, lacks_text })
     }
 
     /// Deletes a document, and with a long PDF its text.

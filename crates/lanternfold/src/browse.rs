@@ -68,7 +68,8 @@ impl Ls {
     pub fn run(self, session: &Session) -> Result<()> {
         let is_shown = |listed: &Listed| !self.long || listed.parts > 1;
         let (catalog, refreshed) = catalog(session)?;
-        print(catalog.starting_with(&self.prefix.unwrap_or_default()).filter(is_shown).map(|listed| listed.name))?;
+        let prefix = Name::composed(self.prefix.as_deref().unwrap_or_default());
+        print(catalog.starting_with(&prefix).filter(is_shown).map(|listed| listed.name))?;
         refreshed
     }
 }

@@ -1,4 +1,5 @@
 mod outage;
+mod remarks;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -8,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_client::{Client, Details, EarlierDetails, Error, MAX_PARTS, Name, Receipt};
+use lanternfold_client::vetting::{Caution, Vetted, is_litter};
+use lanternfold_client::{Client, Details, EarlierDetails, Error, MAX_PARTS, Name};
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
@@ -20,6 +22,7 @@ use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
 
 use self::outage::{Prospects, Stored, settle_last};
+use self::remarks::Remarks;
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
@@ -41,7 +44,11 @@ pub struct Put {
     /// index.jsonl. What it leaves out is read from the document itself
     #[arg(long, value_name = "LIST")]
     details: Option<PathBuf>,
-    /// Drop the details that these names had [default: those that a writer gave stay, unless the list gives others]
+    /// Keep the details that these names were given, as for a corrected copy of the same case [default: only a file
+    /// with the same bytes keeps them]
+    #[arg(long, conflicts_with = "clear_details")]
+    keep_details: bool,
+    /// Drop the details that these names had, even for a file with the same bytes
     #[arg(long)]
     clear_details: bool,
 }
@@ -59,7 +66,17 @@ struct Upload<'a> {
     row: Option<&'a Row>,
     /// The file and the row of its text, if it is from an export that has one.
     text: Option<(PathBuf, &'a Row)>,
-    clears_details: bool,
+    earlier: EarlierDetails,
+}
+
+/// What became of a file that was stored.
+struct Sent {
+    snapshot: u64,
+    /// Whether a text went with it.
+    has_text: bool,
+    /// What became of the text that an export has of it. A document is stored even if that is not.
+    exported_text: Result<()>,
+    cautions: Vec<Caution>,
 }
 
 impl Put {
@@ -71,10 +88,11 @@ impl Put {
         let client = session.reader(false)?.provisional();
         let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
         let details = self.details.as_deref().map(read).transpose()?;
-        let (mut uploads, mut codes) = self.list(details.as_ref());
-        let unlisted = uploads.iter().filter(|upload| upload.row.is_none()).count();
-        if details.is_some() && unlisted > 0 {
-            eprintln!("lanternfold: the list of details has no entry for {unlisted} of the {} files", uploads.len());
+        let mut remarks = Remarks::default();
+        let (mut uploads, mut codes) = self.list(details.as_ref(), &mut remarks);
+        if let Some(list) = &details {
+            let unlisted: Vec<_> = uploads.iter().filter(|upload| upload.row.is_none()).map(|it| &*it.path).collect();
+            remarks::on_list(list, &unlisted, uploads.len());
         }
         let mut total = uploads.len() + codes.len();
         // Documents of one size share stripes, so in this order each stripe is written about once.
@@ -94,23 +112,16 @@ impl Put {
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
-                    Ok((Receipt { snapshot, .. }, text, lack)) => {
+                    Ok(Sent { snapshot, has_text, exported_text, cautions }) => {
                         stored += 1;
-                        if let Some(why) = lack {
-                            let path = upload.path.display();
-                            progress.suspend(|| {
-                                eprintln!("lanternfold: {path}: this long PDF is stored without its text: {why}")
-                            });
-                        }
-                        match (&upload.text, text) {
-                            (Some((path, _)), Ok(())) => {
-                                texts.extend(upload.name.of_text().map(|name| (path.as_path(), name)))
-                            }
+                        cautions.into_iter().for_each(|caution| remarks.note(&upload.path, caution));
+                        match (&upload.text, exported_text) {
                             (Some((path, _)), Err(error)) => {
                                 total += 1;
                                 codes.push(progress.suspend(|| complain(path, &error)));
                             }
-                            (None, _) => {}
+                            _ if has_text => texts.push(upload),
+                            _ => {}
                         }
                         Stored::note(&receipts, snapshot);
                     }
@@ -125,7 +136,8 @@ impl Put {
         let runtime = runtime()?;
         let sent = runtime.block_on(async { tokio::try_join!(biased; send_all, settle) });
         drop(progress);
-        let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts)));
+        let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts, &mut remarks)));
+        remarks.print();
         runtime.shutdown_timeout(CLOSING_LIMIT);
         let left_out = left_out?;
         total += left_out.len();
@@ -145,7 +157,7 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list<'a>(&self, details: Option<&'a List>) -> (Vec<Upload<'a>>, Vec<Code>) {
+    fn list<'a>(&self, details: Option<&'a List>, remarks: &mut Remarks) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -153,6 +165,11 @@ impl Put {
                     found.as_ref().map_or_else(|error| error.path().unwrap_or(root), |entry| entry.path()).to_owned();
                 let upload = match found {
                     Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
+                        continue;
+                    }
+                    // A file that is asked for, by the command or by the list, is wanted.
+                    Ok(_) if is_unlisted_litter(root, &path, details) => {
+                        remarks.note_litter(&path);
                         continue;
                     }
                     Ok(_) => self.describe(root, &path, details),
@@ -204,28 +221,28 @@ impl Put {
              it, put this file by itself"
         );
         let text = details.zip(row).and_then(|(list, row)| list.text_of(row));
-        let clears_details = self.clear_details;
-        Ok(Upload {
-            path: path.into(),
-            name: Name::new(name)?,
-            bytes: path.metadata()?.len(),
-            row,
-            text,
-            clears_details,
-        })
+        let earlier = match (self.keep_details, self.clear_details) {
+            (true, _) => EarlierDetails::Keep,
+            (_, true) => EarlierDetails::Clear,
+            _ => EarlierDetails::KeepIfSame,
+        };
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), row, text, earlier })
     }
 }
 
+fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool {
+    let own = path.strip_prefix(root).unwrap_or(path).to_string_lossy();
+    is_litter(&own) && details.is_none_or(|list| list.find(path, Some(&own)).is_none())
+}
+
 impl Upload<'_> {
-    /// With the receipt comes what became of the text that an export has of it. A document is stored even if that is not.
-    /// Last comes the reason, if none could be made of a long PDF.
     async fn send(
         &self,
         client: &Client,
         pdfs: &Sandbox,
         free_slots: &Semaphore,
         prospects: &Prospects,
-    ) -> Result<(Receipt, Result<()>, Option<&'static str>)> {
+    ) -> Result<Sent> {
         let slot_bytes = client.limits().slot_bytes;
         client.steps().admit(self.bytes).await?;
         // A librarian sets aside memory for a writer by the byte.
@@ -233,45 +250,36 @@ impl Upload<'_> {
         prospects.check()?;
         let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), slot_bytes)?);
         let details = Details::new(&self.row.map(|row| row.fields.clone()).unwrap_or_default())?;
-        let (details, heading, earlier) = match self.row.and_then(|row| row.guessed.as_ref()) {
+        let (details, Vetted { heading, caution }, earlier) = match self.row.and_then(|row| row.guessed.as_ref()) {
             // Exactly as they were exported: a detail that somebody had removed is not guessed again.
-            Some(guessed) => (details.with_guessed(guessed), None, EarlierDetails::Clear),
-            None => {
-                let earlier = if self.clears_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
-                (details, details::heading(&document, pdfs).await.map_err(Error::Unread)?, earlier)
-            }
+            Some(guessed) => (details.with_guessed(guessed), Vetted::default(), EarlierDetails::Clear),
+            None => (details, details::vet(&self.name, &document, pdfs).await.map_err(Error::Unread)?, self.earlier),
         };
-        let (exported, is_long) = (self.exported_text(client.limits()), Cell::new(false));
-        let lack = Cell::new(None);
+        let (exported, is_long, has_text) = (self.exported_text(client.limits()), Cell::new(false), Cell::new(false));
+        // If it has none, that may be because it was purged.
+        let is_settled = self.row.is_some_and(|row| row.is_text_settled) && matches!(exported, Ok(None));
         let text = async || {
             is_long.set(true);
-            match &exported {
-                Ok(Some(text)) => Ok(Some(text.clone())),
-                // It had none, perhaps because that was purged.
-                Ok(None) if self.row.is_some_and(|row| row.is_text_settled) => Ok(None),
-                Ok(None) | Err(_) => pdfs.text(document.clone()).await.inspect(|text| {
-                    lack.set(match text {
-                        None if document.starts_with(b"%PDF-") => {
-                            Some("it is a scan, locked, damaged or too hard to read")
-                        }
-                        Some(text) if text.len() > slot_bytes && !fits(client.limits(), text.as_bytes()) => {
-                            Some("that is too long for one slot")
-                        }
-                        _ => None,
-                    })
-                }),
-            }
+            let text = match &exported {
+                Ok(Some(text)) => Some(text.clone()),
+                _ if is_settled => None,
+                _ => pdfs.text(document.clone()).await?,
+            };
+            has_text.set(text.is_some());
+            Ok(text)
         };
         // Again, since it may have waited for its turn to be parsed.
         prospects.check()?;
         let put =
             || client.put_with(self.name.clone(), document.clone(), details.clone(), heading.clone(), earlier, text());
         let outcome = prospects.in_turn(put).await;
-        let text = exported.and_then(|text| {
+        let exported_text = exported.and_then(|text| {
             require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
             Ok(())
         });
-        Ok((outcome?, text, lack.get()))
+        let stored = outcome?;
+        let cautions = caution.into_iter().chain(stored.lacks_text.filter(|_| !is_settled)).collect();
+        Ok(Sent { snapshot: stored.snapshot, has_text: has_text.get(), exported_text, cautions })
     }
 
     /// It may be one that cannot be made anew, such as what its writer read from a scan.
@@ -289,21 +297,27 @@ fn fits(limits: Limits, text: &[u8]) -> bool {
     Packed::new(limits, Bytes::copy_from_slice(text)).is_ok_and(|packed| !packed.is_long())
 }
 
-/// Names those of an export's `texts` that were sent and not stored. A text never takes the place of a document that
-/// somebody has uploaded, and no receipt says so.
-async fn left_out(client: &Client, texts: &[(&Path, Name)]) -> Vec<Code> {
-    if texts.is_empty() {
+/// Tells of the uploads whose texts were sent and not stored, which no receipt says. For an export's that is a failure.
+async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Remarks) -> Vec<Code> {
+    if with_texts.is_empty() {
         return Vec::new();
     }
     let refreshed = client.refresh_listing().await.map_err(anyhow::Error::from);
     let listing = refreshed.and_then(|_| client.listing().context("the list of names was dropped"));
-    let listing = match listing.context("cannot tell whether it was stored") {
-        Ok(listing) => listing,
-        Err(error) => return texts.iter().map(|(path, _)| complain(path, &error)).collect(),
-    };
-    let is_taken = |name: &Name| listing.get(name.as_str()).is_some_and(|listed| !listed.is_text);
-    let why = bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();
-    texts.iter().filter(|(_, name)| is_taken(name)).map(|(path, _)| complain(path, &why)).collect()
+    let listing = listing.context("cannot tell whether its text was stored");
+    let taken =
+        bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();
+    let mut codes = Vec::new();
+    for upload in with_texts {
+        match (listing.as_ref().map(|listing| Caution::of_displaced_text(&upload.name, listing)), &upload.text) {
+            (Ok(None), _) => {}
+            (Ok(Some(caution)), None) => remarks.note(&upload.path, caution),
+            (Ok(Some(_)), Some((path, _))) => codes.push(complain(path, &taken)),
+            (Err(error), Some((path, _))) => codes.push(complain(path, error)),
+            (Err(error), None) => _ = complain(&upload.path, error),
+        }
+    }
+    codes
 }
 
 /// Reads a file, up to a byte more than any library with such slots takes.

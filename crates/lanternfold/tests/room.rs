@@ -120,9 +120,9 @@ impl Library for Recorder {
         _: lanternfold_client::EarlierDetails,
         _: Option<u64>,
         _: &Sandbox,
-    ) -> Result<Receipt, Error> {
+    ) -> Result<(Receipt, Vec<lanternfold_client::vetting::Caution>), Error> {
         self.record("put");
-        Ok(Receipt { snapshot: 8, existed: true })
+        Ok((Receipt { snapshot: 8, existed: true }, Vec::new()))
     }
     async fn delete(&self, _: Name) -> Result<Receipt, Error> {
         Err(Error::UnknownOutcome(Doubt::Disconnected))

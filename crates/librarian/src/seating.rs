@@ -8,7 +8,8 @@ mod versions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{
-    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated, TextIndex, Upload,
+    Catalog, Details, EarlierDetails, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated, TextIndex,
+    Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
 
@@ -54,7 +55,8 @@ pub struct Put {
     parts: Vec<Occupant>,
     text: Option<Occupant>,
     details: Details,
-    clears_details: bool,
+    /// Whether they are laid over those that the name has, or might be: see [`SeatingPlan::rival_of`].
+    earlier: EarlierDetails,
     /// Whether the archive keeps it as a document of its own, even if it is a text.
     is_alone: bool,
 }
@@ -88,7 +90,7 @@ impl Put {
         };
         let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
         let parts = occupants(name, &upload.document, false);
-        Self { parts, text, details: upload.details.clone(), clears_details: upload.clears_details, is_alone: false }
+        Self { parts, text, details: upload.details.clone(), earlier: upload.earlier, is_alone: false }
     }
 }
 
@@ -209,13 +211,14 @@ impl<'a> SeatingPlan<'a> {
 impl SeatingPlan<'_> {
     /// Puts a document, or with `None` deletes one. All of the old one goes, with its text. Returns whether it existed.
     pub fn write(&mut self, name: &Name, new: Option<Put>) -> bool {
-        let earlier = self.details_of(name);
+        let old_details = self.details_of(name);
         let old_parts = (0..MAX_PARTS).take_while(|&number| self.remove(&name.part(number))).count();
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { parts, text, details, clears_details, .. }) = new {
-            self.described.insert(name.clone(), if clears_details { details } else { details.over(&earlier) });
+        if let Some(Put { parts, text, details, earlier, .. }) = new {
+            let details = if earlier == EarlierDetails::Keep { details.over(&old_details) } else { details };
+            self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
             for occupant in parts.into_iter().chain(text) {

@@ -32,16 +32,22 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Reads the stripes in which those of `occupants` lie that are not new.
+    pub fn new(scheme: Scheme) -> Self {
+        Self { scheme, stripes: BTreeMap::new() }
+    }
+
+    /// Reads the stripes in which those of `occupants` lie that are not new, unless it has them.
     pub async fn read(
+        &mut self,
         members: &Members,
         seating: &Seating,
         stripe_cache: &StripeCache,
         occupants: Vec<&Occupant>,
-    ) -> Result<Self, Refusal> {
-        let scheme = seating.scheme;
+    ) -> Result<(), Refusal> {
+        let scheme = self.scheme;
         let old = occupants.into_iter().filter(|occupant| occupant.document.is_none());
-        let numbers: BTreeSet<usize> = old.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
+        let numbers = old.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0);
+        let numbers: BTreeSet<usize> = numbers.filter(|number| !self.stripes.contains_key(number)).collect();
         let read = async |number: usize| {
             // Only a thief seats a name in a stripe that has no version.
             let Some(stripe) = &seating.catalog.stripes()[number] else {
@@ -53,7 +59,8 @@ impl Sources {
             };
             Ok::<_, Refusal>((number, documents))
         };
-        Ok(Self { scheme, stripes: try_join_all(numbers.into_iter().map(read)).await?.into_iter().collect() })
+        self.stripes.extend(try_join_all(numbers.into_iter().map(read)).await?);
+        Ok(())
     }
 
     pub fn document_of(&self, occupant: &Occupant) -> Option<Seated> {

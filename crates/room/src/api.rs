@@ -13,12 +13,12 @@ use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use lanternfold_client::{Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
-use lanternfold_intake::details::split_citations;
+use lanternfold_text::split_citations;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backend::Backend;
-use crate::exact::{Parameters, Unconditional, WholeBody};
+use crate::exact::{NoParameters, Parameters, Unconditional, WholeBody};
 use crate::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
@@ -41,9 +41,9 @@ pub fn routes() -> [Route; 9] {
         route(Method::DELETE, "/v1/document", delete),
         route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
         route(Method::GET, "/v1/status", status),
-        route(Method::GET, "/v1/overview", async |State(backend): State<Arc<Backend>>| Json(backend.overview())),
+        route(Method::GET, "/v1/overview", overview),
         route(Method::POST, "/v1/refresh", refresh),
-        route(Method::GET, "/v1/openapi.yaml", async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)),
+        route(Method::GET, "/v1/openapi.yaml", async |_: NoParameters| ([(CONTENT_TYPE, "application/yaml")], OPENAPI)),
     ]
 }
 
@@ -94,6 +94,7 @@ fn missing(snapshot: u64) -> Problem {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Names {
     names: Vec<Name>,
 }
@@ -113,7 +114,11 @@ enum Outcome {
     },
 }
 
-async fn get_several(State(backend): State<Arc<Backend>>, names: Result<Json<Names>, JsonRejection>) -> Reply {
+async fn get_several(
+    State(backend): State<Arc<Backend>>,
+    _: NoParameters,
+    names: Result<Json<Names>, JsonRejection>,
+) -> Reply {
     let names = names?.0.names;
     if names.len() > MAX_NAMES_AT_ONCE {
         return Err(Problem::new(Kind::BadInput, format!("Ask for at most {MAX_NAMES_AT_ONCE} names at once.")));
@@ -134,6 +139,8 @@ struct Upload {
     replace: Option<bool>,
     #[serde(default)]
     clear_details: bool,
+    #[serde(default)]
+    keep_details: bool,
     title: Option<String>,
     #[serde(default)]
     citations: String,
@@ -149,22 +156,42 @@ async fn put(
     _: WholeBody,
     body: Body,
 ) -> Reply {
-    let Upload { name, replace, clear_details, title, citations, docket, court, date } = upload.0;
+    let Upload { name, replace, clear_details, keep_details, title, citations, docket, court, date } = upload.0;
     let given = Fields { title, citations: split_citations(&citations), docket, court, date };
-    let earlier = if clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
-    Ok(Json(backend.put(name, body?, given, earlier, replace.unwrap_or(true)).await?).into_response())
+    let earlier = match (clear_details, keep_details) {
+        (false, false) => EarlierDetails::KeepIfSame,
+        (true, false) => EarlierDetails::Clear,
+        (false, true) => EarlierDetails::Keep,
+        (true, true) => return Err(Problem::new(Kind::BadInput, "Give clear_details or keep_details, not both.")),
+    };
+    let (receipt, cautions) = backend.put(name, body?, given, earlier, replace.unwrap_or(true)).await?;
+    let mut reply = json!(receipt);
+    if !cautions.is_empty() {
+        reply["cautions"] = cautions.iter().map(|code| json!({ "code": code, "message": code.to_string() })).collect();
+    }
+    Ok(Json(reply).into_response())
 }
 
-async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>, _: Unconditional) -> Reply {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Deletion {
+    name: Name,
+}
+
+async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Deletion>, _: Unconditional) -> Reply {
     let receipt = backend.delete(document.0.name).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
 }
 
-async fn status(State(backend): State<Arc<Backend>>) -> Reply {
+async fn overview(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
+    Ok(Json(backend.overview()).into_response())
+}
+
+async fn status(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
     Ok(Json(backend.status().await?).into_response())
 }
 
-async fn refresh(State(backend): State<Arc<Backend>>) -> Reply {
+async fn refresh(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
     backend.refresh().await?;
     Ok(Json(backend.overview()).into_response())
 }

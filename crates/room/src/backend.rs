@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_client::search::{Page, SearchRequest};
+use lanternfold_client::vetting::Caution;
 use lanternfold_client::{Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
@@ -190,15 +191,20 @@ impl Backend {
         given: Fields,
         earlier: EarlierDetails,
         may_replace: bool,
-    ) -> Result<Receipt, Problem> {
+    ) -> Result<(Receipt, Vec<Caution>), Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
         let seen = if may_replace { None } else { Some(self.free_at(&name).await?) };
+        let is_pdf = bytes.starts_with(b"%PDF-");
         let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.pdfs).await;
         if matches!(stored, Err(Error::Refused(Cause::Changed))) {
             self.free_at(&name).await?;
         }
-        Ok(self.show(stored?).await)
+        let (receipt, mut cautions) = stored?;
+        self.show(receipt).await;
+        let listing = self.library.listing().filter(|_| is_pdf);
+        cautions.extend(listing.and_then(|listing| Caution::of_displaced_text(&name, &listing)));
+        Ok((receipt, cautions))
     }
 
     /// A snapshot, as new as any, that lacks this name.

@@ -11,6 +11,13 @@ use crate::problem::{Kind, Problem};
 /// A query, all of which is UTF-8. `Query` alone makes one character of all other bytes, and so one name of two.
 pub struct Parameters<T>(pub T);
 
+/// There is no query.
+pub type NoParameters = Parameters<Nothing>;
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nothing {}
+
 /// The request sets no condition that we would ignore.
 pub struct Unconditional;
 

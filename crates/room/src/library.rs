@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{
     Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
 };
@@ -49,7 +50,7 @@ pub trait Library: Send + Sync + 'static {
         earlier: EarlierDetails,
         seen: Option<u64>,
         pdfs: &Sandbox,
-    ) -> Result<Receipt, Error>;
+    ) -> Result<(Receipt, Vec<Caution>), Error>;
     /// Removes a document.
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
@@ -140,10 +141,11 @@ impl Library for Client {
         earlier: EarlierDetails,
         seen: Option<u64>,
         pdfs: &Sandbox,
-    ) -> Result<Receipt, Error> {
-        let heading = details::heading(&bytes, pdfs).await.map_err(Error::Unread)?;
+    ) -> Result<(Receipt, Vec<Caution>), Error> {
+        let Vetted { heading, caution } = details::vet(&name, &bytes, pdfs).await.map_err(Error::Unread)?;
         let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen));
-        writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
+        let stored = writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await?;
+        Ok((stored.receipt, caution.into_iter().chain(stored.lacks_text).collect()))
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

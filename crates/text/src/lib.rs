@@ -12,6 +12,7 @@ mod asides;
 mod build;
 mod cases;
 mod citations;
+mod decoding;
 mod hashes;
 mod header;
 mod library;
@@ -33,6 +34,7 @@ pub use cases::Case;
 pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,
 };
+pub use decoding::decode;
 pub use header::{Header, Part, UnknownFormat};
 pub use library::{Built, Document, Library, Main};
 pub use phrase::find_phrase;

@@ -9,7 +9,7 @@ use crate::{Fields, Listing, Name};
 
 /// A search, and the page of its results that is wanted. It has no `Debug`, since it tells what a reader is after.
 #[derive(Clone, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct SearchRequest {
     /// What was typed. If it holds no word, every document is found, in name order.
     #[serde(rename = "q")]
@@ -67,6 +67,9 @@ pub struct Hit {
     /// Those of its details that are known.
     #[serde(flatten)]
     pub details: Fields,
+    /// Which of those were only guessed from the document, and may be wrong.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub guessed: Vec<&'static str>,
     /// Its length.
     pub bytes: u32,
     /// With more than one it is a long document.
@@ -83,7 +86,8 @@ impl Hit {
         let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
         let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
-        Self { name: name.into(), near, unconfirmed, inferred: false, score: 0.0, details, bytes, slots, text }
+        let guessed = listed.details.owned().guessed();
+        Self { name: name.into(), near, unconfirmed, inferred: false, score: 0.0, details, guessed, bytes, slots, text }
     }
 }
 

@@ -2,27 +2,25 @@
 //! librarian reads.
 
 mod list;
+mod row;
+mod table;
 #[cfg(test)]
 mod tests;
 
 use bytes::Bytes;
-use lanternfold_client::Heading;
+use lanternfold_client::vetting::{self, FirstPages, Vetted};
+use lanternfold_client::{Heading, Name};
+use lanternfold_protocol::offload;
 
-pub use self::list::{EntryError, List, ListError, Row, split_citations};
-use crate::pdf::Sandbox;
+pub use self::list::{List, ListError};
+pub use self::row::{EntryError, Row};
+pub use self::table::Place;
+use crate::pdf::{Inspection, Sandbox};
 
-/// The start of the document as text. A PDF is parsed in the [`Sandbox`] alone, and one that cannot be read has none.
-/// It fails as [`Sandbox::inspect`] does.
-pub async fn heading(document: &Bytes, pdfs: &Sandbox) -> std::io::Result<Option<Heading>> {
-    let (pdf_title, mut text) = match pdfs.inspect(document.clone(), Heading::PAGES).await? {
-        Some(pdf) => (Some(pdf.title.unwrap_or_default()), pdf.pages.concat()),
-        None if document.starts_with(b"%PDF-") => return Ok(None),
-        None => {
-            let start = &document[..document.len().min(Heading::MAX_TEXT_BYTES)];
-            let Some(run) = start.utf8_chunks().next() else { return Ok(None) };
-            (None, run.valid().to_owned())
-        }
-    };
-    text.truncate(text.floor_char_boundary(Heading::MAX_TEXT_BYTES));
-    Ok(Some(Heading { pdf_title, text }))
+/// [Looks at](vetting::vet) a document. A PDF is parsed in the [`Sandbox`] alone. It fails as [`Sandbox::inspect`] does.
+pub async fn vet(name: &Name, document: &Bytes, pdfs: &Sandbox) -> std::io::Result<Vetted> {
+    let pdf = pdfs.inspect(document.clone(), Heading::PAGES).await?;
+    let pdf = pdf.map(|Inspection { title, pages, are_pictures }| FirstPages { title, pages, are_pictures });
+    let (name, document) = (name.clone(), document.clone());
+    Ok(offload(move || vetting::vet(name.as_str(), &document, pdf)).await)
 }

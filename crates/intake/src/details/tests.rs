@@ -18,7 +18,7 @@ fn a_list_is_read_as_csv_as_json_and_as_json_lines() {
         assert_eq!(fields, Fields { title, citations, date: "2012".parse().ok(), ..Fields::default() });
     }
     let long = format!("name,title\na,{}", "x".repeat(401));
-    for text in ["name,date\na,soon", "title\nA v. B", "name\na\na", "name,title\na", "[{", &long] {
+    for text in ["name,date\na,soon", "title\nA v. B", "name\na\na", "name,title\na,b,c", "[{", &long] {
         assert!(read(text).is_err(), "{text}");
     }
 }
@@ -49,4 +49,60 @@ fn a_column_of_paths_that_serves_other_ends_is_ignored() {
         let list = List::read(&list).unwrap();
         assert_eq!(list.find(&file, Some("1.txt")).and_then(|row| row.name.as_deref()), Some(name), "{text}");
     }
+}
+
+/// What a list with these bytes says of `sub/Ibáñez.txt`, which lies on the disk as macOS spells it.
+fn details_from(list: impl AsRef<[u8]>) -> Result<Fields, String> {
+    let (folder, name) = (tempfile::tempdir().unwrap(), "sub/Iba\u{301}n\u{303}ez.txt");
+    std::fs::create_dir(folder.path().join("sub")).unwrap();
+    std::fs::write(folder.path().join(name), "").unwrap();
+    std::fs::write(folder.path().join("list"), list).unwrap();
+    let list = List::read(&folder.path().join("list")).map_err(|why| why.to_string())?;
+    Ok(list.find(&folder.path().join(name), Some(name)).ok_or("it has no entry")?.fields.clone())
+}
+
+#[test]
+fn a_table_says_the_same_however_it_was_saved() {
+    let (title, docket) = (Some(r#"Ibáñez v. "Kit" Oak, Inc."#.into()), Some("8-114".into()));
+    let right = Fields { title, docket, date: "1974-02-09".parse().ok(), ..Fields::default() };
+    let (heading, cell) = ("name,title,docket,date", r#""Ibáñez v. ""Kit"" Oak, Inc.""#);
+    let row = format!("sub/Ibáñez.txt,{cell},8-114,1974-02-09");
+    let plain = format!("{heading}\n{row}\n");
+    for text in [
+        plain.replace('\n', "\r"),
+        format!("sep=;\nName;Title;Docket;Date\nsub/Ibáñez.txt;{cell};8-114;9.2.1974\nb;;;28.2.1974"),
+        "NAME\tTITLE\tDOCKET\tDATE\t\nsub/Ibáñez.txt \tIbáñez v. \"Kit\" Oak, Inc.\t8-114\tFeb. 9, 1974\t\n".into(),
+        format!("name | title | docket | date\n--|--|--|--\nsub/Ibáñez.txt | {cell} | 8-114 | 1974-02-09 00:00:00"),
+        format!("[Draft] Rulings; \"March,,,\n,,,\n\nName,,,\n{heading}\n,,,\n{row}\n{heading}\n\n,,,\nTwo in all\n"),
+        format!(
+            ",File Name,caseName,Docket No.,Year,Date Decided,Court\n0,sub\\Ibáñez.txt,{cell},'8-114,1973,2/9/1974,N/A\n1,b,,,,2/19/1974"
+        ),
+        plain.replace("name,", "file,").replace('/', "\\").replace("8-114", "=\"8-114\""),
+        plain.replace('/', "\\").replace(r#""""#, r#"\""#),
+    ] {
+        assert_eq!(details_from(&text).as_ref(), Ok(&right), "{text}");
+    }
+    let windows: Vec<_> = plain.chars().map(|c| c as u8).collect();
+    let wide: Vec<_> = format!("\u{feff}{plain}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!([details_from(windows), details_from(wide)], [Ok(right.clone()), Ok(right)]);
+}
+
+#[test]
+fn a_table_that_may_be_misread_is_refused_with_the_line_the_value_and_the_fix() {
+    for (rows, said) in [
+        (
+            "a,A,,1999\n\nb,B,,8/19/52",
+            r#"line 5 (entry 2): the date "8/19/52" does not say which century; write the year"#,
+        ),
+        ("a,A,,8/9/1952", r#"line 3 (entry 1): the date "8/9/1952" may be 1952-08-09 or 1952-09-08; write"#),
+        ("a,A,Oct-21,", r#"line 3 (entry 1): the docket number "Oct-21" is a date"#),
+        ("a,Oak, Inc. v. Elm,,1999", r#"line 3 (entry 1): it has more cells than the heading, the last being "1999""#),
+        ("a,\"Oak v. Elm,,\nb,B,,", "line 3 (entry 1): a double quote opens a value"),
+        ("a,Oak\\, Inc.,,", r#"line 3 (entry 1): "Oak\\" has a backslash"#),
+    ] {
+        let why = details_from(format!("Rulings\r\nname,title,docket,date\r\n{rows}")).unwrap_err();
+        assert!(why.starts_with(said), "{why}");
+    }
+    assert!(details_from("ruling,title\na,A").unwrap_err().contains("no heading with a column `name`"));
+    assert!(details_from(b"PK\x03\x04\x14\0\x06\0").unwrap_err().contains("CSV UTF-8"));
 }

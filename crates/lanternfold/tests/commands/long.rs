@@ -15,7 +15,7 @@ pub fn pdf(line: &str, length: usize) -> Vec<u8> {
         "\n1 0 obj << /Type /Catalog /Pages 2 0 R >> endobj\n2 0 obj << /Type /Pages /Count 1 /Kids [3 0 R] >> endobj\n\
          3 0 obj << /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Contents 4 0 R\n\
          /Resources << /Font << /F << /Subtype /Type1 /BaseFont /Helvetica >> >> >> >> endobj\n\
-         4 0 obj << /Length {} >> stream\n{contents}\nendstream endobj\ntrailer << /Root 1 0 R >>",
+         4 0 obj << /Length {} >> stream\n{contents}\nendstream endobj\ntrailer << /Root 1 0 R >>\n%%EOF",
         contents.len()
     );
     let comment: Vec<_> = random_bytes(length).into_iter().map(|byte| byte | 0x80).collect();

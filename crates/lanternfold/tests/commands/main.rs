@@ -1,5 +1,6 @@
 //! The commands as a person or a script uses them, on libraries of 40 real servers.
 
+mod adding;
 mod bad_input;
 mod documents;
 mod exit_codes;

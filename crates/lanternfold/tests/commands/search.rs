@@ -17,7 +17,7 @@ pub fn pdf(title: &str, lines: &[&str]) -> String {
         3 0 obj << /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Contents 4 0 R \
         /Resources << /Font << /F << /Subtype /Type1 /BaseFont /Helvetica >> >> >> >> endobj\n\
         4 0 obj << /Length {} >> stream\n{stream}\nendstream endobj\n\
-        5 0 obj << /Title ({title}) >> endobj\ntrailer << /Root 1 0 R /Info 5 0 R >>",
+        5 0 obj << /Title ({title}) >> endobj\ntrailer << /Root 1 0 R /Info 5 0 R >>\n%%EOF",
         stream.len()
     )
 }
@@ -68,28 +68,7 @@ fn cases_are_found_by_details_from_a_list_or_from_their_pdfs_and_an_export_keeps
     assert_eq!(all(), before);
 }
 
-#[test]
-fn details_that_were_given_outlast_a_plain_put_until_they_are_cleared() {
-    let user = User::with_library(0);
-    let details = || {
-        let hit = &user.run(&["search", "", "--json"]).json()["documents"][0];
-        json!([hit["title"], hit["docket"], hit["citations"]])
-    };
-    user.write("1.pdf", pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]));
-    user.write("list.csv", "name,title,citations\n1.pdf,Lafler,566 U.S. 156\n");
-    user.run(&["put", "1.pdf", "--details", "list.csv"]).succeeds();
-    user.run(&["put", "1.pdf"]).succeeds();
-    assert_eq!(details(), json!(["Lafler", "10-209", ["566 U.S. 156"]]));
-
-    // What was only read from the old document follows the new one.
-    user.write("1.pdf", pdf("10-444 Missouri v. Frye (03/21/2012)", &[]));
-    user.run(&["put", "1.pdf"]).succeeds();
-    assert_eq!(details(), json!(["Lafler", "10-444", ["566 U.S. 156"]]));
-    user.run(&["put", "1.pdf", "--clear-details"]).succeeds();
-    assert_eq!(details(), json!(["Missouri v. Frye", "10-444", null]));
-}
-
-fn open_room(user: &User) -> (Running, impl Fn(&str, &str, &str) -> serde_json::Value) {
+pub fn open_room(user: &User) -> (Running, impl Fn(&str, &str, &str) -> serde_json::Value) {
     let mut room = Running(user.command(&["open", "--no-browser"]).stdout(Stdio::piped()).spawn().unwrap());
     let address = BufReader::new(room.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let (host, root) = address.trim_start_matches("http://").split_once('/').unwrap();

@@ -1,6 +1,6 @@
 //! Reads a case's name and its court from the heading of an opinion, or from the one line of a PDF's `Title`.
 
-use lanternfold_protocol::catalog::{Date, Fields};
+use lanternfold_protocol::catalog::Fields;
 
 use super::lines::{self, in_title_case, is_prose};
 use super::numbers::{self, CITATION, DATE};
@@ -44,7 +44,7 @@ pub fn read_label(label: &str) -> (Fields, bool) {
         citations: part("citation").filter(|_| names_a_case).into_iter().map(String::from).collect(),
         docket: part("docket").filter(|_| names_a_case).map(|docket| docket.replace('–', "-")),
         court: None,
-        date: part("date").filter(|_| names_a_case).and_then(Date::as_written),
+        date: part("date").filter(|_| names_a_case).and_then(numbers::day),
     };
     (fields, names_a_case)
 }

@@ -1,6 +1,6 @@
 //! Finds a paper's own docket number, date and citations, as apart from those of the cases that it mentions.
 
-use lanternfold_protocol::catalog::Date;
+use lanternfold_protocol::catalog::{Date, DateHabits};
 
 use super::lines::is_prose;
 use super::pattern;
@@ -39,7 +39,7 @@ pub fn date(head: &[String]) -> Option<Date> {
         let lines = headings.array_windows().filter(|[before, _]| !is_of_hearing(before));
         lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line)).next()
     };
-    Date::as_written(&patterns.iter().find_map(|pattern| pattern.captures(&text)).or_else(alone)?[1])
+    day(&patterns.iter().find_map(|pattern| pattern.captures(&text)).or_else(alone)?[1])
 }
 
 /// Those that stand on a line of their own in the heading, or after "Cite as" on any page. A slip opinion has none.
@@ -65,4 +65,9 @@ pub fn citations(head: &[String], lines: &[String]) -> Vec<String> {
         }
     }
     citations
+}
+
+/// As American courts write it.
+pub fn day(text: &str) -> Option<Date> {
+    Date::as_written(text, DateHabits { is_day_first: Some(false), last_year: Some(2049) }).ok()
 }

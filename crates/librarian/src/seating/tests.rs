@@ -39,8 +39,8 @@ impl Model {
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
             let earlier = self.details.remove(&name).unwrap_or_default();
-            if let Some(Upload { document, text, details, clears_details, .. }) = upload {
-                let keeps = details == Details::default() && !clears_details;
+            if let Some(Upload { document, text, details, earlier: fate, .. }) = upload {
+                let keeps = details == Details::default() && fate == EarlierDetails::Keep;
                 self.details.insert(name.clone(), if keeps { earlier } else { details });
                 self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));
                 self.documents.insert(name, document.slots().collect());
@@ -112,9 +112,8 @@ fn upload(version: u32, length: usize) -> Upload {
     let noise = (0u32..).flat_map(|block| Digest::of([version, block].map(u32::to_le_bytes).as_flattened()).0);
     let title = (!version.is_multiple_of(3)).then(|| version.to_string());
     let details = Details::new(&Fields { title, ..Fields::default() }).unwrap();
-    let clears_details = version.is_multiple_of(5);
-    let upload =
-        Upload { details, clears_details, ..Packed::new(LIMITS, noise.take(length).collect()).unwrap().into() };
+    let earlier = if version.is_multiple_of(5) { EarlierDetails::Clear } else { EarlierDetails::Keep };
+    let upload = Upload { details, earlier, ..Packed::new(LIMITS, noise.take(length).collect()).unwrap().into() };
     if version.is_multiple_of(2) { upload.with_text(LIMITS, version.to_string().into()) } else { upload }
 }
 

@@ -1,7 +1,7 @@
 //! Between a document in its seats and a version in the archive.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Entry, MAX_PARTS, Name, NameTag, Seated, Version};
+use lanternfold_protocol::catalog::{EarlierDetails, Entry, MAX_PARTS, Name, NameTag, Seated, Version, unpack};
 use lanternfold_scheme::{Scheme, Slot};
 
 use super::{Occupant, Put, SeatingPlan};
@@ -15,9 +15,15 @@ impl SeatingPlan<'_> {
             parts,
             text,
             details: self.details_of(name),
-            clears_details: true,
+            earlier: EarlierDetails::Clear,
             is_alone: false,
         })
+    }
+
+    /// The document that `put` would displace, if that may be the same one and has details that `put` would then keep.
+    pub fn rival_of(&self, put: &Put) -> Option<Put> {
+        let old = self.standing(put.name()).filter(|_| put.earlier == EarlierDetails::KeepIfSame)?;
+        (old.length() == put.length() && put.details.over(&old.details) != put.details).then_some(old)
     }
 
     /// Whether `put` is the text of a long PDF that is not there.
@@ -47,12 +53,20 @@ impl Put {
         let part = |(number, bytes)| occupant(name.part(number), if number == 0 { length } else { 0 }, is_text, bytes);
         let parts = parts.into_iter().enumerate().map(part).collect::<Option<_>>()?;
         let text = text.and_then(|(length, bytes)| occupant(name.of_text()?, length, true, bytes));
-        Some(Self { parts, text, details, clears_details: true, is_alone: false })
+        Some(Self { parts, text, details, earlier: EarlierDetails::Clear, is_alone: false })
     }
 
     /// For the text of a PDF that was given up. It may be all that is left, so it can be restored without that PDF.
     pub fn alone(self) -> Self {
         Self { is_alone: true, ..self }
+    }
+
+    /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.
+    pub fn as_repeat_of(&self, rival: Version, scheme: &Scheme) -> Option<Self> {
+        let parts = [self.to_version(|new| new.document.clone()).parts, rival.parts];
+        // One writer may have compressed it and the other not.
+        let [new, old] = parts.map(|parts| unpack(scheme.slot_bytes, &parts).ok());
+        (new? == old?).then(|| Self { earlier: EarlierDetails::Keep, ..self.clone() })
     }
 
     /// What the archive keeps of it. `document_of` has the bytes of those occupants that are not new.

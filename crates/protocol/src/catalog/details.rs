@@ -1,10 +1,11 @@
 //! What a lawyer knows a document by, apart from its name.
 
 use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::catalog::Date;
 
 /// A letter for each field, in the order of the line.
 const GUESS_MARKS: [char; 5] = ['T', 'D', 'N', 'C', 'R'];
@@ -41,6 +42,18 @@ pub struct Fields {
     pub date: Option<Date>,
 }
 
+/// What a put does with the details that the name had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EarlierDetails {
+    /// They are kept if the document is the same, byte for byte. Any other may be another case, and they are dropped.
+    #[default]
+    KeepIfSame,
+    /// They are dropped.
+    Clear,
+    /// The new ones are laid [over](Details::over) them.
+    Keep,
+}
+
 /// The start of a document as plain text, from which the librarian guesses the details that its writer did not give.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heading {
@@ -57,14 +70,6 @@ impl Heading {
     pub const MAX_TEXT_BYTES: usize = 16 << 10;
     /// No more of the title is read.
     pub const MAX_TITLE_BYTES: usize = 4 << 10;
-}
-
-/// A day of the calendar, or only a year. It is written `2012-03-21` or `2012`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Date {
-    year: u16,
-    month_and_day: Option<(u8, u8)>,
 }
 
 /// One field of a line, with all the citations as one.
@@ -263,83 +268,5 @@ impl<'de> Deserialize<'de> for Details {
 impl<Line> fmt::Debug for Details<Line> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Details(..)")
-    }
-}
-
-impl Date {
-    /// A date as American courts write it: `March 21, 2012`, `21 Mar. 2012`, `3/21/12` or `2012-03-21`.
-    pub fn as_written(text: &str) -> Option<Self> {
-        const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
-
-        let lower = text.to_lowercase();
-        let numbers: Vec<u16> =
-            lower.split(|c: char| !c.is_ascii_digit()).filter_map(|part| part.parse().ok()).collect();
-        let (year, month, day) = match (MONTHS.iter().position(|month| lower.contains(month)), &numbers[..]) {
-            (None, &[year]) => return Self::new(year, None).ok(),
-            (Some(month), &[day, year]) => (year, month as u16 + 1, day),
-            (None, &[year @ 1000..=9999, month, day] | &[month, day, year]) => (year, month, day),
-            _ => return None,
-        };
-        let century = match year {
-            ..50 => 2000,
-            50..100 => 1900,
-            _ => 0,
-        };
-        Self::new(century + year, Some((month.try_into().ok()?, day.try_into().ok()?))).ok()
-    }
-
-    /// Years run from 1000 to 9999.
-    pub fn new(year: u16, month_and_day: Option<(u8, u8)>) -> Result<Self, DetailsError> {
-        let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
-        let days = [0, 31, 28 + u8::from(is_leap), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
-        let exists =
-            |(month, day): (u8, u8)| days.get(usize::from(month)).is_some_and(|&last| (1..=last).contains(&day));
-        let is_valid = (1000..=9999).contains(&year) && month_and_day.is_none_or(exists);
-        is_valid.then_some(Self { year, month_and_day }).ok_or(DetailsError::Date)
-    }
-
-    /// The year, which is always known.
-    pub fn year(self) -> u16 {
-        self.year
-    }
-
-    /// The month and the day, each counted from 1, if they are known.
-    pub fn month_and_day(self) -> Option<(u8, u8)> {
-        self.month_and_day
-    }
-}
-
-impl FromStr for Date {
-    type Err = DetailsError;
-
-    fn from_str(text: &str) -> Result<Self, DetailsError> {
-        let (year, rest) = text.split_once('-').map_or((text, None), |(year, rest)| (year, Some(rest)));
-        let month_and_day = |rest: &str| {
-            let (month, day) = rest.split_once('-')?;
-            month.parse().ok().zip(day.parse().ok())
-        };
-        let month_and_day = rest.map(|rest| month_and_day(rest).ok_or(DetailsError::Date)).transpose()?;
-        Self::new(year.parse().map_err(|_| DetailsError::Date)?, month_and_day)
-    }
-}
-
-impl fmt::Display for Date {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}", self.year)?;
-        self.month_and_day.map_or(Ok(()), |(month, day)| write!(f, "-{month:02}-{day:02}"))
-    }
-}
-
-impl TryFrom<String> for Date {
-    type Error = DetailsError;
-
-    fn try_from(text: String) -> Result<Self, DetailsError> {
-        text.parse()
-    }
-}
-
-impl From<Date> for String {
-    fn from(date: Date) -> Self {
-        date.to_string()
     }
 }

@@ -7,6 +7,7 @@
 
 mod archive;
 mod checkpoint;
+mod date;
 mod details;
 mod head;
 mod history;
@@ -25,7 +26,8 @@ mod whole;
 
 pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
-pub use details::{Date, Details, DetailsError, Fields, Heading};
+pub use date::{Date, DateError, DateHabits};
+pub use details::{Details, DetailsError, EarlierDetails, Fields, Heading};
 pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};
 pub use index::{Found, Index};

@@ -1,7 +1,9 @@
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::catalog::{GenerationId, MAX_PARTS};
 use crate::trust::Digest;
@@ -10,6 +12,8 @@ use crate::trust::Digest;
 pub(crate) const PART_MARK: char = '\x01';
 
 /// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
+///
+/// It is [composed](Self::composed), so `ñ` is one name whether Windows or macOS spelled it.
 ///
 /// The name that a reader asks for is its secret, so `Debug` leaves it out and there is no `Display`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +44,15 @@ impl Name {
 
     /// Checks that `text` can be a name.
     pub fn new(text: &str) -> Result<Self, NameError> {
+        Self::verbatim(&Self::composed(text))
+    }
+
+    /// `text` in Unicode's normal form C, which every name has.
+    pub fn composed(text: &str) -> Cow<'_, str> {
+        if is_nfc(text) { text.into() } else { text.nfc().collect() }
+    }
+
+    fn verbatim(text: &str) -> Result<Self, NameError> {
         match text.len() {
             0 => Err(NameError::Empty),
             length if length > Self::MAX_BYTES => Err(NameError::TooLong(length)),
@@ -60,8 +73,8 @@ impl Name {
         }
         let part = text.split_once(PART_MARK).filter(|(_, number)| number.len() == 1);
         match part.and_then(|(whole, number)| Some((whole, usize::from_str_radix(number, MAX_PARTS as u32).ok()?))) {
-            Some((whole, number)) => Ok(Self::new(whole)?.part(number)),
-            None => Self::new(text),
+            Some((whole, number)) => Ok(Self::verbatim(whole)?.part(number)),
+            None => Self::verbatim(text),
         }
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Details, Heading};
+use crate::catalog::{Details, EarlierDetails, Heading};
 use crate::messages::Lacking;
 use crate::trust::Digest;
 use crate::trust::Role;
@@ -72,10 +72,10 @@ pub struct Upload {
     pub document: Packed,
     /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
     pub text: Option<Packed>,
-    /// The librarian lays them [over](Details::over) those that the name had.
+    /// Those that its writer gives.
     pub details: Details,
-    /// Whether those are dropped first.
-    pub clears_details: bool,
+    /// What becomes of those that the name had.
+    pub earlier: EarlierDetails,
     /// What the librarian guesses the other details from.
     pub heading: Option<Heading>,
 }
@@ -216,7 +216,7 @@ impl Upload {
 
 impl From<Packed> for Upload {
     fn from(document: Packed) -> Self {
-        Self { document, text: None, details: Details::default(), clears_details: false, heading: None }
+        Self { document, text: None, details: Details::default(), earlier: EarlierDetails::default(), heading: None }
     }
 }
 

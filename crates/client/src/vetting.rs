@@ -1,0 +1,171 @@
+//! What a writer is told of a file, and what is sent with it. The command, the local API and the page share these rules.
+
+use serde::Serialize;
+
+use crate::{Heading, Listing, Name};
+
+/// Readers of PDF look this far from either end of a file for its marks.
+const MARK_WITHIN_BYTES: usize = 1024;
+/// A page that is a picture may have so many words in its stamps alone.
+const WORDS_IN_STAMPS: usize = 30;
+
+/// Why a file may not serve readers as its writer expects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Caution {
+    #[error("it is empty; copy or download it again")]
+    Empty,
+    #[error("this PDF is cut off before its end; copy or download it again")]
+    CutOff,
+    #[error("this PDF is locked with a password, so readers cannot open it; save a copy without the password")]
+    Locked,
+    #[error("this PDF is damaged or too hard to read; print it to a new PDF")]
+    Damaged,
+    #[error("it is called a PDF but is not one; copy or download it again")]
+    NoPdf,
+    #[error(
+        "this PDF is a scan, at least in part, and words in pictures cannot be searched; have its text recognised (OCR)"
+    )]
+    Scan,
+    #[error("this kind of file can be saved by readers, but not shown or searched; save it as a PDF and add that")]
+    NoText,
+    #[error("this long PDF is stored without its text: it is a scan, locked, damaged or too hard to read")]
+    TextUnread,
+    #[error("this long PDF is stored without its text: that is too long for one slot")]
+    TextTooLong,
+    #[error("this long PDF is stored without its text: its name with .txt added is taken or too long")]
+    TextHasNoName,
+}
+
+/// What could be read of a PDF's first [`Heading::PAGES`] pages.
+pub struct FirstPages {
+    /// The `Title` of its metadata.
+    pub title: Option<String>,
+    /// The text of each.
+    pub pages: Vec<String>,
+    /// For each, whether pictures cover so much of it that it may be a scan.
+    pub are_pictures: Vec<bool>,
+}
+
+/// What a look at a file shows.
+#[derive(Default)]
+pub struct Vetted {
+    /// What the librarian guesses its details from.
+    pub heading: Option<Heading>,
+    /// What its writer should be told.
+    pub caution: Option<Caution>,
+}
+
+impl Caution {
+    /// Whether the file is of no use to anybody as it is.
+    pub fn is_defect(self) -> bool {
+        matches!(self, Self::Empty | Self::CutOff | Self::Locked | Self::Damaged)
+    }
+
+    /// For a long PDF that was sent with its text. A text never takes the place of a document that somebody uploaded,
+    /// and only a `listing` from after the write shows that.
+    pub fn of_displaced_text(name: &Name, listing: &Listing) -> Option<Self> {
+        let is_long = listing.get(name.as_str())?.parts > 1;
+        (is_long && !listing.get(name.of_text()?.as_str())?.is_text).then_some(Self::TextHasNoName)
+    }
+}
+
+/// Looks at a file that is to get this name. `pdf` is `None` unless it could be read as one.
+pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
+    let has = |part: &[u8], mark: &[u8]| part.windows(mark.len()).any(|window| window == mark);
+    let heading = |pdf_title, text: &str| {
+        Some(Heading { pdf_title, text: text[..text.floor_char_boundary(Heading::MAX_TEXT_BYTES)].into() })
+    };
+    let end = file.iter().rposition(|&byte| byte != 0 && !byte.is_ascii_whitespace()).map_or(0, |last| last + 1);
+    let is_cut_off = || !has(&file[end.saturating_sub(MARK_WITHIN_BYTES)..end], b"%%EOF");
+    let (heading, caution) = match pdf {
+        _ if end == 0 => (None, Some(Caution::Empty)),
+        Some(pdf) => {
+            let caution = if is_cut_off() { Some(Caution::CutOff) } else { pdf.is_scan().then_some(Caution::Scan) };
+            (heading(Some(pdf.title.unwrap_or_default()), &pdf.pages.concat()), caution)
+        }
+        None if is_pdf(file) && is_cut_off() => (None, Some(Caution::CutOff)),
+        None if is_pdf(file) => (None, Some(if has(file, b"/Encrypt") { Caution::Locked } else { Caution::Damaged })),
+        None => {
+            let text = lanternfold_text::decode(file);
+            let caution = name.to_lowercase().ends_with(".pdf").then_some(Caution::NoPdf);
+            (text.as_ref().and_then(|text| heading(None, text)), caution.or(text.is_none().then_some(Caution::NoText)))
+        }
+    };
+    Vetted { heading, caution }
+}
+
+impl FirstPages {
+    fn is_scan(&self) -> bool {
+        let words = |page: &String| page.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count();
+        let is_picture = |(page, &is_picture)| is_picture && words(page) < WORDS_IN_STAMPS;
+        self.pages.iter().all(|page| words(page) == 0) || self.pages.iter().zip(&self.are_pictures).any(is_picture)
+    }
+}
+
+pub(crate) fn is_pdf(file: &[u8]) -> bool {
+    file.starts_with(b"%PDF-")
+}
+
+/// Whether a path with `/` between its parts leads to something that a system or a program keeps beside people's files.
+pub fn is_litter(path: &str) -> bool {
+    const NAMES: &str = ".ds_store|__macosx|.appledouble|.localized|.spotlight-v100|.fseventsd|.temporaryitems|.trashes|\
+        icon\r|thumbs.db|ehthumbs.db|desktop.ini|$recycle.bin|system volume information|.directory|@eadir|.dropbox|\
+        .git|.gitkeep|.gitignore|.svn|.hg";
+    /// Beginnings and ends: macOS's forks, and the locks and working copies of Word, LibreOffice and editors.
+    const SHAPES: [(&str, &str); 8] = [
+        ("._", ""),
+        ("~$", ""),
+        ("~", ".tmp"),
+        (".~lock.", "#"),
+        (".", ".swp"),
+        (".#", ""),
+        (".trash-", ""),
+        ("", ":zone.identifier"),
+    ];
+    path.to_lowercase().split('/').any(|part| {
+        NAMES.split('|').any(|name| name == part)
+            || SHAPES.iter().any(|(start, end)| part.starts_with(start) && part.ends_with(end))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_will_not_serve_readers_gets_a_caution_and_a_sound_one_gets_none() {
+        let read = |page: &str, is_picture| {
+            Some(FirstPages {
+                title: None,
+                pages: vec!["Order".into(), page.into()],
+                are_pictures: vec![false, is_picture],
+            })
+        };
+        let whole = b"%PDF-1.7 body %%EOF\r\n\0\0";
+        for (name, file, pdf, caution) in [
+            ("a.pdf", &whole[..], read("Affirmed.", false), None),
+            ("a.txt", b"Pe\xf1a speaks of %PDF-", None, None),
+            ("a.pdf", b"", None, Some(Caution::Empty)),
+            ("a.pdf", &[0; 4096], None, Some(Caution::Empty)),
+            ("a.pdf", b"%PDF-1.7 bo", read("Affirmed.", false), Some(Caution::CutOff)),
+            ("a.pdf", b"%PDF-1.7 bo", None, Some(Caution::CutOff)),
+            ("a.pdf", b"%PDF-1.7 /Encrypt 9 0 R %%EOF", None, Some(Caution::Locked)),
+            ("a.pdf", whole, None, Some(Caution::Damaged)),
+            ("a.PDF", b"<html>Please sign in", None, Some(Caution::NoPdf)),
+            ("a.pdf", whole, read("Filed 3/4/2019", true), Some(Caution::Scan)),
+            ("a.docx", b"PK\x03\x04\x14\0\x06\0", None, Some(Caution::NoText)),
+        ] {
+            assert_eq!(vet(name, file, pdf).caution, caution, "{}", file.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn what_systems_leave_in_a_folder_is_litter_and_peoples_files_are_not() {
+        let litter =
+            "a/.DS_Store|THUMBS.DB|a/~$ply.docx|~WRL0001.tmp|.~lock.a.odt#|__MACOSX/a/b.pdf|a/._b.pdf|.git/HEAD";
+        assert!(litter.split('|').all(is_litter));
+        assert!(!"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp".split('|').any(is_litter));
+    }
+}

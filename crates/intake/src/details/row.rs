@@ -1,0 +1,185 @@
+//! What one entry of a list says: which document is meant, and its details.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use lanternfold_client::{Date, DateError, DateHabits, Details, DetailsError, Fields};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_text::split_citations;
+use serde_json::Value;
+use unicode_normalization::UnicodeNormalization;
+
+use super::table::{Column, Entry};
+
+/// What a list says of one document.
+pub struct Row {
+    /// Its name in the library, if the list gives one.
+    pub name: Option<String>,
+    /// Its details, of which any may be absent.
+    pub fields: Fields,
+    /// Which of those were only guesses, if it is from an export that says. Its details are then complete.
+    pub guessed: Option<Vec<String>>,
+    /// Its file, as the list has it.
+    pub file: Option<String>,
+    /// Or the folder that its file lies in or below.
+    pub(super) folder: Option<PathBuf>,
+    /// The hash that its bytes must have.
+    pub sha256: Option<Digest>,
+    /// Whether an export says that it was long, and that any text it had is in the export too.
+    pub is_text_settled: bool,
+}
+
+/// What is wrong with one entry of a list.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum EntryError {
+    #[error("it has no `name` and no `file`")]
+    Unnamed,
+    #[error("an earlier entry is for the same document")]
+    Repeated,
+    #[error(
+        "an earlier entry has the same file; to store it under two names, make a copy of it, or if a column `path` or \
+         `filename` means something else, rename it"
+    )]
+    RepeatedFile,
+    #[error(
+        "its `path` and its `filename` may mean two files; call the column that leads to the document `file`, or \
+         rename the one that means something else"
+    )]
+    TwoFiles,
+    #[error("the date {0:?} {1}")]
+    Date(String, DateError),
+    #[error(
+        "the docket number {0:?} is a date that a spreadsheet has made of it; format the column as text, and type it again"
+    )]
+    DocketAsDate(String),
+    #[error(
+        "it has more cells than the heading, the last being {0:?}; put double quotes around a value that has the \
+         separator in it"
+    )]
+    ExtraCell(String),
+    #[error("a double quote opens a value and is never closed; within a value, write a double quote twice")]
+    OpenQuote,
+    #[error("{0:?} has a backslash as an escape; put double quotes around the value, and write those within it twice")]
+    Backslash(String),
+    #[error("`sha256` takes 64 hexadecimal digits")]
+    Hash,
+    #[error(transparent)]
+    Details(#[from] DetailsError),
+}
+
+impl Row {
+    /// Checks one entry of the list that lies at `list`.
+    pub(super) fn read(entry: &Entry, list: &Path, habits: DateHabits) -> Result<Self, EntryError> {
+        let guessed = entry.get("guessed").filter(|_| entry.contains_key("stripes")).and_then(Value::as_array);
+        let guessed = guessed.map(|names| names.iter().filter_map(text_of).collect());
+        let is_long = entry.get("stripes").and_then(Value::as_array).is_some_and(|of_parts| of_parts.len() > 1);
+        let is_text_settled = is_long && entry.contains_key("snapshot") && !entry.contains_key("text_missing");
+
+        let cells = cells(entry);
+        let text = |wanted| cells.iter().find(|(column, _)| *column == wanted).and_then(|(_, value)| text_of(value));
+        let name = text(Column::Name);
+        let [mut file, path, filename] = [Column::File, Column::Path, Column::Filename]
+            .map(|column| text(column).map(|cell| as_on_disk(cell, list)));
+        let sha256 =
+            text(Column::Sha256).map(|hash| hash.to_lowercase().parse().map_err(|_| EntryError::Hash)).transpose()?;
+        let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
+        let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
+            // A citation that a library holds may have commas and semicolons in it.
+            let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
+            as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
+        });
+        let fields = Fields {
+            title: text(Column::Title),
+            citations: citations.collect(),
+            docket: text(Column::Docket),
+            court: text(Column::Court),
+            date: text(Column::Date).map(date).transpose()?,
+        };
+        Details::new(&fields)?;
+        let mut folder = None;
+        if file.is_none() {
+            let is_alone = path.is_none() || filename.is_none();
+            let is_filename = path.is_none();
+            file = one_file(name.as_deref(), path, filename, list)?;
+            if let Some((name, meant)) = name.as_deref().zip(file.clone()) {
+                let place = list.with_file_name(&meant);
+                if is_alone && place.is_dir() {
+                    (file, folder) = (None, Some(place.canonicalize().unwrap_or(place)));
+                } else if !place.is_file() && (is_same(name, &meant) || is_filename && ends_with(name, &meant)) {
+                    // It says no more than the name does. Any other may mean a file that is missing, and no other will do.
+                    file = None;
+                }
+            }
+        }
+        Ok(Self { name, fields, guessed, file, folder, sha256, is_text_settled })
+    }
+}
+
+/// Those that mean something and are not empty. Of two that mean the same, the plainer heading comes first.
+fn cells(entry: &Entry) -> Vec<(Column, &Value)> {
+    let filled = entry.iter().filter(|(_, value)| text_of(value).is_some_and(|text| !text.is_empty()));
+    let mut cells: Vec<_> = filled.filter_map(|(heading, value)| Some((Column::headed(heading)?, value))).collect();
+    cells.sort_by_key(|&((_, rank), _)| rank);
+    cells.into_iter().map(|((column, _), value)| (column, value)).collect()
+}
+
+pub(super) fn date_habits(entries: &[Entry]) -> DateHabits {
+    let dates = entries.iter().flat_map(cells).filter(|(column, _)| *column == Column::Date);
+    DateHabits::shown_by(dates.filter_map(|(_, value)| value.as_str()))
+}
+
+pub(super) fn unread_columns(entries: &[Entry]) -> Vec<String> {
+    let headings: BTreeSet<_> = entries.iter().flat_map(Entry::keys).collect();
+    headings.into_iter().filter(|heading| Column::headed(heading).is_none()).cloned().collect()
+}
+
+/// A path as this disk spells it. Windows parts it with backslashes, and macOS takes accents off their letters.
+fn as_on_disk(path: String, list: &Path) -> String {
+    let slashed = path.replace('\\', "/");
+    let spellings = [path, slashed.nfc().collect(), slashed.nfd().collect()];
+    spellings.into_iter().find(|path| list.with_file_name(path).exists()).unwrap_or(slashed)
+}
+
+/// A file that is a link stays apart from its target.
+pub(super) fn resolved(path: &Path) -> Option<PathBuf> {
+    Some(std::path::absolute(path).ok()?.parent()?.canonicalize().ok()?.join(path.file_name()?))
+}
+
+/// What `path` and `filename` stand for. If there are both, the one must end with the other, or be the folder that has it.
+fn one_file(
+    name: Option<&str>,
+    path: Option<String>,
+    filename: Option<String>,
+    list: &Path,
+) -> Result<Option<String>, EntryError> {
+    let (Some(path), Some(filename)) = (&path, &filename) else { return Ok(path.or(filename)) };
+    let [at_path, at_filename] = [path, filename].map(|cell| list.with_file_name(cell));
+    let meant = match () {
+        _ if at_path.is_dir() => format!("{path}/{filename}"),
+        _ if ends_with(path, filename) || at_path.is_file() && resolved(&at_path) == resolved(&at_filename) => {
+            path.clone()
+        }
+        _ if at_path.is_file() || name.is_none_or(|name| is_same(name, path)) => return Err(EntryError::TwoFiles),
+        _ => format!("{path}/{filename}"),
+    };
+    let is_another = at_filename.is_file() && !list.with_file_name(&meant).is_file();
+    if is_another { Err(EntryError::TwoFiles) } else { Ok(Some(meant)) }
+}
+
+fn is_same(one: &str, other: &str) -> bool {
+    Path::new(".").join(one) == Path::new(".").join(other)
+}
+
+fn ends_with(path: &str, end: &str) -> bool {
+    Path::new(path).ends_with(Path::new(end).strip_prefix(".").unwrap_or(end.as_ref()))
+}
+
+fn text_of(value: &Value) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text.clone()),
+        Value::Number(number) => Some(number.to_string()),
+        Value::Array(values) => Some(values.iter().filter_map(text_of).collect::<Vec<_>>().join("; ")),
+        Value::Null | Value::Bool(_) | Value::Object(_) => None,
+    }
+}

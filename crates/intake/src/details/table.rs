@@ -1,0 +1,184 @@
+//! Cuts a list of details into entries, whether it is JSON or a table as people and spreadsheets save one.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::LazyLock;
+
+use regex::Regex;
+use serde_json::{Map, Value};
+
+use super::{EntryError, ListError};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// A title, notes and empty rows may stand above the heading.
+const HEADING_WITHIN_ROWS: usize = 50;
+/// What people and programs put in a cell that has no value.
+const NOTHING: [&str; 12] = ["-", "--", "–", "—", "?", "n/a", "#n/a", "na", "nan", "null", "none", "unknown"];
+/// A last row that no list has. It is missed if an open quote has swallowed it.
+const END: &str = "\0";
+
+/// The values of one entry, by their headings.
+pub type Entry = Map<String, Value>;
+
+/// Where an entry is in its list.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    /// Counted from 1.
+    entry: usize,
+    /// In a table.
+    line: Option<u64>,
+}
+
+/// What a column means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Column {
+    Name,
+    File,
+    Path,
+    Filename,
+    Sha256,
+    Title,
+    Citations,
+    Docket,
+    Court,
+    Date,
+}
+
+/// The headings of each, as letters and digits alone. An earlier one is preferred.
+const HEADINGS: [(Column, &str); 10] = [
+    (Column::Name, "name"),
+    (Column::File, "file"),
+    (Column::Path, "path filepath"),
+    (Column::Filename, "filename"),
+    (Column::Sha256, "sha256"),
+    (Column::Title, "title casename casetitle caption casecaption documenttitle"),
+    (Column::Citations, "citations citation cite cites parallelcitation parallelcitations neutralcitation"),
+    (Column::Docket, "docket docketnumber docketno docketnum docketnos casenumber caseno"),
+    (Column::Court, "court courtname"),
+    (Column::Date, "date datedecided decided decisiondate dateofdecision opiniondate datefiled filed filingdate year"),
+];
+
+impl Column {
+    /// The column that has this heading, and how far the heading is from its plainest.
+    pub fn headed(heading: &str) -> Option<(Self, usize)> {
+        static KNOWN: LazyLock<HashMap<&str, (Column, usize)>> = LazyLock::new(|| {
+            let ranked =
+                |(column, all): (_, &'static str)| all.split(' ').zip(0..).map(move |(one, at)| (one, (column, at)));
+            HEADINGS.into_iter().flat_map(ranked).collect()
+        });
+        KNOWN.get(&*heading.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "")).copied()
+    }
+
+    fn tells_the_document(self) -> bool {
+        matches!(self, Self::Name | Self::File | Self::Path | Self::Filename)
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.line {
+            Some(line) => write!(f, "line {line} (entry {})", self.entry),
+            None => write!(f, "entry {}", self.entry),
+        }
+    }
+}
+
+pub fn entries(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
+    let entries: Vec<Entry> = match text.trim_start().chars().next() {
+        None => Vec::new(),
+        // A table's title may begin with a bracket too.
+        Some('[') => match serde_json::from_str(text) {
+            Ok(entries) => entries,
+            Err(error) => return of_table(text).map_err(|_| error.into()),
+        },
+        Some('{') => serde_json::Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?,
+        Some(_) => return of_table(text),
+    };
+    Ok((1..).map(|entry| Place { entry, line: None }).zip(entries).collect())
+}
+
+/// The heading is the row that has the most known columns, by whichever separator gives that.
+fn of_table(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
+    let lines = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
+    let candidates = SEPARATORS.into_iter().flat_map(|separator| {
+        let starts =
+            lines.split_inclusive('\n').scan(0, |at, line| Some((std::mem::replace(at, *at + line.len()), line)));
+        starts.take(HEADING_WITHIN_ROWS).filter_map(move |(at, line)| {
+            let row = rows(line, separator).next()?.1;
+            let known: Vec<_> = row.iter().filter_map(|cell| Column::headed(cell)).collect();
+            known.iter().any(|(column, _)| column.tells_the_document()).then_some((known.len(), at, separator))
+        })
+    });
+    let best = candidates.min_by_key(|&(known, at, _)| (std::cmp::Reverse(known), at));
+    let (_, start, separator) = best.ok_or(ListError::NoHeading)?;
+    let (lines_above, mut table) = (lines[..start].lines().count() as u64, [&lines[start..], END].concat());
+    let spaced = format!("{} ", separator as char);
+    if table.lines().next().is_some_and(|heading| heading.contains(&spaced)) {
+        // A quote counts only at the very start of a cell.
+        let before_quote = Regex::new(&format!(r#"({}) +("[^"])"#, regex::escape(&spaced[..1]))).expect("it is valid");
+        table = before_quote.replace_all(&table, "$1$2").into();
+    }
+
+    let mut rows = rows(&table, separator);
+    let (_, mut headings) = rows.next().ok_or(ListError::NoHeading)?;
+    headings.truncate(headings.iter().rposition(|heading| !heading.is_empty()).map_or(0, |last| last + 1));
+    let mut entries = Vec::new();
+    for (line, cells) in rows {
+        let place = Place { entry: entries.len() + 1, line: Some(lines_above + line) };
+        let is_blank = cells.iter().all(|cell| cell.chars().all(|c| "-=:".contains(c)));
+        if !(is_blank || cells == [END] || cells.starts_with(&headings)) {
+            entries.push((place, entry(&headings, cells).map_err(|why| ListError::Entry(place, why))?));
+        }
+    }
+    Ok(entries)
+}
+
+/// Each with the number of its line.
+fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)> {
+    // Where quotes are doubled, none after a backslash is followed by more of the value.
+    let goes_on = |after: &str| !after.starts_with([separator as char, '"', '\n']);
+    let escape = table.split("\\\"").skip(1).any(goes_on).then_some(b'\\');
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(separator).escape(escape).has_headers(false).flexible(true);
+    reader.from_reader(table.as_bytes()).into_records().map(move |row| {
+        let row = row.expect("a text in memory, with rows of any length, is always read");
+        let at = row.position().expect("the reader notes it");
+        let empty_lines = table[at.byte() as usize..].bytes().take_while(|&byte| byte == b'\n').count();
+        (at.line() + empty_lines as u64, row.iter().map(|cell| cell.trim().to_owned()).collect())
+    })
+}
+
+fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
+    static MONTH: LazyLock<Regex> = LazyLock::new(|| {
+        let month = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
+        Regex::new(&format!(r"^(?:\d\d?-{month}|{month}-\d+)$")).expect("it is valid")
+    });
+    if cells.last().is_some_and(|cell| cell.ends_with(END)) {
+        return Err(EntryError::OpenQuote);
+    }
+    if let Some(extra) = cells.iter().skip(headings.len()).rfind(|cell| !cell.is_empty()) {
+        return Err(EntryError::ExtraCell(extra.clone()));
+    }
+    let mut entry = Entry::new();
+    for (heading, cell) in headings.iter().zip(cells).filter(|(heading, _)| !heading.is_empty()) {
+        // That is how a spreadsheet is told to leave a number alone.
+        let bare = cell.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
+        let bare = bare.or(cell.strip_prefix('\'').filter(|rest| rest.starts_with(|c: char| c.is_ascii_digit())));
+        let cell = bare.unwrap_or(&cell);
+        let value = match Column::headed(heading).map(|(column, _)| column) {
+            Some(Column::Name) => cell.replace('\\', "/"),
+            Some(column) if column.tells_the_document() => cell.into(),
+            Some(Column::Docket) if MONTH.is_match(cell) => return Err(EntryError::DocketAsDate(cell.into())),
+            Some(_) if cell.contains("\\\"") || cell.ends_with('\\') => return Err(EntryError::Backslash(cell.into())),
+            _ if NOTHING.contains(&&*cell.to_lowercase()) => String::new(),
+            _ => cell.into(),
+        };
+        // A heading may stand twice, as over two citations.
+        let mut heading = heading.clone();
+        while entry.contains_key(&heading) {
+            heading.push(' ');
+        }
+        entry.insert(heading, value.into());
+    }
+    Ok(entry)
+}

@@ -1,0 +1,64 @@
+//! What `put` says of files that are no failure, but that their writer should look at.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use lanternfold_client::vetting::Caution;
+use lanternfold_intake::details::List;
+
+/// Of the files that need no mending, only so many are named for one reason.
+const MOST_NAMED: usize = 20;
+
+#[derive(Default)]
+pub struct Remarks {
+    cautions: BTreeMap<Caution, Vec<PathBuf>>,
+    litter: Vec<PathBuf>,
+}
+
+impl Remarks {
+    pub fn note(&mut self, path: &Path, caution: Caution) {
+        self.cautions.entry(caution).or_default().push(path.into());
+    }
+
+    pub fn note_litter(&mut self, path: &Path) {
+        self.litter.push(path.into());
+    }
+
+    pub fn print(self) {
+        if !self.litter.is_empty() {
+            let litter = some_of(&self.litter);
+            eprintln!("lanternfold: left out as a system's or a program's own (to store one, name it): {litter}");
+        }
+        for (caution, mut paths) in self.cautions {
+            paths.sort();
+            let named = if matches!(caution, Caution::Scan | Caution::NoText) { MOST_NAMED } else { paths.len() };
+            paths.iter().take(named).for_each(|path| eprintln!("lanternfold: {}: {caution}", path.display()));
+            if let Some(more @ 1..) = paths.len().checked_sub(named) {
+                eprintln!("lanternfold: the same goes for {more} more");
+            }
+        }
+    }
+}
+
+/// What of a list went unused, and which of so many `files` it does not speak of.
+pub fn on_list(list: &List, unlisted: &[&Path], files: usize) {
+    if !list.unread_columns().is_empty() {
+        eprintln!(
+            "lanternfold: these columns of the list are not used: {:?}. Details are taken from title, citations, docket, \
+             court and date",
+            list.unread_columns()
+        );
+    }
+    if !unlisted.is_empty() {
+        let (count, named) = (unlisted.len(), some_of(unlisted));
+        eprintln!("lanternfold: the list of details has no entry for {count} of the {files} files: {named}");
+    }
+}
+
+fn some_of(paths: &[impl AsRef<Path>]) -> String {
+    let named: Vec<_> = paths.iter().take(MOST_NAMED).map(|path| path.as_ref().to_string_lossy()).collect();
+    match paths.len() - named.len() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
+    }
+}
