@@ -22,6 +22,7 @@ paths:
       summary: Search or list the local catalog
       description: |
         Finds documents by name, title, citation or docket number, as `docs/search.md` describes. Sends nothing to the library.
+        Here as on every route, a parameter that is not listed gives 400.
         To list the whole library, leave out `q` and pass each page's `next` as `after` until it is null.
       parameters:
         - { name: q, in: query, schema: { type: string }, description: "Without it every document matches, in name order." }
@@ -66,6 +67,10 @@ paths:
                         docket: { type: string }
                         court: { type: string }
                         date: { type: string, description: "`2012-03-21`, or a year alone" }
+                        guessed:
+                          type: array
+                          items: { enum: [title, citations, docket, court, date] }
+                          description: Which of those were only guessed from the document, if any were. They may be wrong.
                         bytes: { type: integer }
                         slots: { type: integer, description: "With more than 1 it is a long document, which takes `long`" }
                         text: { type: [string, "null"], description: The name of the ordinary document with a long PDF's text }
@@ -111,7 +116,11 @@ paths:
         - name: clear_details
           in: query
           schema: { type: boolean, default: false }
-          description: Drop the details that the name had. Otherwise those that a writer gave stay, unless they are given anew.
+          description: Drop the details that the name had, even if the bytes are the same. Other bytes drop them anyway.
+        - name: keep_details
+          in: query
+          schema: { type: boolean, default: false }
+          description: Keep the details that a writer gave the name, although the bytes are others.
         - name: replace
           in: query
           schema: { type: boolean, default: true }
@@ -242,6 +251,15 @@ components:
             properties:
               snapshot: { type: integer }
               existed: { type: boolean, description: Whether the name was in the library before }
+              cautions:
+                type: array
+                description: Why a document that was stored may not serve its readers. Absent if there is no such reason.
+                items:
+                  type: object
+                  required: [code, message]
+                  properties:
+                    code: { enum: [empty, cut_off, locked, damaged, no_pdf, scan, no_text, text_unread, text_too_long, text_has_no_name] }
+                    message: { type: string }
     Overview:
       description: The local catalog, the profile's rights and the last status
       content:

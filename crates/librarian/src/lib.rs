@@ -52,7 +52,7 @@ use crate::text_index::IndexWrite;
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
 
-/// Tells the time, in seconds since 1970, for the log.
+/// Tells the time, in seconds since 1970, for the log and for dates that lack a century.
 pub type Calendar = Box<dyn Fn() -> u64 + Send + Sync>;
 
 /// One librarian. It keeps nothing on disk, and any number may run.
@@ -62,6 +62,7 @@ pub struct Librarian {
     /// Bounded by the places that each writer has, and by the memory that all people together may reserve.
     queue: mpsc::UnboundedSender<Pending>,
     status: Mutex<Status>,
+    calendar: Calendar,
     /// Signals that somebody has asked for the status, and so may be about to write.
     status_asked: Notify,
     settling: Settling,
@@ -127,6 +128,7 @@ impl Librarian {
             membership,
             queue,
             status: Mutex::default(),
+            calendar,
             status_asked: Notify::new(),
             settling: Settling::default(),
             proving: Proving::new(),
@@ -136,7 +138,7 @@ impl Librarian {
             memories: Mutex::default(),
             denied_by: Mutex::default(),
         });
-        let (committer, this) = (Committer::new(librarian.clone(), register, author, calendar), librarian.clone());
+        let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
         (librarian, async move {
             _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), this.membership.keep_current(this.key.public()))
         })
@@ -184,9 +186,10 @@ impl Librarian {
                 return self.enqueue(members, write.id, write.after, Subject::GiveUp { by, roots }, place).await;
             }
             Change::Put(mut upload) => {
+                let now = (self.calendar)();
                 let put = account.offload(move || {
                     if let Some(heading) = upload.heading.take() {
-                        upload.details = upload.details.or_guessed(&guessing::details(&heading));
+                        upload.details = upload.details.or_guessed(&guessing::details(&heading, now));
                     }
                     upload.afresh(limits).map(|upload| Put::new(&scheme, &name, &upload))
                 });

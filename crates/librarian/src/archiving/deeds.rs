@@ -64,6 +64,7 @@ impl Deeds {
         seen: Option<u64>,
     ) -> Result<bool, Refusal> {
         let (new, action) = match edit {
+            Edit::Put(put) if put.must_be_a_repeat() => return Err(Refusal::Changed),
             Edit::Put(put) => (Some(put.clone()), Action::Put(put.length())),
             Edit::Delete => (None, Action::Delete),
             Edit::Describe(_) => (None, Action::Describe),

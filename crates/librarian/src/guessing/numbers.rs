@@ -1,51 +1,150 @@
 //! Finds a paper's own docket number, date and citations, as apart from those of the cases that it mentions.
 
 use lanternfold_protocol::catalog::{Date, DateHabits};
+use lanternfold_text::{Cited, find_citations};
 
-use super::lines::is_prose;
+use super::courts::{Court, speaks_of_court_below};
+use super::lines::{Line, is_prose};
 use super::pattern;
 
-pub const DATE: &str = r"(?i:(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.? ?\d{1,2}(?:st|nd|rd|th)?,? \d{4}|\d{1,2} (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?,? \d{4}|\d{4}-\d\d-\d\d|\d{1,2}[/-]\d{1,2}[/-](?:\d{4}|\d\d)\b)";
-/// A volume, a reporter and a page, or a court's own citation such as `2019 IL 123456` or `2012-Ohio-1234`.
-pub const CITATION: &str = r"(?:\d{4}-[A-Z][A-Za-z]{1,4}-\d+|\d{4} [A-Z]{2,5}(?: App| Slip Op)?(?: \(\w+\))? ?\d+|\d{1,4} [A-Z][A-Za-z]{0,5}\.(?: ?(?:[A-Z][A-Za-z'’]{0,5}\.?|\d(?:d|th)))* \d{1,6})";
-const DOCKET: &str = r"(?:[A-Z]{1,4}[- ]?){0,2}\d[\w:/-]*(?:,? (?:Orig\.|(?:Civ|Cr|C|CV|CR)\.? \d+))?";
+pub const DATE: &str = r"(?i:\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.? ?\d{1,2}(?:st|nd|rd|th)?,? \d{4}|\b\d{1,2} (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?,? \d{4}|\b\d{4}-\d\d-\d\d\b|\b\d{1,2}[/-]\d{1,2}[/-](?:\d{4}|\d\d)\b)";
+/// One token, and the further ones that some courts add: `1408 EDA 2019`, `318, 2021`, `45, September Term, 2020`.
+const DOCKET: &str = r"(?:[A-Z]{1,4}[-. ]{0,2}){0,2}\d(?:[\w:/-]|[,.]\d)*(?: (?:[A-Z][A-Z.-]{0,6}|Civ\.?|Cr\.?) \d[\w-]*|,? \w+ Term,? \d{4}|, (?:19|20)\d\d(?:$|\b[^-])|,? Orig\b\.?)?";
+const SUPREME_COURT: &str = "Supreme Court of the United States";
+/// What a heading says of the court below takes no more lines.
+const LINES_ON_COURT_BELOW: usize = 4;
+
+/// How near a line is to what the heading says of the court below.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Nearness {
+    Far,
+    /// Only an empty row is between.
+    Near,
+    Within,
+}
+
+fn nearness(head: &[Line], at: usize, court: Option<&Court>) -> Nearness {
+    let is_related = |&before: &usize| head[before].is_beside == head[at].is_beside || head[before].row == head[at].row;
+    let mut is_apart = head[at].is_apart;
+    for before in (0..at).rev().filter(is_related).take(LINES_ON_COURT_BELOW) {
+        if court.is_some_and(|own| own.lines.contains(&before)) {
+            break;
+        }
+        if speaks_of_court_below(head, before, court) {
+            return if is_apart && head[before].row != head[at].row { Nearness::Near } else { Nearness::Within };
+        }
+        is_apart |= head[before].is_apart;
+    }
+    Nearness::Far
+}
 
 /// The docket number or numbers that a line of a heading gives.
-pub fn docket(line: &str) -> Option<String> {
+pub fn docket_in(line: &str) -> Option<String> {
     let labelled = pattern!(
         r"^\(?(?i:(?:(?:civil|civ\.|criminal|crim\.|action|case|docket|index|record|appeal|appellate|file|cause|bap|",
         r"c\.a\.|supreme court|court of appeals) )*(?:nos?\b|number\b|#)|(?:appellate )?case\b|docket\b)[.:#\s]*(",
         DOCKET,
-        r"(?:(?:,|,? and|,? &) \d+-\d+)*)",
+        r"(?:(?:,|,? and|,? &) [A-Z]{0,3}\d+-[\w-]+)*)(.*)",
     );
-    let alone = pattern!(r"^(\d:\d\d-[A-Za-z]{2}-[\w-]+|\d{2,4}-\d{3,5}(?:-[a-z]{2})?|[A-Z]\d{6})$");
-    labelled.captures(line).or_else(|| alone.captures(line)).map(|found| found[1].trim_end_matches([':', '-']).into())
+    let alone = pattern!(
+        r"^(\d:\d\d-[A-Za-z]{2}-[\w-]+|\d\d(?:\d\d)?-\d{3,5}(?:-[a-z]{2})?|[A-HS]\d{6}|[AS]-\d\d-\d{3,4}|A\d\d-\d{4}|",
+        r"SJC-\d{5}|(?:ED|SD|WD|SC)\d{5,6}|DA \d\d-\d{4}|[AS]\d\d[A-Z]\d{4})(?:\.(?: .*)?)?()$"
+    );
+    let found = labelled.captures(line).or_else(|| alone.captures(line))?;
+    // Either the number goes on in a way that is not known, or it is an opinion's in a running head.
+    let is_doubtful = pattern!(r"^(?:[ ,]+(?:[A-Z]{1,4} )?\d|,? of \d)").is_match(&found[2])
+        || found[1].len() <= 3 && pattern!(r"^ ", DATE).is_match(&found[2]);
+    (!is_doubtful).then(|| found[1].trim_end_matches([':', '-', ' ', ',', ')']).into())
+}
+
+pub fn docket(head: &[Line], court: Option<&Court>) -> Option<String> {
+    let is_supreme = court.is_some_and(|court| head[court.lines.start].text.to_lowercase().contains("supreme"));
+    let mut numbers = (0..head.len()).filter_map(|at| {
+        let (line, next) = (&head[at], head[at + 1..].iter().find(|next| next.is_beside == head[at].is_beside));
+        let is_broken = |next: &&Line| {
+            pattern!(r"(?i)\bnos?\.:?$").is_match(&line.text)
+                || pattern!(r"\. \d{1,4},?$").is_match(&line.text)
+                    && pattern!(r"(?i)^\w+ term,? \d{4}$").is_match(&next.text)
+        };
+        let whole = next.filter(is_broken).map_or(line.text.clone(), |next| format!("{} {}", line.text, next.text));
+        let is_a_rest = at > 0 && pattern!(r"(?i)\bnos?\.:?$").is_match(&head[at - 1].text);
+        let is_of_appeals = is_supreme && pattern!(r"(?i)^\(?court of appeals").is_match(&whole);
+        let number = docket_in(&whole).filter(|_| !is_a_rest && !is_of_appeals)?;
+        let has_judge = |line: &Line| pattern!(r"(?i)\b(?:judge|chancellor)\b").is_match(&line.text);
+        let has_judge_at = |at: usize| head.iter().any(|line| line.row == head[at].row && has_judge(line));
+        match nearness(head, at, court) {
+            // That court gives no number but its own.
+            _ if court.is_some_and(|it| it.name.as_deref() == Some(SUPREME_COURT)) => Some((number, Nearness::Far)),
+            Nearness::Far => Some((number, Nearness::Far)),
+            _ if has_judge_at(at) => None,
+            // The judge's name ends what is said of the court below.
+            Nearness::Within if has_judge(&head[at - 1]) && docket_in(&head[at - 1].text).is_some() => {
+                Some((number, Nearness::Near))
+            }
+            nearness => (nearness == Nearness::Near).then_some((number, nearness)),
+        }
+    });
+    let (first, nearness) = numbers.next()?;
+    (nearness == Nearness::Far || numbers.all(|(other, _)| other == first)).then_some(first)
 }
 
 /// The day of the decision, or failing that of the filing.
-pub fn date(head: &[String]) -> Option<Date> {
-    let headings: Vec<_> = head.iter().map(|line| if is_prose(line) { "…" } else { line }).collect();
-    let text = headings.join("\n");
-    let patterns = [
-        pattern!(r"(?i:decided|decision date|date of decision)[^\d\n]{0,18}?\s*(", DATE, ")"),
-        pattern!(
-            r"(?im:(?:^\W?|opinion |date |\d )(?:filed|dated?|entered|issued|released|rendered)(?: on| and \w+)?):?\s*(",
-            DATE,
-            ")"
-        ),
-    ];
-    let alone = || {
-        let is_of_hearing = |line| pattern!(r"(?i)(?:argued|submitted|heard):?$").is_match(line);
-        let lines = headings.array_windows().filter(|[before, _]| !is_of_hearing(before));
-        lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line)).next()
+pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date> {
+    let is_of_court_below = |at: usize| {
+        let is_of_a_judgment = || pattern!(r"^(?:\p{Ll}|(?i:entered|dated))|^", DATE).is_match(&head[at].text);
+        let has_own = pattern!(r"(?i)\bdecided\b").is_match(&head[at].text);
+        !has_own && speaks_of_court_below(head, at, court)
+            || is_of_a_judgment() && nearness(head, at, court) == Nearness::Within
     };
-    day(&patterns.iter().find_map(|pattern| pattern.captures(&text)).or_else(alone)?[1])
+    let is_of_hearing =
+        |at: usize| head[at + 1..].iter().take(3).any(|next| pattern!(r"(?i)^time:").is_match(&next.text));
+    let is_passed_over = |at: usize| is_prose(&head[at].text) || is_of_court_below(at) || is_of_hearing(at);
+    let headings: Vec<_> = (0..head.len()).map(|at| if is_passed_over(at) { "…" } else { &head[at].text }).collect();
+    let text = headings.join("\n");
+    let in_table = pattern!(r"(?i:argued|submitted|heard):?\s+(?i:decided|filed):?\s+", DATE, r"\s+(", DATE, ")");
+    let in_table_first = pattern!(r"(?i:decided|filed):?\s+(?i:argued|submitted|heard):?\s+(", DATE, r")\s+", DATE);
+    // A label that stands beside another may be a table's, whose dates follow in the same order.
+    let labelled = pattern!(r"(?i:(?:argued|submitted|heard):?\s+(?:decided|filed))").replace_all(&text, "…");
+    let decided =
+        pattern!(r"(?i:decided|decision date|date of decision)(?i: on| and \w+)?:?\s*(?:\w+day, )?(", DATE, ")");
+    let filed = pattern!(
+        r"(?im:(?:^\W?|opinion |date |\d |[—-] ?|officially )",
+        r"(?:filed|dated?|entered|issued|released|rendered|announced|delivered)(?: on| and \w+)?):?\s*(",
+        DATE,
+        ")"
+    );
+    let alone = || {
+        let is_labelled = |line| pattern!(r"(?i)(?:argued|submitted|heard|denied|argument|:|\bon|…)$").is_match(line);
+        let lines = headings.array_windows().filter(|[before, _]| !is_labelled(before));
+        let mut dates = lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line));
+        dates.next().filter(|first| dates.all(|other| other[1] == first[1]))
+    };
+    let found = in_table.captures(&text).or_else(|| in_table_first.captures(&text));
+    day(
+        &found.or_else(|| decided.captures(&labelled)).or_else(|| filed.captures(&labelled)).or_else(alone)?[1],
+        this_year,
+    )
+}
+
+/// As American courts write it. None has ruled in the future.
+pub fn day(text: &str, this_year: u16) -> Option<Date> {
+    let habits = DateHabits { is_day_first: Some(false), last_year: Some(this_year) };
+    Date::as_written(text, habits).ok().filter(|date| date.year() <= this_year)
+}
+
+/// Those in a line whose reporter is known.
+pub fn citations_in(line: &str) -> impl Iterator<Item = Cited> {
+    find_citations(line)
+        .into_iter()
+        .filter(|cited| cited.citation.as_ref().is_some_and(|it| it.is_known() && it.page.is_some()))
+}
+
+pub fn has_citation(line: &str) -> bool {
+    line.contains(|c: char| c.is_ascii_digit()) && citations_in(line).next().is_some()
 }
 
 /// Those that stand on a line of their own in the heading, or after "Cite as" on any page. A slip opinion has none.
-pub fn citations(head: &[String], lines: &[String]) -> Vec<String> {
-    let alone = pattern!(r"^(", CITATION, r")(?:\(U\)|-U)?(?: \([^)]*\d{4}\))?$");
-    let cite_as = pattern!(r"(?i:^\W?cite as|may be cited as):? .*?\b(", CITATION, ")");
+pub fn citations(head: &[Line], lines: &[Line], court: Option<&Court>) -> Vec<String> {
     // A brief's table has those of other cases on lines of their own.
     let table = pattern!(
         r"(?i)^(?:(?:\d{1,2}\.?|[ivx]+\.|[a-z]\.) )?",
@@ -53,21 +152,19 @@ pub fn citations(head: &[String], lines: &[String]) -> Vec<String> {
         r"(?:federal |state |supreme court |points and )?(?:authorities|cases|case law)",
         r"(?: cited)?:?(?: pages?(?:\(s\))?)?$)",
     );
-    let found = head
-        .iter()
-        .take_while(|line| !table.is_match(line))
-        .filter_map(|line| alone.captures(line))
-        .chain(lines.iter().filter_map(|line| cite_as.captures(line)));
+    let alone = (0..head.len()).take_while(|&at| !table.is_match(&head[at].text)).filter_map(|at| {
+        let (text, is_in_sentence) = (&head[at].text, at > 0 && !head[at].is_apart && is_prose(&head[at - 1].text));
+        let cited = citations_in(text).next().filter(|cited| cited.range.start == 0 && !is_in_sentence)?;
+        let is_all = pattern!(r"^(?: \([^)]*\d{4}\))?$").is_match(&text[cited.range.end..]);
+        (is_all && nearness(head, at, court) == Nearness::Far).then_some(cited)
+    });
+    let told = lines.iter().filter(|line| pattern!(r"(?i)^\W?cite as|may be cited as").is_match(&line.text));
     let mut citations = Vec::new();
-    for citation in found.map(|found| found[1].replace("U. S.", "U.S.")) {
-        if !citations.contains(&citation) && !pattern!("^", DATE, "$").is_match(&citation) {
+    for cited in alone.chain(told.filter_map(|line| citations_in(&line.text).next())) {
+        let citation = cited.written.replace("U. S.", "U.S.");
+        if !citations.contains(&citation) {
             citations.push(citation);
         }
     }
     citations
-}
-
-/// As American courts write it.
-pub fn day(text: &str) -> Option<Date> {
-    Date::as_written(text, DateHabits { is_day_first: Some(false), last_year: Some(2049) }).ok()
 }

@@ -2,6 +2,14 @@
 
 use super::*;
 
+fn of_pdf(title: &str, text: &str) -> Fields {
+    super::of_pdf(title, text, 2026)
+}
+
+fn of_text(text: &str) -> Fields {
+    super::of_text(text, 2026)
+}
+
 /// Title, docket number, court, date and citations.
 fn shown(Fields { title, citations, docket, court, date }: Fields) -> String {
     let parts = [title, docket, court, date.map(String::from), Some(citations.join("; "))];
@@ -50,6 +58,18 @@ fn a_pdf_without_a_caption_keeps_what_its_title_says() {
     assert_eq!(shown(of_pdf("141, Orig. Texas v. Ohio (3/5/18)", "")), "Texas v. Ohio | 141, Orig. |  | 2018-03-05");
     assert_eq!(shown(of_pdf("A Tenant's Guide to Eviction", "You have rights.")), "A Tenant's Guide to Eviction");
     assert_eq!(shown(of_pdf("scan0001.pdf", "")), "");
+}
+
+#[test]
+fn a_title_is_cited_without_the_slips_and_remarks_of_whoever_typed_it() {
+    for title in [
+        "8-41 Alder v. Reyes (05/17/2010) Modified 07/06/2010",
+        "8-41 Alder v. Reyes (5/17/10) (Revised)",
+        "8-41 (Alder v. Reyes (05/17/2010)",
+        "8-41 Alder v.Reyes (05/17/2010)",
+    ] {
+        assert_eq!(shown(of_pdf(title, "")), "Alder v. Reyes | 8-41 |  | 2010-05-17", "{title}");
+    }
 }
 
 #[test]

@@ -20,10 +20,12 @@ impl SeatingPlan<'_> {
         })
     }
 
-    /// The document that `put` would displace, if that may be the same one and has details that `put` would then keep.
+    /// The document that `put` would displace, if that may be the same one and it matters whether it is.
     pub fn rival_of(&self, put: &Put) -> Option<Put> {
-        let old = self.standing(put.name()).filter(|_| put.earlier == EarlierDetails::KeepIfSame)?;
-        (old.length() == put.length() && put.details.over(&old.details) != put.details).then_some(old)
+        let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
+        let has_more_details =
+            put.earlier == EarlierDetails::KeepIfSame && put.details.over(&old.details) != put.details;
+        (has_more_details || put.must_be_a_repeat()).then_some(old)
     }
 
     /// Whether `put` is the text of a long PDF that is not there.
@@ -59,6 +61,11 @@ impl Put {
     /// For the text of a PDF that was given up. It may be all that is left, so it can be restored without that PDF.
     pub fn alone(self) -> Self {
         Self { is_alone: true, ..self }
+    }
+
+    /// Whether it is to be refused, unless [`Self::as_repeat_of`] has made another of it.
+    pub fn must_be_a_repeat(&self) -> bool {
+        self.earlier == EarlierDetails::Repeat
     }
 
     /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.

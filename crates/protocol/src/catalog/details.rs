@@ -52,6 +52,9 @@ pub enum EarlierDetails {
     Clear,
     /// The new ones are laid [over](Details::over) them.
     Keep,
+    /// They are kept, and the put is refused as changed unless the name has this document, byte for byte. A writer
+    /// learns in this way whether a file is stored already, without retrieving it.
+    Repeat,
 }
 
 /// The start of a document as plain text, from which the librarian guesses the details that its writer did not give.
