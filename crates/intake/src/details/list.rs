@@ -54,6 +54,8 @@ impl List {
     /// Reads and checks a whole list. A `file` in it is a path from the list's own folder, or else a document's name.
     pub fn read(path: &Path) -> Result<Self, ListError> {
         let (file, mut list) = (std::fs::read(path)?, Self::default());
+        // Damage is named as that, before whatever else it has made of the file.
+        check_hash(path, &file, &[])?;
         let text = lanternfold_text::decode(&file).ok_or(ListError::NoText)?;
         let (places, entries): (Vec<_>, Vec<_>) = table::entries(&text)?.into_iter().unzip();
         check_hash(path, &file, &entries)?;
