@@ -59,7 +59,7 @@ fn what_was_guessed_is_still_a_guess_and_what_was_given_is_still_given() {
     user.import(&[]).succeeds();
     assert_eq!(user.details(), json!(["Lafler v. Cooper", "10-209", ["566 U.S. 156"]]));
 
-    user.run(&["put", "1.pdf"]).succeeds();
+    user.run(&["put", "1.pdf", "--keep-details"]).succeeds();
     assert_eq!(user.details(), json!(["Missouri v. Frye", "10-444", ["566 U.S. 156"]]));
 }
 
