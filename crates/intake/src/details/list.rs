@@ -56,7 +56,9 @@ impl List {
         let (file, mut list) = (std::fs::read(path)?, Self::default());
         // Damage is named as that, before whatever else it has made of the file.
         check_hash(path, &file, &[])?;
-        let text = lanternfold_text::decode(&file).ok_or(ListError::NoText)?;
+        // A crash may leave only zeros of a file.
+        let written = if file.iter().all(|&byte| byte == 0) { &[][..] } else { &file };
+        let text = lanternfold_text::decode(written).ok_or(ListError::NoText)?;
         let (places, entries): (Vec<_>, Vec<_>) = table::entries(&text)?.into_iter().unzip();
         check_hash(path, &file, &entries)?;
         let is_exported = |entry: &Entry| entry.contains_key("stripes") && entry.contains_key("snapshot");
