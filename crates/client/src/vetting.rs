@@ -1,6 +1,6 @@
 //! What a writer is told of a file, and what is sent with it. The command, the local API and the page share these rules.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Heading, Listing, Name};
 
@@ -39,6 +39,8 @@ pub enum Caution {
 }
 
 /// What could be read of a PDF's first [`Heading::PAGES`] pages.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct FirstPages {
     /// The `Title` of its metadata.
     pub title: Option<String>,

@@ -11,6 +11,7 @@ mod passes;
 mod secret;
 mod store;
 mod values;
+mod vetting;
 
 use lanternfold_protocol::runtime::{Hold, Instant};
 use wasm_bindgen::prelude::*;

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use js_sys::{Function, Uint8Array};
 use lanternfold_client::search::{Hit, NameSearch, TextPage};
-use lanternfold_client::{Error, Listed, Outage, TextSearch};
+use lanternfold_client::vetting::Caution;
+use lanternfold_client::{Error, Listed, Name, Outage, TextSearch};
 use lanternfold_text::{Citation, Header, Question};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
-use crate::values::{Outcome, Problem, from_js, to_js};
+use crate::values::{Outcome, Problem, from_js, name_of, plain_details, to_js};
+use crate::vetting::told;
 
 /// It never changes.
 #[wasm_bindgen]
@@ -38,7 +40,7 @@ struct Subject {
 }
 
 fn plain(Listed { name, bytes, parts, is_text, details, .. }: Listed) -> Value {
-    json!({ "name": name, "bytes": bytes, "parts": parts, "isText": is_text, "details": details.fields() })
+    json!({ "name": name, "bytes": bytes, "parts": parts, "isText": is_text, "details": plain_details(details) })
 }
 
 #[wasm_bindgen]
@@ -63,12 +65,12 @@ impl Listing {
     }
 
     pub fn get(&self, name: &str) -> JsValue {
-        self.0.get(name).map_or(JsValue::UNDEFINED, |listed| to_js(&plain(listed)))
+        self.0.get(&Name::composed(name)).map_or(JsValue::UNDEFINED, |listed| to_js(&plain(listed)))
     }
 
     /// Up to `count` documents in name order, from `first` on.
     pub fn page(&self, first: &str, count: usize) -> JsValue {
-        to_js(&Vec::from_iter(self.0.starting_at(first).take(count).map(plain)))
+        to_js(&Vec::from_iter(self.0.starting_at(&Name::composed(first)).take(count).map(plain)))
     }
 
     /// Each court once, in order.
@@ -81,7 +83,14 @@ impl Listing {
 
     /// The document as a search by name would give it.
     pub fn hit(&self, name: &str) -> JsValue {
-        self.0.get(name).map_or(JsValue::UNDEFINED, |_| to_js(&Hit::new(&self.0, name, None, false)))
+        let listed = self.0.get(&Name::composed(name));
+        listed.map_or(JsValue::UNDEFINED, |listed| to_js(&Hit::new(&self.0, listed.name, None, false)))
+    }
+
+    /// The caution for a long PDF whose text has had to give way to another document.
+    #[wasm_bindgen(js_name = displacedText)]
+    pub fn displaced_text(&self, name: &str) -> Outcome<JsValue> {
+        Ok(told(Caution::of_displaced_text(&name_of(name)?, &self.0)))
     }
 }
 

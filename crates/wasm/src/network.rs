@@ -18,7 +18,8 @@ use wasm_bindgen_futures::JsFuture;
 
 use crate::fronts::{Fronts, JsFronts};
 use crate::store::{Bound, JsHost, JsStore, bytes_of};
-use crate::values::{Outcome, Problem, from_js, name_of, to_js, with_field};
+use crate::values::{Outcome, Problem, from_js, name_of, plain_details, to_js, with_field};
+use crate::vetting::told;
 
 /// For someone whose rate we are not told.
 const USUAL_RATE: u32 = 10;
@@ -43,7 +44,10 @@ struct Setup {
 struct Write {
     details: Fields,
     heading: Option<Heading>,
+    guessed: Vec<String>,
     clear_details: bool,
+    keep_details: bool,
+    only_if_same: bool,
     provisional: bool,
     seen: Option<u64>,
 }
@@ -132,6 +136,12 @@ impl NetworkHalf {
         self.settled(self.client().refresh_listing().await.map(drop))
     }
 
+    /// Whether news or a pin has told of a snapshot that the listing lacks.
+    #[wasm_bindgen(js_name = isListingBehind)]
+    pub fn is_listing_behind(&self) -> bool {
+        self.client().listing().is_some_and(|listing| Some(listing.snapshot()) < self.client().steps().snapshot())
+    }
+
     #[wasm_bindgen(js_name = hasListing)]
     pub async fn has_listing(&self) -> bool {
         self.apart.has_listing().await
@@ -157,7 +167,8 @@ impl NetworkHalf {
         let commits = self.apart.take_recent().into_iter().map(|manifest| {
             let changes = manifest.names.iter().enumerate().filter(|(_, (name, _))| name_of(name.as_str()).is_ok());
             let changes = changes.map(|(at, (name, entry))| {
-                let details = manifest.details.get(at).map(|details| details.view().fields()).unwrap_or_default();
+                let details =
+                    manifest.details.get(at).map(|details| plain_details(details.view())).unwrap_or(json!({}));
                 json!({ "name": name, "isText": entry.is_some_and(|entry| entry.is_text), "details": details })
             });
             json!({ "snapshot": manifest.number, "changes": Vec::from_iter(changes) })
@@ -181,7 +192,13 @@ impl NetworkHalf {
     /// `text` is called only if the document turns out to be long, and resolves to its text if it has any.
     pub async fn put(&self, name: &str, document: Vec<u8>, options: JsValue, text: Function) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
-        let earlier = if write.clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
+        let earlier = match (write.clear_details, write.keep_details, write.only_if_same) {
+            (false, false, false) => EarlierDetails::KeepIfSame,
+            (true, false, false) => EarlierDetails::Clear,
+            (false, true, false) => EarlierDetails::Keep,
+            (false, _, true) => EarlierDetails::Repeat,
+            _ => return Err(Problem::input("details cannot be both cleared and kept")),
+        };
         let text = async {
             let failed = |_| std::io::Error::other("its text could not be had");
             let text = JsFuture::from(Promise::resolve(&text.call0(&JsValue::NULL).map_err(failed)?)).await;
@@ -189,12 +206,13 @@ impl NetworkHalf {
         };
         let (writer, details) = (self.writer(&write), Details::new(&write.details).map_err(Problem::input)?);
         let put = writer.put_with(name_of(name)?, document.into(), details, write.heading, earlier, text);
-        Ok(to_js(&self.settled(put.await)?))
+        let stored = self.settled(put.await)?;
+        Ok(with_field(&stored.receipt, "lacksText", told(stored.lacks_text)))
     }
 
     pub async fn describe(&self, name: &str, options: JsValue) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
-        let details = Details::new(&write.details).map_err(Problem::input)?;
+        let details = Details::new(&write.details).map_err(Problem::input)?.with_guessed(&write.guessed);
         Ok(to_js(&self.settled(self.writer(&write).describe(name_of(name)?, details).await)?))
     }
 

@@ -3,9 +3,10 @@
 use std::fmt::Display;
 
 use js_sys::{JSON, Reflect};
-use lanternfold_client::{Cause, Error, Name};
+use lanternfold_client::{Cause, Details, Error, Name};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
 pub type Outcome<T> = Result<T, Problem>;
@@ -80,4 +81,13 @@ pub fn check_name(name: &str) -> Outcome<String> {
 
 pub fn name_of(text: &str) -> Outcome<Name> {
     Name::new(text).map_err(Problem::input)
+}
+
+/// Its fields, and which of them are guesses if any are.
+pub fn plain_details(details: Details<&str>) -> Value {
+    let (mut plain, guessed) = (json!(details.fields()), details.owned().guessed());
+    if !guessed.is_empty() {
+        plain["guessed"] = json!(guessed);
+    }
+    plain
 }

@@ -21,6 +21,7 @@ export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";
 export { type RenewalOptions, Session } from "./session/session.ts";
 export * from "./search.ts";
+export * from "./vetting.ts";
 export type * from "./types.ts";
 
 /** The file is small, but shares the line with the rest of a page. */

@@ -2,7 +2,7 @@
 
 import type { Bytes } from "./bytes.ts";
 import { inModule, useModule, wasm } from "./module.ts";
-import type { Listed } from "./types.ts";
+import type { Caution, Listed } from "./types.ts";
 
 /** So many documents are taken out of WebAssembly at a time. */
 const AT_ONCE = 1000;
@@ -67,6 +67,11 @@ export class Listing implements Iterable<Listed> {
 
   get(name: string): Listed | undefined {
     return this === Listing.empty ? undefined : this.held.get(name);
+  }
+
+  /** The caution for a long PDF whose text was not stored, since somebody had uploaded a document of that name. */
+  displacedText(name: string): Caution | undefined {
+    return this === Listing.empty ? undefined : inModule(() => this.held.displacedText(name));
   }
 
   /** The documents whose names are `first` or come after it, in the order of the names' UTF-8 bytes. */

@@ -18,6 +18,7 @@ import type {
   About,
   BlockNumber,
   Config,
+  DescribeOptions,
   Details,
   GetOptions,
   LibraryStatus,
@@ -167,7 +168,7 @@ export class Reader {
    * the name may have been another case's. It sends nothing, and gives `undefined` if the two are too far apart to tell.
    */
   detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
-    return this.#recent.detailsAt(name, snapshot, listed);
+    return this.#recent.detailsAt(name.normalize(), snapshot, listed);
   }
 
   /**
@@ -175,7 +176,7 @@ export class Reader {
    * it in. `orText` goes by the name alone, and another upload may have taken that.
    */
   isTextAt(name: string, snapshot: number, listed?: ListedAt): boolean | undefined {
-    return this.#recent.isTextAt(name, snapshot, listed);
+    return this.#recent.isTextAt(name.normalize(), snapshot, listed);
   }
 
   /**
@@ -244,8 +245,8 @@ export class Reader {
   }
 
   /**
-   * Refreshes the index, the listing and the status now and about every `everyMs`, and the listing after each write. Call
-   * it once. Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
+   * Refreshes the index, the listing and the status now and about every `everyMs`, and the listing after each write, or
+   * within seconds of hearing of another's. Call it once. Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
    */
   keepCurrent(everyMs: number, onCheck: (check: Check) => void): Promise<void> {
     this.#onCheck = onCheck;
@@ -311,9 +312,9 @@ export class Reader {
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
-  async describe(name: string, details: Details, { seen }: WriteOptions = {}): Promise<Receipt> {
+  async describe(name: string, details: Details, { seen, guessed }: DescribeOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#writing(() => this.#network.describe(name, { details: given(details), seen }));
+    return this.#writing(() => this.#network.describe(name, { details: given(details), seen, guessed }));
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */

@@ -67,6 +67,8 @@ export interface Details {
   docket?: string;
   court?: string;
   citations?: string[];
+  /** In a listing: which of these were only guessed from the document, if any were. A write ignores it. */
+  guessed?: string[];
 }
 
 /** One document of a listing. */
@@ -117,16 +119,33 @@ export interface WriteOptions {
   seen?: number;
 }
 
+export interface DescribeOptions extends WriteOptions {
+  /** Which of the details are to stay marked as guesses. */
+  guessed?: string[];
+}
+
+/** Why a file may not serve readers as its writer expects. The codes are those of docs/openapi.yaml. */
+export interface Caution {
+  code: string;
+  message: string;
+  /** Whether the file is of no use to anybody as it is. */
+  isDefect: boolean;
+}
+
 export interface PutOptions extends WriteOptions {
-  /** Each stays with the name until it is given anew, or cleared. */
+  /** They stay with the name for as long as it has these bytes. */
   details?: Details;
   /**
    * The start of a text, or the text of a PDF's first four pages and the `Title` of its metadata, even if that is empty.
    * From it the librarian guesses the details that no writer has given.
    */
   heading?: { pdfTitle?: string; text: string };
-  /** Drops the details that the name had. */
+  /** Keeps the details that a writer gave the name, although the bytes are others. */
+  keepDetails?: boolean;
+  /** Drops the details that the name had, even if the bytes are the same. */
   clearDetails?: boolean;
+  /** Fails as `changed` unless the name has these very bytes. It tells whether a file is stored, without a retrieval. */
+  onlyIfSame?: boolean;
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
   text?: () => Promise<string | undefined>;
   // Off because a retrieval may miss the write until it has settled. Turn it on for many writes in a row. The gain
@@ -140,6 +159,8 @@ export interface Receipt {
   snapshot: number;
   /** Whether the name was in the library before. */
   existed: boolean;
+  /** If it is a long PDF and was sent without its text, why. */
+  lacksText?: Caution;
 }
 
 /** What the newest roster that the reader knows says of the library. */
