@@ -1,12 +1,14 @@
 # Bug 222: a relay that poses as a slow line puts off the refusal in an outage
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): with an honest relay the refusal comes within 5 s, and with none the read ends by a cap that the documents state. What follows is from before that.
+
 **Partly fixed,** in both readers. It is open where a reader hears no relay but the hostile one, and for a long read whose slots are dripped whole.
 
 With too many servers down a read must be refused within 5 s. Since the fix of [bug 48](bug-48-second-tries-starved-a-slow-line.md), a relay that sent filler at 48 KiB a second made a plain read wait up to about 11 s, and a long one 19.
 The reader cannot tell filler from a fold until the last byte.
 
 **The fix.** Once a fold has been awaited for 1.5 s on a full line, or a read that old is still under way although a relay has reported an outage, the reader asks up to three relays for their status each second. One that finds too few servers is not believed, or it could spoil every read on a slow line.
-The Rust reader [asks the servers](../../crates/client/src/network/outage.rs). A page cannot, so it calls the roll: a pin that knows no key has every share sign an offer for a fresh nonce, which no relay can fake.
+The Rust reader asks the servers. A page cannot, so it calls the roll: a pin that knows no key has every share sign an offer for a fresh nonce, which no relay can fake.
 If 34 are not heard within 2 s, the read is refused at its usual deadline. No name decides any of it.
 
 **Tests.** `a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage` is the first case, which failed, with more relays, a long read, and filler that begins late. `lateness.test.ts` has the like, seen to fail without the fix.

@@ -1,5 +1,7 @@
 # Bug 243: tests of the page and the TypeScript reader failed on a very busy machine
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): reads from starved nodes complete. What follows is from before that.
+
 **Partly fixed.** This is more of [bug 56](bug-56-tests-that-fail-by-chance.md). A whole run shared 32 cores with other work, at a load average of 400 to 700. Fourteen of these tests failed once each, three of them in a run beside it.
 
 | Test | Cause | Now |

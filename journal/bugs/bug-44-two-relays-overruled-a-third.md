@@ -1,5 +1,7 @@
 # Bug 44: two relays overruled a sound third
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): a report of an outage yields to 34 signatures, however late the sound relay is asked. What follows is from before that.
+
 **Partly fixed.** Two relays of three had lost their way to 7 servers, and most reads were refused with all 40 up.
 
 A reader took the first other relay that agreed with an accuser for proof of an outage, even if one had just disagreed. Both readers now ask every other relay for its

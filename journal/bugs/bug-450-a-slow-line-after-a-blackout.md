@@ -1,5 +1,7 @@
 # Bug 450: after a blackout, a reader on a slow line was refused for 8 s
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): without a relay, a long read asks for one slot at first. What follows is from before that.
+
 **Open.** Found by the tester who checks the promises, in a review made within the project, apart from the code, with seed 389461 at `953137a`. Every node was killed, and 34 servers and both relays came back.
 The reading room on a line of 2 Mbit/s was then refused three times, from 1.7 to 8 s later, with word of an outage. About 320 other reads were answered meanwhile. The machine was overloaded.
 

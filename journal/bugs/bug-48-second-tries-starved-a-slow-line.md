@@ -1,5 +1,7 @@
 # Bug 48: on a slow line a reader's own second tries made its reads fail
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): the bytes due are those of all the reads on the device. What follows is from before that.
+
 **Partly fixed.** In both readers one plain read at a time completes on lines of 400 kbit/s and more. Several at once are open.
 
 Lateness went by the clock alone. A fold that was still arriving after 1.5 s was asked for again by another way, and a blob after 0.5 s, and the copies shared the line.

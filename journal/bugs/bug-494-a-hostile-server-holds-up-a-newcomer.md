@@ -1,5 +1,7 @@
 # Bug 494: a hostile server can make a new device without a relay miss its deadline
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): the newcomer starts afresh until it has the catalog. What follows is from before that.
+
 **Open.** The read is refused, and nothing is wrong with any answer.
 
 **How it showed.** The developers' search of fresh seeds at `91614a8` found it in seed 711207. [An earlier search](../measurements/a-long-search.md#the-last-search) had met the like in seed 126167.

@@ -1,5 +1,7 @@
 # Bug 51: overload, or a reader's own stall, was called an outage
 
+**Closed** for silences of up to about 4 s by [Retries without a deadline](../decisions/retries-without-a-deadline.md): the roll is called before the read is refused. What follows is from before that.
+
 **Partly fixed.** The page's false "failed verification" has an entry of its own.
 
 **Overload.** When servers shed a retrieval, seven links that had been silent for 0.3 s turned that into "only 33 of 40 servers are available". Now they must be lost, which takes 2 s.

@@ -1,5 +1,7 @@
 # Bug 730: a reader waited for a log that only a silent replica had
 
+**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): the search for the log may take as long as it needs. What follows is from before that.
+
 **Partly fixed.** Found by seed 0 of `seeds_with_long_documents_keep_the_promises`, once other fixes had changed its timing.
 A replica had been added, the old one was cut off, and a reader whose head was older than the new replica's log was refused at its deadline, with 40 servers up.
 

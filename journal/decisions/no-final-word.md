@@ -1,5 +1,7 @@
 # No one relay's word is final
 
+[Retries without a deadline](retries-without-a-deadline.md) has since replaced the plan, the deadline and the check of an outage.
+
 ## The problem
 
 A review made within the project, apart from the code, ran a relay that told every reader that its credential was revoked.
@@ -20,7 +22,7 @@ server's key. The threat model said that servers see only the relay, and that it
 ## The design
 
 The old route was one state machine of flags that held one relay at a time. Now each attempt runs the protocol's steps by one
-route, and [a plan](../../crates/client/src/network/plan.rs) with no I/O says when to start another beside it (`7bd7aff`).
+route, and a plan with no I/O says when to start another beside it (`7bd7aff`).
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_protocol::timing::CLIENT_DEADLINE;
+use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed};
 
 use crate::Mistake;
@@ -31,7 +31,7 @@ pub struct Options {
     pub prepare: bool,
     /// Which relay and replica to try first. Random, so that readers spread over them.
     pub home: usize,
-    /// When to refuse a retrieval, not counting the time that it spends downloading the catalog.
+    /// When to refuse a retrieval, not counting the time for which its replies or the catalog keep coming in.
     pub deadline: Duration,
     /// How many threads carry messages, and how many others make queries. One of each is enough for a person.
     pub threads: usize,
@@ -71,7 +71,7 @@ impl Default for Options {
             follow: true,
             prepare: true,
             home: rand::random::<u16>().into(),
-            deadline: CLIENT_DEADLINE,
+            deadline: READ_PATIENCE,
             threads: 2,
             sleep_through_pauses: false,
         }

@@ -19,7 +19,7 @@ use lanternfold_net::queue::{Claim, Counts, Limits, Queue};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::timing::{ATTEMPT_LATE, CLIENT_DEADLINE, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
+use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
 use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Members, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
@@ -145,7 +145,7 @@ impl Link for Line {
         self.unless_silent().await;
         match Request::decode_from(Role::Relay, &request)? {
             Request::Ask(Ask { widths, ticket, .. }) => {
-                let claim = Claim { line: (), ticket, is_hedge: false, deadline: Instant::now() + CLIENT_DEADLINE };
+                let claim = Claim { line: (), ticket, is_hedge: false, deadline: Instant::now() + QUERY_LIFETIME };
                 let place = self.server.queue.enter(claim).await?;
                 let (done, scanned) = oneshot::channel();
                 self.server.queries.lock().push((0.0, done));
@@ -210,7 +210,7 @@ impl Relay {
 /// In milliseconds, and without end if it was refused.
 async fn retrieve([first, second]: [Arc<Relay>; 2], head: Head, ticket: u32) -> f64 {
     let started = Instant::now();
-    let claim = Claim { line: ticket, ticket, is_hedge: false, deadline: started + CLIENT_DEADLINE };
+    let claim = Claim { line: ticket, ticket, is_hedge: false, deadline: started + QUERY_LIFETIME };
     let hedge = sleep(ATTEMPT_LATE).then(|()| second.gather(head, Claim { is_hedge: true, ..claim }));
     match timeout_at(claim.deadline, select_ok([first.gather(head, claim).boxed(), hedge.boxed()])).await {
         Ok(Ok(_)) => started.elapsed().as_secs_f64() * 1000.0,

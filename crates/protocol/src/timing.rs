@@ -19,9 +19,9 @@ macro_rules! fit {
 
 // What the library promises.
 
-/// A retrieval or a write that cannot be carried out is refused within this time.
+/// With too few servers up, a write is refused within this time, and so is a retrieval that has an honest route.
 pub const REFUSAL_DUE: Duration = ms(5000);
-/// A retrieval that fails because too few servers are up is refused within this time.
+/// Such a retrieval is refused within this time if all its routes are honest and near.
 pub const OUTAGE_REFUSAL_DUE: Duration = ms(2000);
 
 // How long a call takes if all is well. Whoever has waited longer asks another node too, or does without.
@@ -75,26 +75,33 @@ pub const NODE_PATIENCE: Duration = ms(5000);
 
 // A retrieval, at the reader.
 
-/// A reader gives up on a retrieval after this long, unless its options say otherwise, so no node keeps its sums for longer,
-/// or waits longer for it before stopping. A writer has by then stopped looking for a librarian that hears from the servers.
-pub const CLIENT_DEADLINE: Duration = ms(4400);
-/// A reader without a relay that has enough to decode waits this long for spare answers, even past its deadline.
-pub const SPARES_LIMIT: Duration = ms(400);
+/// A reader gives up after this long without the bytes that are due, unless its options say otherwise. That leaves each of
+/// five relays and the servers a turn.
+pub const READ_PATIENCE: Duration = ms(20_000);
+/// No node works on a query for longer, or keeps its sums. The reader then tries another route, with fresh queries.
+/// A writer has by then stopped looking for a librarian that hears from the servers.
+pub const QUERY_LIFETIME: Duration = ms(4400);
 /// A relay that owes a reply and sends nothing at all for this long is taken to be in trouble.
 pub const RELAY_SILENCE: Duration = ms(800);
 /// An attempt that has pinned is late after this long. A second one doubles the scans, so it must stay rare.
 pub const ATTEMPT_LATE: Duration = ms(1500);
 /// After catching up for longer than this, a reader pins again.
 pub const LONG_CATCH_UP: Duration = ms(4000);
-/// How long a reader takes to check a relay's word that too few servers are up.
+/// How long near nodes take to confirm a relay's word that too few servers are up.
 pub const OUTAGE_CHECK_LIMIT: Duration = ms(400);
+/// Word of an outage ends a retrieval after this long, unless some route has shown that enough servers are there.
+pub const ROLL_CALL_LIMIT: Duration = ms(2500);
 
-fit!(CLIENT_DEADLINE + SPARES_LIMIT, within REFUSAL_DUE);
+fit!(QUERY_LIFETIME, within REFUSAL_DUE);
 // A live relay is never taken for a silent one, and a silent one is left before its connection is.
 fit!(BEAT + BEAT, within RELAY_SILENCE);
 fit!(RELAY_SILENCE, within LINK_PATIENCE);
 // The relay finds the outage, and then the reader checks it.
 fit!(CONNECT_LIMIT + OUTAGE_CHECK_LIMIT, within OUTAGE_REFUSAL_DUE);
+// If that relay keeps the outage to itself, the reader then asks the others.
+fit!(OUTAGE_REFUSAL_DUE + USUAL_CALL + ROLL_CALL_LIMIT, within REFUSAL_DUE);
+// Two relays hold an attempt at a time, until no honest one would. The last of five is late before the servers are asked.
+fit!(REFUSAL_DUE + REFUSAL_DUE + ATTEMPT_LATE + QUERY_LIFETIME, within READ_PATIENCE);
 
 // Following. Only speed rests on these, except for the lifetime of a pin.
 
@@ -143,11 +150,11 @@ pub const SURVEY_LIMIT: Duration = ms(1200);
 
 // A retrieval at the end of a full queue has a round to spare.
 fit!(QUEUE_WAIT, within RELAY_WAIT);
-fit!(RELAY_WAIT + RELAY_ROUND + USUAL_CALL, within CLIENT_DEADLINE);
+fit!(RELAY_WAIT + RELAY_ROUND + USUAL_CALL, within QUERY_LIFETIME);
 // When a relay declares an outage, the others' statuses are newer than the retrieval, so they can confirm it. A status is
 // one round old when it is set, and stays for the next round.
 fit!(RELAY_WATCH_PAUSE + RELAY_WATCH_PAUSE + USUAL_CALL, within CONNECT_LIMIT);
-fit!(SURVEY_LIMIT, within CLIENT_DEADLINE);
+fit!(SURVEY_LIMIT, within QUERY_LIFETIME);
 
 // A retrieval, at a server.
 
@@ -158,10 +165,10 @@ pub const CATCH_UP_WAIT: Duration = ms(3000);
 /// How long a server keeps a snapshot after the next has come.
 pub const RETENTION: Duration = ms(8000);
 
-fit!(QUEUE_WAIT + SERVER_ROUND, within CLIENT_DEADLINE);
-fit!(CATCH_UP_WAIT, within CLIENT_DEADLINE);
+fit!(QUEUE_WAIT + SERVER_ROUND, within QUERY_LIFETIME);
+fit!(CATCH_UP_WAIT, within QUERY_LIFETIME);
 // A pinned snapshot outlasts a retrieval of one slot, and leaves as long for the queries as catching up may take.
-fit!(CLIENT_DEADLINE + SPARES_LIMIT, within RETENTION);
+fit!(QUERY_LIFETIME + ATTEMPT_LATE, within RETENTION);
 fit!(LONG_CATCH_UP + LONG_CATCH_UP, within RETENTION);
 
 // A write, at the writer.

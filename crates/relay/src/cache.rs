@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternfold_net::gather::history::{Peers, Source, page};
 use lanternfold_protocol::catalog::{Ancestry, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Outline};
-use lanternfold_protocol::timing::{ATTEMPT_LATE, CLIENT_DEADLINE, LARGE_CALL};
+use lanternfold_protocol::timing::{ATTEMPT_LATE, LARGE_CALL, QUERY_LIFETIME};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Recent, Refusal};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ impl Relay {
         wanted: GetManifests,
     ) -> Result<Vec<Arc<Manifest>>, Refusal> {
         // Giving up leaves the reader time for another relay.
-        let (peers, deadline) = (OnceLock::new(), Instant::now() + (CLIENT_DEADLINE - ATTEMPT_LATE));
+        let (peers, deadline) = (OnceLock::new(), Instant::now() + (QUERY_LIFETIME - ATTEMPT_LATE));
         loop {
             let cached = {
                 let manifests = self.cache.manifests.lock();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::{Bytes, BytesMut};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{AnswerId, Sum, Sums};
-use lanternfold_protocol::timing::CLIENT_DEADLINE;
+use lanternfold_protocol::timing::QUERY_LIFETIME;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_scheme::{Scheme, Widths};
 use tokio::time::Instant;
@@ -98,7 +98,7 @@ impl Kept {
     pub fn expire(&mut self) {
         let now = Instant::now();
         let old =
-            self.arrivals.values().flat_map(|own| own.iter().take_while(|arrival| now - arrival.at > CLIENT_DEADLINE));
+            self.arrivals.values().flat_map(|own| own.iter().take_while(|arrival| now - arrival.at > QUERY_LIFETIME));
         self.release(&old.map(|arrival| arrival.id).collect::<Vec<_>>());
     }
 
@@ -162,7 +162,7 @@ mod tests {
         assert_eq!(held(&kept), [[false; 50], [true; 50]].concat());
         kept.release(&ids[90..]);
         assert_eq!(kept.answers.len(), 40);
-        tokio::time::advance(CLIENT_DEADLINE * 2).await;
+        tokio::time::advance(QUERY_LIFETIME * 2).await;
         kept.expire();
         assert!(kept.answers.is_empty() && kept.arrivals[&None].is_empty());
     }

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_net::gather::{fetch_piece, stripe_pieces};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, LARGE_CALL, RETRY_PAUSE, USUAL_CALL};
+use lanternfold_protocol::timing::{LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
@@ -32,7 +32,7 @@ impl Server {
         let mut rested_at = Instant::now();
         loop {
             // Readers who are being refused wait for all of it, as much as a query that is kept waiting does.
-            let is_awaited = self.inventory.lock().turned_a_query_away.is_some_and(|at| at.elapsed() < CLIENT_DEADLINE);
+            let is_awaited = self.inventory.lock().turned_a_query_away.is_some_and(|at| at.elapsed() < QUERY_LIFETIME);
             let leisure = is_awaited || running.len() < AT_ONCE && rested_at <= Instant::now();
             if running.len() < AT_ONCE_WHILE_A_QUERY_WAITS
                 && let Some(root) = self.next_gap(&started, leisure)

@@ -9,6 +9,7 @@ use lanternfold_client::{Class, Client, Options};
 use lanternfold_history::{Action, Digest, Outcome};
 use lanternfold_protocol::catalog::{Limits, MAX_PARTS, Name, Packed, Upload};
 use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::timing::{BEAT, READ_PATIENCE};
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
@@ -116,13 +117,13 @@ fn slots_that_come_quickly_after_a_late_pin_do_not_put_off_the_deadline() {
         put_longest(load).await;
         let (started, slots) = (Instant::now(), std::sync::atomic::AtomicUsize::new(0));
         let client = tapped(load, false, move |_, request, reply| match request {
-            Request::Pin(_) => tokio::time::sleep_until(started + Duration::from_millis(4200)).then(|()| reply).boxed(),
+            Request::Pin(_) => tokio::time::sleep_until(started + READ_PATIENCE - 2 * BEAT).then(|()| reply).boxed(),
             Request::Retrieve(_) if slots.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 15 => reply,
             Request::Retrieve(_) | Request::Attest(_) => std::future::pending().boxed(),
             _ => reply,
         });
         assert!(client.get_as(&load.name(0), Class::Sixteen).await.is_err());
-        assert!(started.elapsed() < Duration::from_secs(5), "{:?}", started.elapsed());
+        assert!(started.elapsed() < READ_PATIENCE + BEAT, "{:?}", started.elapsed());
     });
 }
 

@@ -150,8 +150,7 @@ fn the_only_relay_cannot_drip_an_open_readers_first_retrieval_to_its_deadline() 
 
 /// The server holds up each download for half a second, and meanwhile the writes have its checkpoint removed.
 #[test]
-#[should_panic(expected = "the newcomer was refused")]
-fn known_bug_494_a_hostile_server_cannot_make_a_newcomer_without_a_relay_miss_its_deadline() {
+fn a_hostile_server_cannot_make_a_newcomer_without_a_relay_miss_its_deadline() {
     holds(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
         library.cells()[0][0].misbehave(|honest, request| match request {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
+use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Roster, Signed};
 
@@ -17,7 +18,10 @@ use crate::report::{self, now, seconds};
 
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
-pub const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+/// The reader's cap, with a second for the bytes that are due. In an outage it has only [`LONGEST_REFUSAL`].
+pub const LONGEST_RETRIEVAL: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
+/// While no node is out or hostile.
+const LONGEST_UNTROUBLED_RETRIEVAL: Micros = 5 * SECOND;
 /// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
 const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
@@ -150,7 +154,9 @@ impl Outages {
             let verb = if is_get { "get" } else { "write" };
             format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
         };
-        if returned - called > if is_get { LONGEST_RETRIEVAL } else { LONGEST_WRITE } {
+        let is_untroubled = self.between(*called, *returned).all(|then| then.out.is_empty());
+        let longest_get = if is_untroubled { LONGEST_UNTROUBLED_RETRIEVAL } else { LONGEST_RETRIEVAL };
+        if returned - called > if is_get { longest_get } else { LONGEST_WRITE } {
             report::violation(format!("PromptRefusal: {} took too long", what()));
         }
         if self.longest_wait_for_a_refusal(operation) > LONGEST_REFUSAL {

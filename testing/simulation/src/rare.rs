@@ -9,7 +9,7 @@ use lanternfold_client::{Class, Options};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::catalog::{SnapshotId, WriteId};
 use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Status};
-use lanternfold_protocol::timing::REFUSAL_DUE;
+use lanternfold_protocol::timing::{READ_PATIENCE, REFUSAL_DUE};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Role, Roster};
 use lanternfold_protocol::{Refusal, Service};
@@ -177,7 +177,7 @@ fn asking_for_keys_again_and_again_does_not_pass_for_a_download() {
             });
         }
         let (reader, name) = (load.library.client(Role::Reader, Options::default()), load.name(0));
-        timeout(REFUSAL_DUE, reader.get(&name)).await.expect("it was not refused in time").unwrap_err();
+        timeout(READ_PATIENCE + SECOND, reader.get(&name)).await.expect("it was not refused in time").unwrap_err();
     });
 }
 
@@ -412,7 +412,7 @@ fn keys_are_not_taken_from_servers_that_are_cut_off_from_their_siblings_and_behi
 }
 
 #[test]
-fn a_long_retrieval_whose_first_slots_come_late_is_still_refused_in_time() {
+fn a_long_retrieval_whose_first_slots_come_late_and_then_no_more_ends_by_its_cap() {
     holds(Shape { long_documents: true, relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
         let reader = library.client(Role::Reader, Options::default());
@@ -426,7 +426,7 @@ fn a_long_retrieval_whose_first_slots_come_late_is_still_refused_in_time() {
             sleep(if is_slot { wait } else { Duration::ZERO }).await;
             reply
         });
-        timeout(REFUSAL_DUE, reader.get_as(&name, Class::Sixteen))
+        timeout(READ_PATIENCE + SECOND, reader.get_as(&name, Class::Sixteen))
             .await
             .expect("it was not refused in time")
             .unwrap_err();

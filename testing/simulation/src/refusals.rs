@@ -420,3 +420,21 @@ fn status_does_not_call_a_relay_blocked_for_what_it_saw_before_the_servers_came_
         assert!(status.nodes.iter().all(|node| node.state == "ready"), "{:?}", status.nodes);
     });
 }
+
+/// Each relay then takes itself to be cut off, and trying them all before the servers would take too long.
+#[test]
+fn an_outage_of_all_servers_is_refused_in_time_however_many_relays_there_are() {
+    for relays in 0..=5 {
+        holds(with_relays(relays).followed(), async |load| {
+            let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
+            reader.gets_within(load, SECOND).await;
+            sleep(2 * SECOND).await;
+            library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            for _ in 0..2 {
+                let (outcome, took) = reader.timed_get(load).await;
+                let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
+                assert!(is_outage && took < 5 * SECOND, "{relays} relays: {outcome:?} after {took:?}");
+            }
+        });
+    }
+}

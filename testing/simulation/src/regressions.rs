@@ -8,7 +8,7 @@ use lanternfold_client::{Cause, Client, Error, Options};
 use lanternfold_history::{Action, Outcome};
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Attest, OfferRoster, Publish, Request, State};
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE};
+use lanternfold_protocol::timing::{LINK_PATIENCE, QUERY_LIFETIME};
 use lanternfold_protocol::trust::{Role, Roster, Signed};
 use lanternfold_protocol::{Peer, Service};
 use lanternfold_scheme::Settings;
@@ -811,7 +811,7 @@ fn a_reader_from_before_a_new_replicas_log_is_served_while_the_old_replica_is_ou
         reader.get(&name).await.unwrap();
         // A reader that knew of the new replica would first have waited for the servers of its profile too.
         assert!(
-            began.elapsed() < CLIENT_DEADLINE - LINK_PATIENCE,
+            began.elapsed() < QUERY_LIFETIME - LINK_PATIENCE,
             "it waited {:?} for the old replica",
             began.elapsed()
         );
@@ -837,10 +837,9 @@ async fn leave_behind_a_lost_log(load: &Load, command: impl Fn() -> Client) {
     sleep(4 * SECOND).await;
 }
 
-/// It first waits for the servers of its profile, which leaves its relay too little time to ask 40 others in turn.
+/// It first waits for the servers of its profile, and then its relay has to ask 40 others in turn.
 #[test]
-#[should_panic(expected = "the command is refused")]
-fn known_bug_730_a_command_that_has_heard_of_a_new_replica_is_served_while_the_old_one_is_out() {
+fn a_command_that_has_heard_of_a_new_replica_is_served_while_the_old_one_is_out() {
     let scheme = Settings::default().try_into().unwrap();
     holds(Shape { scheme, relays: 2, ..Shape::small() }.followed(), async |load| {
         let (library, folder) = (&load.library, tempfile::tempdir().unwrap());

@@ -1,19 +1,24 @@
 //! One bad relay must not decide the wait. The clock is simulated, so these limits do not depend on the machine.
 
+use std::collections::BTreeSet;
+use std::future::pending;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::Options;
 use lanternfold_protocol::catalog::SnapshotId;
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetOutline, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, Role};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::dice;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, Person};
 use crate::machine::Machine;
+use crate::readers::tapped;
 use crate::regressions::holds;
 use crate::shape::Shape;
 
@@ -172,5 +177,40 @@ fn known_bug_495_a_relay_that_resumes_in_an_outage_refuses_at_once() {
         restore(library, &relay);
         let read = library.client(Role::Reader, Options::default()).get(&name).await;
         assert!(read.is_err(), "a read was answered in an outage");
+    });
+}
+
+/// As a page does, the reader reaches relays alone. The sound one is asked last, and each of its calls takes 1.2 s.
+#[test]
+fn nor_do_they_overrule_a_distant_one_for_a_reader_that_cannot_ask_the_servers() {
+    holds(Shape { relays: 3, ..Shape::small() }, async |load| {
+        let (library, relays) = (&load.library, load.library.machines_of(&load.library.roster().relays));
+        for relay in &relays[..2] {
+            relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
+        }
+        library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+        sleep(Duration::from_secs(4)).await;
+        let reader = tapped(load, false, |node, _, reply| match node.address.as_str() {
+            "relay-2" => sleep(Duration::from_millis(1200)).then(|()| reply).boxed(),
+            "relay-0" | "relay-1" => reply,
+            _ => pending().boxed(),
+        });
+        reader.get(&load.name(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn one_sound_relay_is_found_behind_four_that_hold_every_query() {
+    holds(Shape { relays: 5, ..Shape::small() }, async |load| {
+        let holders = Mutex::new(BTreeSet::new());
+        let reader = tapped(load, false, move |node, request, reply| {
+            let mut holders = holders.lock();
+            if matches!(request, Request::Retrieve(_)) && holders.len() < 4 {
+                holders.insert(node.address.clone());
+            }
+            let is_held = matches!(request, Request::Retrieve(_)) && holders.contains(&node.address);
+            if is_held || node.address.starts_with("server") { pending().boxed() } else { reply }
+        });
+        reader.get(&load.name(0)).await.unwrap();
     });
 }

@@ -2,8 +2,9 @@
 //! never learns whether a retrieval verified. So whatever it does follows from timeouts and refusals alone.
 //!
 //! [`retrieval`] has the steps of the protocol. A [`route`] is the way that they take, through a relay or straight to
-//! the servers. A [`failover`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
-//! each relay did. Between retrievals, [`upkeep`] keeps the reader ready for the next.
+//! the servers. A [`failover`] tries them by one route after another as [`retries`] says, a [`roll_call`] checks
+//! word of an outage, and [`relays`] remembers how each relay did. Between retrievals, [`upkeep`] keeps the reader ready
+//! for the next.
 
 mod admission;
 mod failover;
@@ -11,18 +12,17 @@ mod first_catch_up;
 mod following;
 mod half;
 mod history;
-mod line;
 mod lineage;
 mod long;
 mod marks;
 mod mirror;
-mod outage;
 mod pin;
-mod plan;
 mod proof;
 mod proofs;
 mod relays;
+mod retries;
 mod retrieval;
+mod roll_call;
 mod roster;
 mod route;
 mod status;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
@@ -19,7 +19,7 @@ fn admission() -> Queue<u8> {
 }
 
 fn claim(line: u8, ticket: u32) -> Claim<u8> {
-    Claim { line, ticket, is_hedge: false, deadline: Instant::now() + CLIENT_DEADLINE }
+    Claim { line, ticket, is_hedge: false, deadline: Instant::now() + QUERY_LIFETIME }
 }
 
 /// Finishes retrievals in the order they came, so many each tick.
@@ -87,7 +87,7 @@ async fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
 async fn a_burst_that_can_just_be_served_before_the_deadline_is_refused_nothing() {
     let library = Library::new(1000);
     let (burst, after) = (library.offer(3000, 2).await, library.offer(0, 6).await);
-    assert!(burst.refused + after.refused == 0 && after.longest_wait < CLIENT_DEADLINE, "{burst:?} {after:?}");
+    assert!(burst.refused + after.refused == 0 && after.longest_wait < QUERY_LIFETIME, "{burst:?} {after:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use lanternfold_node::membership;
 use lanternfold_node::monitor::Gauges;
 use lanternfold_node::settings::NodeSettings;
 use lanternfold_protocol::messages::{GetStatus, GetSurvey, Survey};
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE};
+use lanternfold_protocol::timing::{LINK_PATIENCE, QUERY_LIFETIME};
 use lanternfold_protocol::trust::{PublicKey, unix_seconds};
 use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
@@ -76,7 +76,7 @@ pub async fn examine_node(dir: &Path) -> Result<(LibraryStatus, Vec<Finding>)> {
 async fn relays_that_miss(members: &Members, key: &PublicKey) -> Vec<String> {
     let relays = members.relays.iter().enumerate().filter(|(_, relay)| relay.node.key != *key).take(WITNESSES);
     let misses = relays.map(async |(at, relay)| {
-        let survey = timeout(CLIENT_DEADLINE, relay.call(GetSurvey)).await.ok()?.ok()?;
+        let survey = timeout(QUERY_LIFETIME, relay.call(GetSurvey)).await.ok()?.ok()?;
         survey.0.iter().all(|(heard, _)| heard != key).then(|| format!("relay {at}"))
     });
     join_all(misses).await.into_iter().flatten().collect()

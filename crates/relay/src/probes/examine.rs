@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
 use lanternfold_protocol::queries::{Aimed, Span};
-use lanternfold_protocol::timing::{CHORE_PAUSE, CLIENT_DEADLINE, USUAL_CALL};
+use lanternfold_protocol::timing::{CHORE_PAUSE, QUERY_LIFETIME, USUAL_CALL};
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
@@ -144,7 +144,7 @@ impl Case {
             Some((share, self.fingerprint(&masks[share], sum)))
         };
         let mut calls: FuturesUnordered<_> = servers.into_iter().map(call).collect();
-        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + CLIENT_DEADLINE);
+        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + QUERY_LIFETIME);
         while let Ok(Some(answer)) = timeout_at(deadline, calls.next()).await {
             answers.extend(answer);
             if answers.len() >= scheme.seats + 2 * scheme.colluders {

@@ -27,7 +27,7 @@ use lanternfold_net::queue::Claim;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, Span, digest_of_aim, seal};
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, QUICK_CALL, WATCH_PAUSE};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, QUICK_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::{Mask, PublicKey, SealingKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
@@ -179,7 +179,7 @@ impl Relay {
     async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
         let send = async |(probe, timing): (Probe, &Timing)| {
             sleep_until(from + timing.delay).await;
-            self.send_probe(probe, claim(AccountId::default(), CLIENT_DEADLINE)).await
+            self.send_probe(probe, claim(AccountId::default(), QUERY_LIFETIME)).await
         };
         join_all(probes.into_iter().zip(visit).map(send).collect::<Vec<_>>()).await;
     }

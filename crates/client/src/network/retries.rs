@@ -1,0 +1,409 @@
+//! When to try another route, and when to give up. There is no I/O here and no clock: times count from the operation's start.
+//!
+//! - **It hedges on silence.** An attempt ages, and each byte that is due makes it younger again, by the time that a slow
+//!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
+//! - **It has a budget:** five relays and then the servers, each with so many fresh starts. No one party's word is final,
+//!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
+//!   or the loads that the servers sign in a pin.
+//! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
+//!   take on the slowest line.
+//! - **A report of an outage stands unless some route shows that enough servers are there.** That route goes next.
+//!
+//! No event comes from the secret half, and the bytes due follow from the class alone.
+
+use std::time::Duration;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::timing::{
+    ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE, ROLL_CALL_LIMIT,
+    USUAL_CALL,
+};
+
+use super::relays::IN_TURN;
+
+/// Bytes put off the cap by no more than this, however many are due.
+pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
+/// Bytes a second. Folds that come so quickly are not asked for twice, so a relay that sends filler gains 7 s for each.
+const SLOW_LINE: u64 = 48 << 10;
+/// Bytes a second. On such a line an operation still completes.
+const SLOWEST_LINE: u64 = 16 << 10;
+
+const WITNESSES: usize = 2;
+const MOST_RELAYS: usize = 5;
+/// For each attempt. With the pauses between them they last about as long as the usual deadline.
+const FRESH_STARTS: u32 = 24;
+/// An attempt begins to age anew once it has pinned, and at each end of a download. Fresh starts give it no more such times.
+const STEPS: u32 = 3;
+
+/// One operation's attempts. They are known by their numbers, in the order in which they began.
+#[derive(Default)]
+pub struct Retries {
+    deadline: Duration,
+    now: Duration,
+    attempts: Vec<Attempt>,
+    /// When to give up, unless more bytes come.
+    end: Duration,
+    /// The most bytes that the device has awaited at once, and the time spent on downloads, whose length is not known.
+    due: u64,
+    downloading: Duration,
+    knows_roster: bool,
+    /// When an outage was reported, unless that has been refuted.
+    reported: Option<Duration>,
+    /// A route that has refuted it, and has yet to be tried.
+    has_a_proven_route: bool,
+    has_forgiven: bool,
+}
+
+#[derive(Default)]
+struct Attempt {
+    is_direct: bool,
+    phase: Phase,
+    has_pinned: bool,
+    began: Duration,
+    age: Duration,
+    /// The bytes that have made it younger.
+    credited: u64,
+    steps: u32,
+    fresh_starts: u32,
+    /// How many sets of queries the device is making for it. That time counts against no relay.
+    preparing: u32,
+}
+
+/// How far an attempt has come.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Phase {
+    /// Waiting for its pin, before it sends anything that costs a scan.
+    #[default]
+    Pinning,
+    /// Fetching the whole catalog.
+    Downloading,
+    Working,
+    Refused(Refusal),
+    /// It no longer counts, and its route may be tried again.
+    Withdrawn,
+}
+
+/// What the device knows beyond this operation.
+#[derive(Clone, Default)]
+pub struct Situation {
+    /// For each attempt.
+    pub relays: Vec<Relay>,
+    pub has_untried_relay: bool,
+    pub reaches_servers: bool,
+    pub servers_are_busy: bool,
+    /// How long a pin may take. Pins are cheap, so they are hedged early.
+    pub pin_patience: Duration,
+}
+
+/// What is known of an attempt's relay.
+#[derive(Clone, Copy, Default)]
+pub struct Relay {
+    /// How long it has owed a sign of life.
+    pub silence: Duration,
+    pub is_down: bool,
+    /// It has served nothing for so long that overload is no explanation.
+    pub serves_nothing: bool,
+    /// It has served another of our retrievals since this attempt began, so this one is probably in its queue.
+    pub serves_others: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    TryRelay,
+    TryServers,
+    /// The one that has refuted the report of an outage.
+    TryProvenRoute,
+    /// No relay will pin, and they may no longer be on the roster.
+    CheckRoster,
+    /// Until something happens, but no longer than this.
+    Wait(Duration),
+    GiveUp,
+}
+
+/// What one attempt has shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// Nothing is wrong, and nothing will be for this much longer.
+    Timely(Duration),
+    /// Late, but for this much longer that says nothing of the library's load.
+    Late(Duration),
+    /// The relay says that it is full, or is as slow as if it were.
+    Overloaded,
+    Failed,
+}
+
+impl Retries {
+    pub fn new(deadline: Duration) -> Self {
+        Self { deadline, end: deadline, ..Self::default() }
+    }
+
+    /// Comes before every other call. So many `bytes` have come since the last time, and the device awaits those `due`.
+    pub fn advance(&mut self, now: Duration, bytes: u64, due: u64) {
+        let span = now - std::mem::replace(&mut self.now, now);
+        self.due = self.due.max(due);
+        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.is_running()) {
+            let credit = if attempt.phase == Phase::Downloading {
+                time_for(bytes, SLOWEST_LINE)
+            } else {
+                let bytes = bytes.min(self.due - attempt.credited);
+                attempt.credited += bytes;
+                time_for(bytes, SLOW_LINE)
+            };
+            let waited = if attempt.preparing > 0 { Duration::ZERO } else { span };
+            // Once it is late, the bytes may be those of its hedge.
+            let least = if attempt.age >= ATTEMPT_LATE { ATTEMPT_LATE } else { Duration::ZERO };
+            attempt.age = (attempt.age + waited).saturating_sub(credit).max(least);
+        }
+        if self.attempts.iter().any(|attempt| attempt.phase == Phase::Downloading) {
+            self.downloading += span;
+        }
+        let allowed = (time_for(self.due, SLOWEST_LINE) + self.downloading).min(LONGEST_DOWNLOAD);
+        let latest = self.deadline.saturating_add(allowed.min(now));
+        self.end = self.end.saturating_add(time_for(bytes, SLOWEST_LINE)).min(latest);
+    }
+
+    /// Returns the new attempt's number.
+    pub fn begin(&mut self, is_direct: bool) -> usize {
+        self.attempts.push(Attempt { is_direct, began: self.now, ..Attempt::default() });
+        self.attempts.len() - 1
+    }
+
+    pub fn reach(&mut self, number: usize, phase: Phase) {
+        let attempt = &mut self.attempts[number];
+        if attempt.is_running() && attempt.phase != phase {
+            attempt.steps += 1;
+            if attempt.steps <= STEPS && matches!(phase, Phase::Downloading | Phase::Working) {
+                attempt.age = Duration::ZERO;
+            }
+            attempt.phase = phase;
+        }
+    }
+
+    /// Returns whether the attempt goes on. The first to pin carries the operation, and others stand back unless it is late.
+    pub fn note_pinned(&mut self, number: usize, situation: &Situation) -> bool {
+        (self.attempts[number].has_pinned, self.knows_roster) = (true, true);
+        let leads =
+            |(other, standing): (&Attempt, _)| other.phase != Phase::Pinning && matches!(standing, Standing::Timely(_));
+        let stands_back = self.attempts[number].phase == Phase::Pinning && self.standings(situation).any(leads);
+        self.reach(number, if stands_back { Phase::Withdrawn } else { Phase::Working });
+        !stands_back
+    }
+
+    /// One slot of a long retrieval has come. After the first seconds only its bytes count, or a relay could dawdle over each.
+    pub fn note_slot(&mut self, number: usize) {
+        let attempt = &mut self.attempts[number];
+        if self.now - attempt.began < REFUSAL_DUE {
+            attempt.age = Duration::ZERO;
+        }
+    }
+
+    pub fn note_preparing(&mut self, number: usize, begins: bool) {
+        let preparing = &mut self.attempts[number].preparing;
+        *preparing = if begins { *preparing + 1 } else { *preparing - 1 };
+    }
+
+    pub fn note_roster_checked(&mut self) {
+        self.knows_roster = true;
+    }
+
+    /// The pause after which a try that was refused starts afresh by the same route, if it does.
+    pub fn pause_after(&mut self, number: usize, refusal: &Refusal) -> Option<Duration> {
+        let starts = &mut self.attempts[number].fresh_starts;
+        let before = std::mem::replace(starts, *starts + 1);
+        match refusal {
+            Refusal::Expired(_) | Refusal::UnknownKey if before < FRESH_STARTS => {
+                Some(RETRY_PAUSE / 20 * before.pow(2))
+            }
+            Refusal::Throttled if before < 4 => Some(RETRY_PAUSE * 3 / 2),
+            Refusal::Retired if before < FRESH_STARTS => Some(Duration::ZERO),
+            _ => None,
+        }
+    }
+
+    /// Some route says that too few servers are up.
+    pub fn note_outage(&mut self) {
+        self.reported.get_or_insert(self.now);
+    }
+
+    /// A route has shown enough servers. `attempt` is the last by that route. One that failed before it pinned may have
+    /// met a moment's silence, and one such route gets another.
+    pub fn note_refuted(&mut self, attempt: Option<usize>, is_direct: bool) {
+        if let Some(attempt) = attempt.map(|number| &mut self.attempts[number])
+            && !(attempt.is_running() || attempt.has_pinned || self.has_forgiven)
+        {
+            (attempt.phase, self.has_forgiven) = (Phase::Withdrawn, true);
+        }
+        self.reported = None;
+        // The servers stay the last route.
+        self.has_a_proven_route = !is_direct && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
+    }
+
+    /// The attempt's relay has left the roster, or its roster was a thief's.
+    pub fn withdraw(&mut self, number: usize) {
+        self.attempts[number].phase = Phase::Withdrawn;
+    }
+
+    pub fn next(&mut self, situation: &Situation) -> Next {
+        let (left, standings) = (self.time_left(), Vec::from_iter(self.standings(situation)));
+        let wait = |longest: Duration| Next::Wait(longest.min(left));
+        let by_relays = || standings.iter().filter(|(attempt, _)| !attempt.is_direct);
+        let timely =
+            standings.iter().filter_map(|(_, it)| if let Standing::Timely(left) = it { Some(*left) } else { None });
+        let late = by_relays().filter_map(|(_, it)| if let Standing::Late(left) = it { Some(*left) } else { None });
+        let overloaded = by_relays().filter(|(_, standing)| *standing == Standing::Overloaded).count();
+        let is_any_running = standings.iter().any(|(attempt, _)| attempt.is_running());
+        let is_any_hopeful = standings.iter().any(|(attempt, it)| attempt.is_running() && *it != Standing::Failed);
+        let direct = standings.iter().find(|(attempt, _)| attempt.is_direct).map(|(attempt, _)| &attempt.phase);
+        let is_queued = |(attempt, relay): (&Attempt, &Relay)| {
+            let is_waiting = attempt.phase == Phase::Working && attempt.fresh_starts == 0;
+            is_waiting && relay.serves_others && attempt.age < 2 * ATTEMPT_LATE
+        };
+
+        // A relay's queue is its own, so while the servers have room a third may still take what two have turned away.
+        let are_only_relays_full = !is_any_running && !situation.servers_are_busy && by_relays().count() < IN_TURN;
+        let may_try_relay = by_relays().count() < MOST_RELAYS && (overloaded < WITNESSES || are_only_relays_full);
+        // Readers whom an overloaded relay turns away must not fall on the servers.
+        let may_try_servers = overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
+        let check_left = self.reported.and_then(|at| (at + 2 * OUTAGE_CHECK_LIMIT).checked_sub(self.now));
+
+        if left.is_zero() {
+            Next::GiveUp
+        } else if let Some(left) = timely.min().or(check_left.filter(|left| !left.is_zero())) {
+            wait(left)
+        } else if self.has_a_proven_route {
+            self.has_a_proven_route = false;
+            Next::TryProvenRoute
+        } else if situation.has_untried_relay && may_try_relay {
+            Next::TryRelay
+        } else if let Some(left) = late.min() {
+            wait(left)
+        } else if overloaded > 0 && !self.knows_roster {
+            Next::CheckRoster
+        } else if overloaded > 0 && self.attempts.iter().zip(&situation.relays).any(is_queued) {
+            wait(Duration::MAX)
+        } else if direct.is_none() && situation.reaches_servers && may_try_servers {
+            Next::TryServers
+        } else if is_any_hopeful || self.reported.is_some() {
+            wait(Duration::MAX)
+        } else if matches!(direct, Some(Phase::Refused(why)) if !matches!(why, Refusal::Unavailable(_))) {
+            // The servers themselves have refused, and a relay that takes so long will not do better.
+            Next::GiveUp
+        } else if is_any_running {
+            wait(Duration::MAX)
+        } else {
+            Next::GiveUp
+        }
+    }
+
+    /// Until the cap, or until a report of an outage has stood for long enough.
+    pub fn time_left(&self) -> Duration {
+        let refusal_due = self.reported.map(|at| {
+            // The servers are the last route, so their word comes late. It cannot be timed by a relay.
+            let is_theirs = self.attempts.iter().any(|attempt| attempt.is_direct && attempt.refusal().is_some());
+            let is_under_way = self.attempts.iter().any(|attempt| attempt.has_pinned && attempt.is_running());
+            let due = at + ROLL_CALL_LIMIT;
+            if is_theirs && !is_under_way { (2 * OUTAGE_REFUSAL_DUE).clamp(at, due) } else { due }
+        });
+        refusal_due.map_or(self.end, |due| due.min(self.end)).saturating_sub(self.now)
+    }
+
+    pub fn is_outage_reported(&self) -> bool {
+        self.reported.is_some()
+    }
+
+    pub fn phase(&self, number: usize) -> &Phase {
+        &self.attempts[number].phase
+    }
+
+    pub fn has_pinned(&self, number: usize) -> bool {
+        self.attempts[number].has_pinned
+    }
+
+    pub fn is_late(&self, number: usize) -> bool {
+        self.attempts[number].age >= ATTEMPT_LATE
+    }
+
+    /// Whether the same work is probably under way by another route.
+    pub fn is_hedge(&self, number: usize) -> bool {
+        self.attempts[..number].iter().any(|other| other.phase == Phase::Working && other.age < REFUSAL_DUE)
+    }
+
+    /// The kind of refusal that the caller is given. One relay's word counts only if it is that it was full.
+    pub fn reason(&self) -> Refusal {
+        let refusals = || self.attempts.iter().filter_map(Attempt::refusal);
+        let agreed = |is_of_the_kind: fn(&&Refusal) -> bool| refusals().filter(is_of_the_kind).nth(1);
+        let is_outage = |refusal: &&Refusal| matches!(refusal, Refusal::Unavailable(_));
+        let of_the_servers = self.attempts.iter().filter(|attempt| attempt.is_direct).find_map(Attempt::refusal);
+        let unrefuted = Refusal::Unavailable("too few servers are available".into());
+        let reason = agreed(|refusal| matches!(refusal, Refusal::Denied(_)))
+            .or(of_the_servers)
+            .or(self.reported.map(|_| refusals().find(is_outage).unwrap_or(&unrefuted)))
+            .or(agreed(is_outage))
+            .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
+        reason.cloned().unwrap_or(Refusal::TimedOut)
+    }
+
+    /// Of the attempts that count.
+    fn standings<'a>(&'a self, situation: &'a Situation) -> impl Iterator<Item = (&'a Attempt, Standing)> {
+        // A pin is cheap, so a second relay is asked early. A third is not.
+        let pinning = self.attempts.iter().filter(|attempt| attempt.phase == Phase::Pinning).count();
+        let pin_patience = situation.pin_patience.max(if pinning > 1 { 2 * USUAL_CALL } else { Duration::ZERO });
+        let counted = self.attempts.iter().zip(&situation.relays).filter(|(it, _)| it.phase != Phase::Withdrawn);
+        counted.map(move |(attempt, relay)| (attempt, self.standing(attempt, relay, situation, pin_patience)))
+    }
+
+    fn standing(&self, attempt: &Attempt, relay: &Relay, situation: &Situation, pin_patience: Duration) -> Standing {
+        let until_silent = RELAY_SILENCE.saturating_sub(relay.silence);
+        let until_overdue = ATTEMPT_LATE.saturating_sub(attempt.age);
+        let until_late = match &attempt.phase {
+            Phase::Pinning => pin_patience.saturating_sub(self.now - attempt.began),
+            Phase::Downloading | Phase::Working => until_silent.min(until_overdue),
+            Phase::Refused(Refusal::Busy | Refusal::Throttled) if !relay.serves_nothing => return Standing::Overloaded,
+            Phase::Refused(why) if is_overload(why) && situation.servers_are_busy && !relay.serves_nothing => {
+                return Standing::Overloaded;
+            }
+            Phase::Refused(_) | Phase::Withdrawn => return Standing::Failed,
+        };
+        // Overload is no explanation of a silence if the connection has failed, or a pin has just shown idle servers.
+        let is_silence_failure = relay.is_down || (self.knows_roster && !situation.servers_are_busy);
+        let until_lost = if is_silence_failure { until_silent } else { Duration::MAX };
+        if !until_late.is_zero() {
+            Standing::Timely(until_late)
+        } else if until_lost.is_zero() || relay.serves_nothing || attempt.age >= REFUSAL_DUE {
+            // However full it is, an honest relay has answered or refused by then.
+            Standing::Failed
+        } else if !until_overdue.is_zero() {
+            Standing::Late(until_overdue.min(until_lost))
+        } else {
+            Standing::Overloaded
+        }
+    }
+}
+
+impl Attempt {
+    fn is_running(&self) -> bool {
+        self.phase.is_running()
+    }
+
+    fn refusal(&self) -> Option<&Refusal> {
+        if let Phase::Refused(refusal) = &self.phase { Some(refusal) } else { None }
+    }
+}
+
+impl Phase {
+    pub fn is_running(&self) -> bool {
+        !matches!(self, Self::Refused(_) | Self::Withdrawn)
+    }
+}
+
+/// Whether an overloaded relay would refuse in this way.
+pub fn is_overload(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Behind | Refusal::TimedOut)
+}
+
+fn time_for(bytes: u64, bytes_a_second: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_a_second as f64)
+}
+
+#[cfg(test)]
+mod tests;

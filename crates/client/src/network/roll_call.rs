@@ -1,0 +1,183 @@
+//! Checking word of an outage. A relay that says "too few servers" may be lying or cut off, and so may one that says "all
+//! is well" and sends its fold slowly. Only the servers can settle that, so every route is asked to show that enough are there.
+//!
+//! A relay shows it by a pin that knows no key, since each server then signs its offer for our nonce. That costs no scan.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, pending};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use lanternfold_net::gather::quorum::any_of;
+use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
+use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout, timeout_at};
+use lanternfold_protocol::timing::{
+    BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, ROLL_CALL_LIMIT, WATCH_PAUSE,
+};
+use lanternfold_protocol::trust::{KeyOffer, SealingKeys};
+use lanternfold_protocol::{Members, Peer, Refusal};
+
+use super::NetworkHalf;
+use super::relays::IN_TURN;
+use super::route::Route;
+
+pub enum Verdict {
+    /// This route has shown enough servers.
+    Refuted(Route),
+    /// Every route has answered, and none has. There is no need to wait longer.
+    Confirmed,
+}
+
+impl NetworkHalf {
+    /// `accusers` have refused an operation that `began` then, for want of servers. Without any, a relay's status is all that
+    /// speaks of an outage, and servers that are only slow look the same there. So that is never confirmed early.
+    /// An outage `is_seen` if we ourselves have heard from most servers, and found too few.
+    pub(super) async fn call_the_roll(&self, accusers: Vec<Route>, is_seen: bool, began: Instant) -> Verdict {
+        let (members, looks) = (self.members(), self.network.reaches_servers() && !is_seen);
+        // A status that is older than the operation may speak of an outage that has ended.
+        let status_counts_from = (!accusers.is_empty()).then(|| began + CONNECT_LIMIT);
+        let relays = self.relays.in_order(&members, 0).into_iter().filter(|_| !self.options.direct);
+        let ask = async |relay: Arc<Peer>| (ask_relay(&members, &relay, status_counts_from).await, relay);
+        let others = relays.filter(|relay| !accusers.contains(&Route::Relay(relay.clone())));
+        let mut replies: FuturesUnordered<_> = others.map(ask).collect();
+        let by_relays = async {
+            let mut any_agrees = false;
+            while let Some((seen, relay)) = replies.next().await {
+                match seen {
+                    Seen::Enough => return Err(Route::Relay(relay)),
+                    seen => any_agrees |= seen == Seen::TooFew,
+                }
+            }
+            Ok(any_agrees)
+        };
+
+        // The servers see the reader only if the relays do not settle it at once.
+        let mut by_relays = pin!(by_relays.shared());
+        match timeout(OUTAGE_CHECK_LIMIT, &mut by_relays.clone()).await {
+            Ok(Err(route)) => return Verdict::Refuted(route),
+            Ok(Ok(any_agrees)) if any_agrees || !looks => return Verdict::Confirmed,
+            _ => {}
+        }
+        let by_ourselves = async {
+            let limit = if accusers.is_empty() { ROLL_CALL_LIMIT } else { OUTAGE_CHECK_LIMIT };
+            let mut seen = if looks { look(&members, limit).await } else { Seen::TooFew };
+            while seen == Seen::Nothing {
+                seen = look(&members, ROLL_CALL_LIMIT).await;
+            }
+            if seen == Seen::Enough { Err(Route::Direct) } else { Ok(()) }
+        };
+        match tokio::try_join!(biased; &mut by_relays, by_ourselves) {
+            Err(route) => Verdict::Refuted(route),
+            Ok(_) if accusers.is_empty() => pending().await,
+            Ok(_) => Verdict::Confirmed,
+        }
+    }
+
+    /// An honest route would by now have reported an outage. The relays in turn are asked, in case ours keeps it to itself.
+    /// One that is cut off counts too, since that is how it looks when most servers are down.
+    pub(super) async fn until_a_relay_is_blocked(&self, began: Instant) {
+        sleep_until(began + OUTAGE_REFUSAL_DUE).await;
+        let watch = async |relay: Arc<Peer>| loop {
+            if relay.call(GetStatus).await.is_ok_and(|status| status.state == State::Blocked) {
+                break;
+            }
+            sleep(WATCH_PAUSE).await;
+        };
+        let relays = self.relays.in_order(&self.members(), 0);
+        if self.options.direct || relays.len() < 2 {
+            return pending().await;
+        }
+        FuturesUnordered::from_iter(relays.into_iter().take(IN_TURN).map(watch)).next().await;
+    }
+}
+
+/// How many servers a route shows, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Seen {
+    Enough,
+    /// If most are silent, that may be the route's own link, and settles nothing.
+    Nothing,
+    TooFew,
+}
+
+/// A relay that is cut off finds too few servers whatever the truth is.
+fn finds_too_few(status: &Status) -> bool {
+    status.reaches_servers && status.state == State::Blocked
+}
+
+/// Asks until the relay shows enough servers, admits that it cannot, or fails. An offer does not say whether its server is
+/// ready, or for which slices its share is, so an honest relay's status has the last word.
+async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<Instant>) -> Seen {
+    loop {
+        let admission = async {
+            let Some(from) = status_counts_from else { return Ok(()) };
+            match relay.call(GetStatus).await {
+                Ok(status) if status.state != State::Blocked => Ok(()),
+                Ok(_) if Instant::now() < from => Err(None),
+                status => {
+                    Err(Some(if status.is_ok_and(|it| finds_too_few(&it)) { Seen::TooFew } else { Seen::Nothing }))
+                }
+            }
+        };
+        // A near relay's status comes first, which in a real outage spares the servers the signing.
+        let admission = admission.shared();
+        let roll = async {
+            timeout(OUTAGE_CHECK_LIMIT / 2, &mut admission.clone()).await.unwrap_or(Ok(()))?;
+            if shows_enough(members, relay).await { Ok(()) } else { Err(None) }
+        };
+        match tokio::try_join!(biased; admission.clone(), roll) {
+            Ok(_) => return Seen::Enough,
+            Err(Some(seen)) => return seen,
+            Err(None) => sleep(OUTAGE_CHECK_LIMIT).await,
+        }
+    }
+}
+
+async fn shows_enough(members: &Members, relay: &Peer) -> bool {
+    let (scheme, nonce) = (members.roster.scheme, rand::random());
+    let Ok(round) = relay.call(Pin { nonce, keys: Vec::new() }).await else { return false };
+    let is_signed =
+        |&(share, offer): &(usize, KeyOffer)| SealingKeys::default().take(members, share, offer, nonce).is_ok();
+    let shares = round.keys.into_iter().take(scheme.servers).filter(is_signed).map(|(share, _)| share);
+    BTreeSet::from_iter(shares).len() >= scheme.write_quorum()
+}
+
+/// What the servers of the worst slice show, when we ask them ourselves.
+async fn look(members: &Members, limit: Duration) -> Seen {
+    let (scheme, until) = (members.roster.scheme, Instant::now() + limit);
+    let look_at_slice = async |slice| {
+        let cells = members.replicas(slice);
+        let servers = |share: usize| Vec::from_iter(cells.iter().map(|&cell| &members.cells[cell][share]));
+        let ask = |share| {
+            any_of(servers(share), BEAT, async |server| {
+                let mut refused = 0;
+                let state = loop {
+                    match server.call(GetStatus).await {
+                        // One connection that is reset or refused does not show that its server is out.
+                        Err(Refusal::Broken) => {}
+                        Err(Refusal::Unreachable) if refused < 2 => refused += 1,
+                        status => break status?.state,
+                    }
+                    sleep(BEAT / 2).await;
+                };
+                if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
+            })
+        };
+        let mut replies: FuturesUnordered<_> = (0..scheme.servers).map(ask).collect();
+        let (mut up, mut heard) = (0, 0);
+        while up < scheme.write_quorum()
+            && let Ok(Some(reply)) = timeout_at(until, replies.next()).await
+        {
+            (up, heard) = (up + usize::from(reply.is_ok()), heard + 1);
+        }
+        match up {
+            _ if up >= scheme.write_quorum() => Seen::Enough,
+            _ if heard >= scheme.servers / 2 => Seen::TooFew,
+            _ => Seen::Nothing,
+        }
+    };
+    join_all((0..scheme.slices).map(look_at_slice)).await.into_iter().max().unwrap_or(Seen::TooFew)
+}
