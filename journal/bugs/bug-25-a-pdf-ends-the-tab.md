@@ -1,10 +1,12 @@
 # Bug 25: a PDF of 1,719 bytes ended the tab, which showed a relay who opened it
 
-**Partly fixed.** That PDF is given up, and so is every relative that we found. But limits inside PDF.js are no proof.
+**Fixed** by [drawing in fixed memory](../decisions/pdfs-in-fixed-memory.md), which replaced PDF.js and every limit below. The rest of this entry is what came before.
+
+That PDF is given up, and so is every relative that we found. But limits inside PDF.js are no proof.
 
 **The cause.** Only one stream's bytes were limited, and not what parsing made of them: 33 million empty dictionaries, on a second page that the viewer prepares by itself.
 
-**The fix.** The worker [counts](../../web/room/src/viewer/pdf-limits.ts) the values that it parses, and all the streams and pictures of a page together, on every page. The viewer drops what a page was drawn from once it is drawn.
+**The fix.** The worker counts the values that it parses, and all the streams and pictures of a page together, on every page. The viewer drops what a page was drawn from once it is drawn.
 
 **Tests.** "A PDF is given up if a later page parses to too much", in [`showing.test.js`](../../testing/browser/showing.test.js), seen to fail without the fix. The first case passes.
 

@@ -1,6 +1,8 @@
 # Bug 523: Quote passed dissents off as the court's words, and one holding as a concurrence
 
-**Partly fixed.** The Supreme Court's heads are read rightly, and some of other courts. What is left is at the end.
+**Fixed:** [Quote no longer guesses](../decisions/quoting.md), and says "opinion not identified" unless a printed head is certain. The rest of this entry is what came before.
+
+The Supreme Court's heads are read rightly, and some of other courts. What is left is at the end.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. In real opinions, about 300 of 4,022 pages that are not the Court's were quoted with no remark. One page of the Court's was given to a judge whom its first line cited.
 

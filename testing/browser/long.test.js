@@ -18,6 +18,7 @@ test("a long PDF opens as its text with one retrieval, and its original, 16, com
   await sees(page, "#count", "2 documents in the library");
   assert.equal(await retrievalsDuring(async () => (await open(page, "vance"), sees(page, ".sheet", "Orchard County"))), 1);
   await assertAccessible(page);
+  assert.deepEqual(await texts(page, "#print-label, #save-label"), ["Print text", "Save text"]);
   const answer = (label) => async () => {
     await click(page, "Get the original…");
     await sees(page, "dialog", WARNING);
@@ -27,7 +28,7 @@ test("a long PDF opens as its text with one retrieval, and its original, 16, com
   };
   assert.equal(await retrievalsDuring(answer("Cancel")), 0);
   assert.equal(await retrievalsDuring(answer("Get the original")), 16);
-  assert.deepEqual(await texts(page, "#as-text"), []);
+  assert.deepEqual(await texts(page, "#as-text, #print-label, #save-label"), ["Print", "Save"]);
 });
 
 test("a long document without a text is one retrieval too, and then waits for a person", async () => {
@@ -83,11 +84,10 @@ async function replaceWhileTimePasses(name, nth, times) {
       const real = window[set];
       window[set] = (action, ms) => real((timer = action), ms);
     }
-    window.Worker = class extends Worker {
-      constructor(...given) {
-        super(...given);
-        if (--nth === 0) for (let count = 0; count < times; count++) queueMicrotask(timer);
-      }
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function (message, ...rest) {
+      if (message.question?.ask === "inspect" && --nth === 0) for (let count = 0; count < times; count++) queueMicrotask(timer);
+      postMessage.call(this, message, ...rest);
     };
   }, nth, times);
   await click(page, "Replace it");

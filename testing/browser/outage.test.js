@@ -96,6 +96,7 @@ for (const [way, address] of [["through `open`", room.address], ["in a hosted pa
     }
     await look();
     await sees(page, "#banner", "6 of 40 shares are down");
+    await sees(page, ".notice", /refused earlier(?!.*Only 33)/);
     await click(page, "Try again");
     await sees(page, ".sheet", "So ordered");
   });

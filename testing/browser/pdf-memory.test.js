@@ -4,30 +4,41 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { nestedArraysPdf } from "./support/documents.js";
+import { bombPdf, dictionariesPdf, nestedArraysPdf, rulingPdf, swellingPdfs } from "./support/documents.js";
 
-const web = join(import.meta.dirname, "../../web");
+const packed = readFileSync(join(process.env.LANTERNFOLD_PAGE || join(import.meta.dirname, "../../web/room/dist"), "viewer.bin"));
+let end = 4 + packed.readUInt32LE();
+const files = Object.fromEntries(JSON.parse(packed.subarray(4, end)).map(([name, bytes]) => [name, packed.subarray(end, (end += bytes))]));
+const program = new WebAssembly.Module(files["viewer.wasm"]);
+const PDFS = { ...swellingPdfs(), "bomb.pdf": bombPdf(), "dictionaries.pdf": dictionariesPdf(), "nested.pdf": nestedArraysPdf(3e6) };
+const HONEST = rulingPdf("Reyes v. Alder", "20-418");
 
-// Node 20 lacks these.
-globalThis.DOMMatrix ??= class {};
-Promise.withResolvers ??= (made = {}) => Object.assign(made, { promise: new Promise((resolve, reject) => Object.assign(made, { resolve, reject })) });
+let answer, memory;
+Object.assign(globalThis, { onmessage: null, postMessage: (given) => (answer = given) });
+WebAssembly.Memory = new Proxy(WebAssembly.Memory, { construct: (Memory, given) => (assert.ok(!memory), (memory = new Memory(...given))) });
+await import(`data:text/javascript;base64,${files["worker.js"].toString("base64")}`);
+const send = (data) => (globalThis.onmessage({ data }), answer);
 
-/** Has the worker that the page ships open a PDF and its first page. Resolves to whether it gave that up. */
-async function isGivenUp(bytes) {
-  const packed = readFileSync(join(process.env.LANTERNFOLD_PAGE || join(web, "room/dist"), "viewer.bin"));
-  const start = 4 + packed.readUInt32LE();
-  const [[, length]] = JSON.parse(packed.subarray(4, start));
-  let saidSo = false;
-  globalThis.postMessage = (message) => (saidSo ||= message === "too large");
-  await import(`data:text/javascript;base64,${packed.subarray(start, start + length).toString("base64")}`);
-  const { getDocument } = await import(join(web, "node_modules/pdfjs-dist/legacy/build/pdf.mjs"));
-  const opening = getDocument({ data: new Uint8Array(bytes), verbosity: 0 }).promise;
-  globalThis.page = await opening.then((pdf) => pdf.getPage(1)).catch((error) => assert.ok(saidSo, error));
-  return saidSo;
-}
-
-test("a PDF that is not given up takes no more than a small device's tab may have", { todo: "bug 25" }, async () => {
-  if (await isGivenUp(nestedArraysPdf(3e6))) return;
-  const megabytes = process.memoryUsage().heapUsed >> 20;
-  assert.ok(megabytes <= 256, `it took ${megabytes} MB`);
+test("the module is given nothing but a memory, which is taken before any document is and cannot grow", () => {
+  assert.deepEqual(WebAssembly.Module.imports(program).map(({ kind }) => kind), ["memory"]);
+  send(program);
+  const bytes = new Uint8Array(memory.buffer);
+  assert.equal(bytes.length, 256 << 20);
+  for (let at = 0; at < bytes.length; at += 4096) assert.ok(bytes[at]);
+  assert.throws(() => memory.grow(1), RangeError);
 });
+
+for (const [name, document] of Object.entries(PDFS)) {
+  test(`${name} takes no memory but that (bug 25), and the next document is read`, () => {
+    const before = process.memoryUsage.rss();
+    const sizes = send({ document, question: { ask: "sizes" } });
+    for (const page of (sizes ?? []).keys()) {
+      assert.ok(JSON.stringify(send({ question: { ask: "read", page } })).length <= 1 << 20);
+      assert.ok((send({ question: { ask: "draw", page, scale: 0.5 } })?.pixels.byteLength ?? 0) <= 306 * 396 * 4);
+    }
+    // Compiling the module's code as it is used takes some.
+    const megabytes = (process.memoryUsage.rss() - before) >> 20;
+    assert.ok(megabytes <= 100, `it took ${megabytes} MB`);
+    assert.match(send({ document: HONEST, question: { ask: "inspect", pages: 1 } }).pages[0], /We reverse/);
+  });
+}

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
+import { assertAccessible, chosenMatch, click, fill, open, sees, texts, until } from "./support/browser.js";
 import { PDF, RULINGS, TEXT, demandingPdf, hyphenatedPdf, rulingPdf } from "./support/documents.js";
 import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
@@ -125,7 +125,8 @@ test("finding crosses the ends of lines and words that they break, and reaches p
   }
   await click(page, "Previous match");
   await sees(page, "#find-count", "180 of 180");
-  await sees(page, '[data-page-number="90"] .highlight.selected', "court en");
+  await sees(page, '[data-page-number="90"] .textLayer');
+  assert.match(await chosenMatch(page), /^court en.tered judgment$/);
   await until(async () => (await value(page, "#page")) === "90");
 });
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
+import { assertAccessible, chosenMatch, click, fill, linger, open, quoter, sees, select, settled, texts, until } from "./support/browser.js";
 import { PDF, RULINGS, citingPdf, lengthened, scannedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -46,7 +46,7 @@ for (const isReflowed of [false, true]) {
       await click(page, "Close");
       // A case of that name is there, but it is of another year.
       await click(page, "State v. Pruitt", ".citation");
-      await sees(page, "#cases", "State v. Pruitt, 3 U. S. 9 (1950)");
+      await sees(page, "#cases", "State v. Pruitt, 3 U.S. 9 (1950)");
       await assertAccessible(page);
       await click(page, "Close");
     });
@@ -76,7 +76,7 @@ test("what cites a case, and the case behind a bare citation, take a search that
   await settled(page);
   await open(page, "memo");
   await isOpen(page, "memo");
-  await sendsNothing(async () => (await click(page, "12 F. 3d 7", ".citation"), sees(page, "#cases", "does not list a case")));
+  await sendsNothing(async () => (await click(page, "12 F.3d 7", ".citation"), sees(page, "#cases", "does not list a case")));
   await click(page, "Look in the library’s text");
   await click(page, "Vance v. Old Mill");
   await isOpen(page, "Vance");
@@ -86,6 +86,9 @@ test("what cites a case, and the case behind a bare citation, take a search that
   await assertAccessible(page);
   await click(page, "Ibarra v. Holt");
   await isOpen(page, "Ibarra");
+  await until(async () => (await chosenMatch(page)).startsWith("Vance v."), () => chosenMatch(page));
+  await isAtPage(page, 7);
+  await sendsNothing(async () => (await go(page, -1), sees(page, "#cases-list", "Ibarra v. Holt")));
 });
 
 test("reopening keeps the page, and neither a closed document nor a reload leaves anything to go back to", async () => {
@@ -110,21 +113,13 @@ test("reopening keeps the page, and neither a closed document nor a reload leave
 
 test("a quotation is one clean run of words, with the citation, the page, and whose opinion it is", async () => {
   const page = await enter();
-  await page.evaluate(() => void (navigator.clipboard.writeText = async (text) => void (window.copied = text)));
+  const press = await quoter(page);
   const quote = async (selector) => {
     await sees(page, selector, "We reverse");
-    await page.$eval(selector, (holder) => {
-      const nodes = [];
-      for (const walker = document.createTreeWalker(holder, NodeFilter.SHOW_TEXT); walker.nextNode(); ) nodes.push(walker.currentNode);
-      const place = (words, offset) => ((node) => [node, node.data.indexOf(words) + offset])(nodes.find(({ data }) => data.includes(words)));
-      getSelection().setBaseAndExtent(...place("The trial", 0), ...place("judgment", 8));
-      window.copied = undefined;
-    });
-    await click(page, "Quote");
-    await sees(page, "#toast", "Quotation copied");
-    return page.evaluate(() => window.copied);
+    await select(page, selector, "The trial", "judgment");
+    return press();
   };
-  const expected = "“The trial court entered judgment” Ibarra v. Holt, No. 23-5 (2024) (Holt, J., dissenting) [page 11 of the file]";
+  const expected = "“The trial court entered judgment” Ibarra v. Holt, No. 23-5 (Mar. 21, 2024) (Holt, J., dissenting) [page 11 of the file]";
   await openBrief(page, { at: 11 });
   assert.equal(await quote('[data-page-number="11"] .textLayer'), expected);
   await click(page, "Reflow text");

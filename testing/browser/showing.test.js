@@ -4,14 +4,13 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
-import { RULINGS, appendixPdf, buttonsPdf, dictionariesPdf, stripsPdf, swellingPdfs, turnedPdf } from "./support/documents.js";
+import { click, fill, linger, open, quoter, sees, settled, texts, until } from "./support/browser.js";
+import { RULINGS, appendixPdf, buttonsPdf, filledPdf, laterBombPdf, stripsPdf, turnedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
-const SWELLING = swellingPdfs();
+const PDFS = { "appendix.pdf": appendixPdf(), "later.pdf": laterBombPdf(), "strips.pdf": stripsPdf(), "filled.pdf": filledPdf() };
 const TURNED = { "right.pdf": turnedPdf(90), "inverted.pdf": turnedPdf(180), "left.pdf": turnedPdf(270) };
-const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...TURNED, ...SWELLING, "buttons.pdf": buttonsPdf(1300) });
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...TURNED, "buttons.pdf": buttonsPdf(1300) });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -23,7 +22,7 @@ test("a name that has gone to another case since it was listed opens under that 
   await put("order.txt", "The eviction is reversed.", "Marlow v. Birch Court,310 F.3d 41,2021");
   const page = await enter();
   await settled(page);
-  await page.evaluate(() => void (navigator.clipboard.writeText = async (text) => void (window.copied = text)));
+  const quote = await quoter(page);
   await fill(page, "#query", "marlow");
   await sees(page, "#count", "1 document found");
   await put("order.txt", "The eviction is affirmed.", "Quill v. New Mill,12 F.3d 7,2012");
@@ -31,8 +30,7 @@ test("a name that has gone to another case since it was listed opens under that 
   await sees(page, ".sheet", "affirmed");
   assert.deepEqual(await texts(page, "#title"), ["Quill v. New Mill"]);
   await sees(page, "#caution", "has changed");
-  await click(page, "Quote");
-  assert.equal(await page.evaluate(() => window.copied), "Quill v. New Mill, 12 F.3d 7 (2012)");
+  assert.equal(await quote(), "Quill v. New Mill, 12 F.3d 7 (2012)");
 });
 
 test("a citation does not open a case that has its words on the wrong sides", async () => {
@@ -59,45 +57,34 @@ test("the page says so when a scan is too large to draw, and when reflowing leav
   assert.equal((await texts(page, ".little-text")).length, 1);
 });
 
-test("the time that a tab spends behind another does not count against a PDF", async () => {
+test("a PDF is drawn in a tab that is behind another, where no frame comes", async () => {
   const page = await enter();
   await settled(page);
-  // As in a hidden tab, no frame comes. And the test says when half a minute has passed.
-  await page.evaluate(() => {
-    const [{ requestAnimationFrame: frame, setTimeout: set, clearTimeout: clear }, frames, timers] = [window, [], new Map()];
-    Object.defineProperty(document, "hidden", { value: true, configurable: true });
-    window.requestAnimationFrame = (draw) => frames.push(draw);
-    window.setTimeout = (wake, ms, ...rest) => ((timer) => (ms === 30_000 && timers.set(timer, wake), timer))(set(wake, ms, ...rest));
-    window.clearTimeout = (timer) => (timers.delete(timer), clear(timer));
-    window.comeBack = () => {
-      timers.forEach((wake) => wake());
-      delete document.hidden;
-      document.dispatchEvent(new Event("visibilitychange"));
-      window.requestAnimationFrame = frame;
-      for (const draw of frames) frame(draw);
-    };
-  });
+  await page.evaluate(() => void (window.requestAnimationFrame = () => {}));
   await open(page, "reyes");
-  await sees(page, "#announcer", "is open");
-  await page.evaluate(() => window.comeBack());
   await sees(page, ".textLayer", "We reverse");
 });
 
-test("a PDF is given up if a later page parses to too much, and the next document opens", async () => {
+test("a page that unpacks to too much is left out with a word, its neighbours are shown, and the next document opens", async () => {
   const page = await enter();
-  await open(page, "dictionaries");
-  await sees(page, ".notice", "cannot be shown here");
+  await open(page, "later");
+  await sees(page, "#gap", "cannot be shown");
+  await sees(page, ".textLayer", "Brief for the appellee");
+  await fill(page, "#page", "3");
+  await page.keyboard.press("Enter");
+  await sees(page, ".textLayer", "Respectfully submitted");
+  await sees(page, "[data-page-number='2'].undrawn");
   await open(page, "reyes");
   await sees(page, ".textLayer", "We reverse");
 });
 
-for (const name of Object.keys(SWELLING)) {
-  test(`${name} is given up, since too much is made of its few bytes`, async () => {
-    const page = await enter();
-    await open(page, name.replace(".pdf", ""));
-    await sees(page, ".notice", "cannot be shown here");
-  });
-}
+test("what was typed into a form is on its page, although the PDF does not draw it", async () => {
+  const page = await enter();
+  await open(page, "filled");
+  await sees(page, ".textLayer", "bedbugs in the building");
+  const dark = await page.$eval(".page canvas", (drawn) => drawn.getContext("2d").getImageData(0, 0, drawn.width, drawn.height).data.filter((value) => value < 128).length);
+  assert.ok(dark > 500, `${dark}`);
+});
 
 test("a form with one large group of radio buttons is drawn", async () => {
   const page = await enter();
@@ -109,8 +96,10 @@ test("pages that each keep within the limits do not add up to ever more of the t
   const page = await enter();
   await open(page, "strips");
   const count = (selector) => page.evaluate((selector) => document.querySelectorAll(selector).length, selector);
-  await until(async () => (await count(".endOfContent")) === 16 || (await count(".notice h3")) > (await count("progress[aria-label=Retrieving]")));
-  assert.ok((await count(".textLayer span")) < 8 * 600, "every page that is in sight is kept, however many there are");
+  await sees(page, ".textLayer");
+  await linger();
+  assert.equal(await count(".page"), 400);
+  assert.ok((await count(".textLayer, .page canvas")) <= 2 * 14, "every page that is in sight is kept, however many there are");
 });
 
 test("in WebKit, whose workers wait for the page's thread, nothing is sent by the clock while a document is on the desk", async () => {

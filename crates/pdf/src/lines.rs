@@ -49,9 +49,10 @@ impl Line {
         raise_marks(&mut glyphs);
         let mut words: Vec<Word> = Vec::new();
         let mut is_parted = true;
-        for glyph in &glyphs {
+        let last = glyphs.iter().rposition(|glyph| !glyph.is_blank())?;
+        for (at, glyph) in glyphs.iter().enumerate() {
             let is_near = |word: &&mut Word| glyph.direction.dot(glyph.start - word.end) <= glyph.size * WORD_GAP;
-            let text = glyph.text.replace(char::is_control, "");
+            let text = spelling(glyph, at == last);
             match words.last_mut().filter(|word| !is_parted && is_near(word)) {
                 _ if glyph.is_blank() => {}
                 Some(word) => (word.end, _) = (glyph.end, word.text.push_str(&text)),
@@ -73,11 +74,30 @@ impl Line {
         self.words[0].start
     }
 
+    pub fn is_upright(&self) -> bool {
+        self.direction.x > 0.99
+    }
+
     /// Whether both are on one baseline.
     pub fn is_beside(&self, other: &Self) -> bool {
         self.direction.dot(other.direction) > 0.99
             && self.direction.cross(other.base - self.base).abs() < self.size.max(other.size) / 2.0
     }
+}
+
+/// A soft hyphen stays one at the end of a line. Within a line it is a hyphen if it takes up room, and otherwise nothing.
+fn spelling(glyph: &Glyph, ends_line: bool) -> String {
+    let spelled = match &*glyph.text {
+        "\u{ad}" if !ends_line && glyph.start == glyph.end => "",
+        "\u{ad}" if !ends_line => "-",
+        "ﬀ" => "ff",
+        "ﬁ" => "fi",
+        "ﬂ" => "fl",
+        "ﬃ" => "ffi",
+        "ﬄ" => "ffl",
+        text => text,
+    };
+    spelled.replace(char::is_control, "")
 }
 
 /// As plain digits, a footnote's mark would become a part of the word or the number that it touches.

@@ -1,18 +1,19 @@
-//! Mends the two usual ways in which a page is drawn in another order than it is read.
-
-use std::mem;
+//! Mends the usual ways in which a page is drawn in another order than it is read.
 
 use crate::lines::Line;
 
 /// As parts of the page's height: a head is above the first, and a foot below the second.
-const HEAD: f64 = 0.12;
+const HEAD: f64 = 0.25;
 const FOOT: f64 = 0.88;
+/// No head has more pieces.
+const MOST_IN_HEAD: usize = 8;
 /// Two columns are told from a caption or a table by having so many rows of so many words, and sentences that run on.
 const FEWEST_ROWS: usize = 3;
 const FEWEST_WORDS_A_ROW: usize = 4;
 
 pub fn for_reading(lines: &mut Vec<Line>, height: f64) {
-    move_head_and_foot(lines, height);
+    move_head(lines, height);
+    move_foot(lines, height);
     let mut at = 0;
     while at < lines.len() {
         let rows = rows_of_two(&lines[at..]);
@@ -25,18 +26,30 @@ pub fn for_reading(lines: &mut Vec<Line>, height: f64) {
     }
 }
 
-/// Word draws a page's foot before its body, and a court's stamp is added to its head after all else.
-fn move_head_and_foot(lines: &mut Vec<Line>, height: f64) {
-    let is_in_body = |line: &Line| line.direction.x < 0.99 || (HEAD..FOOT).contains(&(line.base.y / height));
-    let Some((first, last)) = lines.iter().position(is_in_body).zip(lines.iter().rposition(is_in_body)) else { return };
-    let place = |(at, line): &(usize, Line)| match line.base.y < HEAD * height {
-        true if *at > last => 0,
-        false if *at < first => 2,
-        _ => 1,
-    };
-    let mut placed: Vec<_> = mem::take(lines).into_iter().enumerate().collect();
-    placed.sort_by_key(place);
-    lines.extend(placed.into_iter().map(|(_, line)| line));
+/// A court's stamp is drawn after all else, and so is a head that corrects another.
+fn move_head(lines: &mut Vec<Line>, height: f64) {
+    let goes_up = |[line, next]: &[Line; 2]| next.base.y < line.base.y && !next.is_beside(line);
+    let Some(jump) = lines.array_windows().rposition(goes_up) else { return };
+    let (earlier, last) = lines.split_at(jump + 1);
+    let is_high = |line: &Line| line.is_upright() && line.base.y < HEAD * height;
+    // The top of a second column is drawn last too.
+    let is_column =
+        |line: &Line| earlier.iter().any(|other| other.is_beside(line) && other.words.len() >= FEWEST_WORDS_A_ROW);
+    if last.len() > MOST_IN_HEAD || !last.iter().all(is_high) || last.iter().any(is_column) {
+        return;
+    }
+    for line in lines.split_off(jump + 1) {
+        let is_below = |other: &Line| other.base.y > line.base.y && !other.is_beside(&line);
+        lines.insert(lines.iter().position(is_below).unwrap_or(lines.len()), line);
+    }
+}
+
+/// Word draws a page's foot before its body.
+fn move_foot(lines: &mut Vec<Line>, height: f64) {
+    let is_in_margin = |line: &Line| line.is_upright() && !(1.0 - FOOT..FOOT).contains(&(line.base.y / height));
+    let Some(body) = lines.iter().position(|line| !is_in_margin(line)) else { return };
+    let foot: Vec<_> = lines.extract_if(..body, |line| line.base.y >= FOOT * height).collect();
+    lines.extend(foot);
 }
 
 /// How many pairs at the start are side by side, with the second of each at about the same margin.

@@ -107,6 +107,8 @@ fn words_that_show_through_or_stand_out_are_read() {
 fn a_foot_that_is_drawn_first_is_read_last_and_a_stamp_that_is_drawn_last_is_read_first() {
     let drawn = [line(72, 740, "Head"), line(300, 40, "7"), line(72, 600, "Body"), line(72, 775, "Filed")].concat();
     assert_eq!(read(&drawn, 0), ["Filed\nHead\nBody\n7\n"]);
+    let drawn = [line(72, 670, "Head"), line(72, 625, "Body"), line(72, 200, "End"), line(250, 645, "Syllabus")];
+    assert_eq!(read(&drawn.concat(), 0), ["Head\nSyllabus\nBody\nEnd\n"]);
 }
 
 #[test]

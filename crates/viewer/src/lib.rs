@@ -6,6 +6,8 @@
 
 #![warn(missing_docs)]
 
+mod finding;
+
 use std::cell::RefCell;
 
 use lanternfold_pdf::{Inspection, Pages, Pdf};
@@ -16,8 +18,9 @@ use serde_json::{Value, json};
 #[derive(Deserialize)]
 #[serde(tag = "ask", rename_all = "camelCase")]
 enum Question {
-    /// The PDF is in the attachment. The next four are about it.
-    Open,
+    /// The document is in the attachment. An instance is given one, and ends with it.
+    Load,
+    Decode,
     Sizes,
     Inspect {
         pages: usize,
@@ -30,40 +33,73 @@ enum Question {
         page: usize,
         scale: f32,
     },
+    /// There are at most `most` in all the texts together.
+    Citations {
+        texts: Vec<String>,
+        most: usize,
+    },
+    Find {
+        text: String,
+        query: String,
+        most: usize,
+    },
 }
 
 #[derive(Default)]
 struct Desk {
     /// A question or its answer in JSON, and the bytes that go with it.
     buffers: [Vec<u8>; 2],
+    /// Until it is opened as a PDF.
+    document: Vec<u8>,
     open: Option<(&'static Pdf, Pages<'static>)>,
 }
+
+/// The standard library's takes only memory that it has grown.
+#[cfg(target_family = "wasm")]
+#[global_allocator]
+static ALLOCATOR: dlmalloc::GlobalDlmalloc = dlmalloc::GlobalDlmalloc;
 
 thread_local!(static DESK: RefCell<Desk> = RefCell::default());
 
 impl Desk {
-    /// `None` for a PDF that is damaged or locked.
+    /// `None` for a document that is damaged, locked or of another kind.
     fn answer(&mut self) -> Option<Value> {
         let [question, attachment] = std::mem::take(&mut self.buffers);
         Some(match serde_json::from_slice(&question).ok()? {
-            Question::Open => {
-                // An instance is given one document, and ends with it.
-                let pdf = &*Box::leak(Box::new(Pdf::new(attachment).ok()?));
-                self.open = Some((pdf, Pages::of(pdf)));
+            Question::Load => {
+                self.document = attachment;
                 json!(true)
             }
-            Question::Sizes => json!(Vec::from_iter(self.open.as_ref()?.1.sizes())),
-            Question::Inspect { pages } => json!(Inspection::of(self.open.as_ref()?.0, pages)),
+            Question::Decode => json!(lanternfold_text::decode(&self.document)?),
+            Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
+            Question::Inspect { pages } => json!(Inspection::of(self.pdf()?.0, pages)),
             Question::Read { page } => {
-                let text = self.open.as_ref()?.1.text(page)?;
+                let text = self.pdf()?.1.text(page)?;
                 json!({ "rows": text.rows(), "undrawn": text.undrawn })
             }
             Question::Draw { page, scale } => {
-                let picture = self.open.as_ref()?.1.draw(page, scale)?;
+                let picture = self.pdf()?.1.draw(page, scale)?;
                 self.buffers[1] = picture.pixels;
                 json!({ "width": picture.width, "hasGap": picture.has_gap })
             }
+            Question::Citations { texts, mut most } => {
+                let links = texts.iter().map(|text| {
+                    let links = Vec::from_iter(finding::links(text).take(most));
+                    most -= links.len();
+                    links
+                });
+                json!(Vec::from_iter(links))
+            }
+            Question::Find { text, query, most } => json!(Vec::from_iter(finding::matches(&text, &query).take(most))),
         })
+    }
+
+    fn pdf(&mut self) -> Option<&(&'static Pdf, Pages<'static>)> {
+        if self.open.is_none() {
+            let pdf = &*Box::leak(Box::new(Pdf::new(std::mem::take(&mut self.document)).ok()?));
+            self.open = Some((pdf, Pages::of(pdf)));
+        }
+        self.open.as_ref()
     }
 }
 

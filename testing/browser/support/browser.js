@@ -114,6 +114,36 @@ export async function lists(page, typed, name) {
   await sees(page, `#result-0[title="${name}"]`);
 }
 
+/** The words of the match that Find has gone to. */
+export const chosenMatch = (page) => page.evaluate(() => [...(CSS.highlights.get("chosen-match") ?? [])].join(""));
+
+/** Keeps what the page copies from now on. Resolves to a function that presses Quote and resolves to that. */
+export async function quoter(page) {
+  await page.evaluate(() => void (navigator.clipboard.writeText = async (text) => void (window.copied = text)));
+  return async () => {
+    await page.evaluate(() => delete window.copied);
+    await click(page, "Quote");
+    await until(() => page.evaluate(() => "copied" in window));
+    return page.evaluate(() => window.copied);
+  };
+}
+
+/** Selects from the first `from` in what `selector` matches to the end of the next `to`. Resolves to where those two ends are. */
+export const select = (page, selector, from, to) =>
+  page.$$eval(selector, (holders, from, to) => {
+    const nodes = [];
+    for (const holder of holders) for (const walker = document.createTreeWalker(holder, NodeFilter.SHOW_TEXT); walker.nextNode(); ) nodes.push(walker.currentNode);
+    const text = nodes.map(({ data }) => data).join("");
+    const letter = (at) => {
+      const [node, range] = [nodes.find(({ length }) => at < length || void (at -= length)), new Range()];
+      return (range.setStart(node, at), range.setEnd(node, at + 1), range);
+    };
+    const [first, last] = [letter(text.indexOf(from)), letter(text.indexOf(to, text.indexOf(from)) + to.length - 1)];
+    getSelection().setBaseAndExtent(first.startContainer, first.startOffset, last.endContainer, last.endOffset);
+    const [start, end] = [first, last].map((range) => range.getBoundingClientRect());
+    return [[start.left + 1, start.top + start.height / 2], [end.right - 1, end.top + end.height / 2]];
+  }, from, to);
+
 /** Waits until the page has loaded all that it ever will, and knows the library's status. */
 export async function settled(page) {
   const explain = async () => {

@@ -16,6 +16,9 @@ function pdf(objects, info = "") {
 }
 
 const stream = (data, entries = "") => `<< /Length ${data.length} ${entries} >>\nstream\n${data}\nendstream`;
+/** A stream that unpacks to so many spaces. */
+const runs = (bytes, entries = "") =>
+  stream(deflateSync(Buffer.alloc(2 * Math.ceil(bytes / 128), Buffer.from([129, 32]))).toString("latin1"), `/Filter [/FlateDecode /RunLengthDecode] ${entries}`);
 const font = (name) => `<< /Type /Font /Subtype /Type1 /BaseFont /${name} /Encoding /WinAnsiEncoding >>`;
 const FONTS = `/Font << /R ${font("Times-Roman")} /B ${font("Times-Bold")} /I ${font("Times-Italic")} >>`;
 const line = (x, y, text, style = "/R 12") => `BT ${style} Tf ${x} ${y} Td (${text}) Tj ET\n`;
@@ -87,6 +90,33 @@ export function citingPdf() {
   return pages(Array.from({ length: 12 }, content), { title: "23-5 Ibarra v. Holt \\(03/21/2024\\)" });
 }
 
+/**
+ * As the Supreme Court prints a slip opinion. Its second page has another opinion's head unseen, its third has one
+ * painted over, and its fourth has the court's own unseen.
+ */
+export function slipPdf() {
+  const raised = (mark) => `) Tj /R 7 Tf 4 Ts (${mark}) Tj /R 11 Tf 0 Ts (`;
+  const label = (words) => line(260, 645, words, "/R 9");
+  const [court, holt] = [label("Opinion of the Court"), label("Opinion of HOLT, J.")];
+  const sheet = (head, body, notes = []) =>
+    head +
+    body.map((text, at) => line(156, 624 - 13.2 * at, text, "/R 11")).join("") +
+    notes.map((text, at) => line(156, 540 - 11 * at, text, "/R 9")).join("");
+  const [left, right] = [(number) => line(156, 669, number, "/R 9") + line(260, 669, "ALDER v. REYES", "/R 9"), (number) => line(450, 669, number, "/R 9") + line(230, 669, "Cite as: 559 U. S. ____ \\(2010\\)", "/R 9")];
+  const sheets = [
+    sheet(right(7) + court, [
+      "The rule is reflected in Reyes v. Alder Court Housing LLC,",
+      "310 F. 3d 41 \\(2021\\), where a plea offer was made on a drug-",
+      `distribution charge. It some\xad`,
+      `times has consequences.${raised(10)} A tenant is owed the effective assis-`,
+    ], ["\x97".repeat(6), `) Tj /R 6 Tf 3 Ts (10) Tj /R 9 Tf 0 Ts (The landlord says otherwise, and we do not agree.`]),
+    sheet(`q 3 Tr ${holt} Q ${left(8)}${court}`, ["tance of competent counsel. That is our holding, and it binds", "every court below in the cases that are now before them.", ...OPINION.slice(3, 7)]),
+    sheet(right(9) + holt, ["The fee is a tax, whatever the legislature chose to call it when", "it passed the law that the landlord now asks us to strike."]) + `1 g 156 642 300 13 re f 0 g ${court}`,
+    sheet(`q 3 Tr ${court} Q ${left(10)}${holt}`, ["Four of us would go further, and hold that no lease can waive", "the warranty, whatever the rent that the tenant has to pay."]),
+  ];
+  return pages(sheets.map((text) => stream(text)), { title: "08-1 Alder v. Reyes \\(03/31/2010\\)" });
+}
+
 /** A page whose text reads sideways or upside down when it is shown. */
 export const turnedPdf = (degrees) =>
   pages([stream(OPINION.map((text, at) => line(90, 700 - 19 * at, text)).join(""))], { page: `/Rotate ${degrees}` });
@@ -97,7 +127,7 @@ export const scannedPdf = () => pages([stream(line(90, 770, "Case 1:19-cv-01234 
 /** Four pages of text, and then one that is a picture of more pixels than the viewer draws. */
 export function appendixPdf() {
   const text = stream(OPINION.map((words, at) => line(90, 700 - 19 * at, words)).join(""));
-  const scan = stream("", "/Subtype /Image /Width 10200 /Height 13200 /BitsPerComponent 1 /ColorSpace /DeviceGray");
+  const scan = runs(10200 * 13200 * 3, "/Subtype /Image /Width 10200 /Height 13200 /BitsPerComponent 8 /ColorSpace /DeviceRGB");
   return pages([...Array(4).fill(text), stream("612 0 0 792 0 0 cm /Scan Do")], { resources: "/XObject << /Scan 3 0 R >>", more: [scan] });
 }
 
@@ -167,10 +197,13 @@ export function hostile(trap) {
 }
 
 /** 66 KB that unpack to 4 GiB. */
-export function bombPdf() {
-  const runs = deflateSync(Buffer.alloc(64 << 20, Buffer.from([129, 32])));
-  return pages([stream(runs.toString("latin1"), "/Filter [/FlateDecode /RunLengthDecode]")]);
-}
+export const bombPdf = () => pages([runs(2 ** 32)]);
+
+export const laterBombPdf = () => pages([stream(line(90, 700, "Brief for the appellee")), runs(2 ** 30), stream(line(90, 700, "Respectfully submitted"))]);
+
+/** A form whose one field has a value and no appearance. */
+export const filledPdf = () =>
+  pages([stream("")], { page: "/Annots [<< /Subtype /Widget /FT /Tx /T (reason) /V (bedbugs in the building) /Rect [200 690 500 710] >>]" });
 
 /** An ordinary page, and one that the viewer prepares by itself: an array of a million dictionaries, each of a few bytes. */
 export function dictionariesPdf() {
@@ -182,7 +215,7 @@ export function dictionariesPdf() {
 export function stripsPdf() {
   const words = Array.from({ length: 600 }, (_, at) => line(at % 2 ? 9 : 300, 1 + (at % 2) * 8, "a", "/R 2")).join("");
   const strip = stream(deflateSync(words).toString("latin1"), "/Filter /FlateDecode");
-  return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
+  return pages(Array(400).fill(strip), { page: "/CropBox [0 0 612 14]" });
 }
 
 const words = (...values) => Buffer.from(Uint16Array.from(values.flat()).buffer).swap16();

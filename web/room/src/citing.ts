@@ -12,13 +12,16 @@ import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
 import { isSameCase } from "./same-case.ts";
 import type { Hit } from "./search/index.ts";
-import type { Citation } from "./viewer/citations.ts";
+import type { Viewer } from "./viewer/index.ts";
+import type { Citation } from "./viewer/questions.ts";
 
 const MOST_CANDIDATES = 5;
 /** So many are looked through for a second case of the same name and year. */
 const MOST_COMPARED = 200;
 
-export function startCiting(library: Library, openings: Openings) {
+type OnChoice = (hit: Hit) => unknown;
+
+export function startCiting(library: Library, openings: Openings, viewer: Promise<Viewer>) {
   const dialog = byId<HTMLDialogElement>("cases");
   /** Counts what the dialog has shown, so that a late answer does not replace something newer. */
   let turn = 0;
@@ -26,20 +29,20 @@ export function startCiting(library: Library, openings: Openings) {
   dialog.addEventListener("close", () => dialog.open || turn++);
   addEventListener("popstate", () => dialog.close());
 
-  function show(title: string, detail: string, hits: Hit[] = [], action?: Child) {
+  function show(title: string, detail: string, hits: Hit[] = [], action?: Child, onChoice?: OnChoice) {
     turn++;
     setText("cases-title", title);
     setText("cases-detail", detail);
-    fill(byId("cases-list"), ...hits.map(row));
+    fill(byId("cases-list"), ...hits.map((hit) => row(hit, onChoice)));
     fill(byId("cases-action"), action);
     if (!dialog.open) dialog.showModal();
     (dialog.querySelector<HTMLElement>("li button") ?? byId("cases-close")).focus();
   }
 
-  function row(hit: Hit) {
+  function row(hit: Hit, onChoice: OnChoice = (hit) => openings.open(hit)) {
     const { title, facts } = describe(hit.name, hit.details);
     const choice = make("button", {}, make("span", { class: "title" }, title), make("span", {}, facts.join(" · ")));
-    choice.onclick = () => (dialog.close(), openings.open(hit));
+    choice.onclick = () => (dialog.close(), onChoice(hit));
     return make("li", {}, choice);
   }
 
@@ -55,9 +58,9 @@ export function startCiting(library: Library, openings: Openings) {
     show(title, `The search did not succeed: ${outcome.message}.`);
   }
 
-  function showFound(title: string, { hits, unsearched }: Found, some: string, none: string) {
+  function showFound(title: string, { hits, unsearched }: Found, some: string, none: string, onChoice?: OnChoice) {
     const rest = ` Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
-    show(title, (hits.length > 0 ? some : none) + (unsearched > 0 ? rest : ""), hits);
+    show(title, (hits.length > 0 ? some : none) + (unsearched > 0 ? rest : ""), hits, undefined, onChoice);
   }
 
   async function infer(title: string, reported: string) {
@@ -69,7 +72,7 @@ export function startCiting(library: Library, openings: Openings) {
 
   openings.onCitation = async (citation) => {
     const from = openings.choice;
-    const { sure, possible } = await resolve(library, citation);
+    const { sure, possible } = await resolve(library, await viewer, citation);
     if (from !== openings.choice) return;
     if (sure) return void openings.open(sure);
     const { parties, reported, year } = citation;
@@ -87,12 +90,18 @@ export function startCiting(library: Library, openings: Openings) {
     const found = await search(title, () => library.citedBy({ name, details }));
     if (!found) return;
     const some = `${counted(found.hits.length, "document")} in the library. This does not say whether the case is still good law.`;
-    showFound(title, found, some, "No document in the library was found to cite it.");
+    // A document opens where it cites this one, and Back returns to the list.
+    const parties = describe(name, details).title;
+    const find = [...(details.citations ?? []), parties, parties.replace(/ v\. .*/, " v.")];
+    const onChoice = (hit: Hit) => (openings.onReturn(list), openings.open(hit, { find }));
+    const list = (): void =>
+      showFound(title, found, some, "No document in the library was found to cite it.", onChoice);
+    list();
   });
 }
 
 /** A case is `sure` if it is listed under the citation, or is the only one of that name and year. */
-async function resolve(library: Library, citation: Citation) {
+async function resolve(library: Library, viewer: Viewer, citation: Citation) {
   const { reported, parties, year } = citation;
   const find = async (text: string) =>
     library.overview.catalog ? (await library.search({ text, limit: MOST_COMPARED })).documents : [];
@@ -102,6 +111,8 @@ async function resolve(library: Library, citation: Citation) {
 
   const named = await find([parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : ""));
   const possible = named.filter(({ near }) => !near || near === "words").map((hit) => ({ ...hit, unconfirmed: true }));
-  const same = possible.filter((hit) => !hit.near && isSameCase(citation, hit));
+  const alike = possible.filter((hit) => !hit.near && isSameCase(citation, hit, []));
+  const own = await viewer.citationsIn(alike.map(({ details }) => details.citations?.join("; ") ?? ""));
+  const same = own ? alike.filter((hit, at) => isSameCase(citation, hit, own[at])) : [];
   return { sure: same.length === 1 ? same[0] : undefined, possible: possible.slice(0, MOST_CANDIDATES) };
 }

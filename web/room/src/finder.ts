@@ -11,6 +11,7 @@ import type { TextPage } from "./search/text.ts";
 import { parseYears } from "./search/years.ts";
 
 const PAGE_SIZE = 30;
+const MOST_SOUGHT_WORDS = 4;
 const NEAR_MISSES = {
   beginning: undefined,
   spelling: "Near miss: spelled differently",
@@ -47,6 +48,14 @@ function textSummary({ hasIndex, total, leftOut, withoutText, unsearched }: Text
   const behind =
     unsearched > 0 && `Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
   return [found, ignored, behind, scans].filter(Boolean).join(" ");
+}
+
+/** Where a document that a search of the text has found is to open: at a quoted phrase, at all the words, or at one. */
+function soughtIn(query: string): string[] {
+  const phrases = [...query.matchAll(/["“]([^"”]+)["”]?/g)].map((found) => found[1]);
+  const words = query.split(/[\s"“”]+/).filter((word) => word && !/^(?:-|is:)/.test(word));
+  const longest = words.toSorted((one, other) => other.length - one.length).slice(0, MOST_SOUGHT_WORDS);
+  return [...new Set([...phrases, words.join(" "), ...longest])].filter(Boolean);
 }
 
 export function startFinder(library: Library, openings: Openings) {
@@ -116,6 +125,9 @@ export function startFinder(library: Library, openings: Openings) {
     byId("more").hidden = !page.next;
     setText("more", `Show more (${number(page.total - documents.length)} left)`);
     const isSearch = [query, court, years].some(({ value }) => value.trim());
+    const filters = Object.entries({ Court: court, Year: years }).flatMap(([label, { value }]) =>
+      value.trim() ? [`${label} set to ${value.trim()}`] : [],
+    );
     const isLink = Boolean(parseLink(query.value.trim()));
     const offer = byId<HTMLButtonElement>("in-text");
     offer.disabled = isLink || !query.value.trim();
@@ -124,6 +136,11 @@ export function startFinder(library: Library, openings: Openings) {
     else if (hasBadYears) setText("count", "Write a year as 2012, or years as 2010-2014.");
     else if (inText?.outcome instanceof ReaderError)
       setText("count", `The text was not searched: ${inText.outcome.message}.`);
+    else if (page.total === 0 && filters.length > 0 && !("hasIndex" in page && !page.hasIndex))
+      setText(
+        "count",
+        `Nothing matches with ${filters.join(" and ")}. Clear ${filters.length > 1 ? "those" : "that"} to look further.`,
+      );
     else setText("count", "hasIndex" in page ? textSummary(page) : summary(isSearch, page));
   }
 
@@ -158,9 +175,7 @@ export function startFinder(library: Library, openings: Openings) {
   function open(position: number) {
     if (!documents[position]) return;
     chosen = position;
-    // A document opens at the first phrase that was quoted.
-    const find = inText && query.value.match(/["“]([^"”]+)/)?.[1];
-    openings.open(documents[position], { find });
+    openings.open(documents[position], { find: inText && soughtIn(query.value) });
   }
 
   function showMore() {

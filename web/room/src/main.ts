@@ -66,7 +66,7 @@ async function enter(config: Config, session: Session, programs: Programs) {
   viewer.catch(giveUp);
   const openings = new Openings(library, viewer);
   startFinder(library, openings);
-  startCiting(library, openings);
+  startCiting(library, openings, viewer);
   await library.connected;
   startStatus(library);
   if (!config.via) startAccount(config, session, library);
@@ -105,7 +105,12 @@ function startAccount(config: Config, session: Session, library: Library) {
   // It comes before the writer's, which would let whoever sits down next cancel the reload.
   addEventListener("beforeunload", (event) => byId("signing-out").hidden || event.stopImmediatePropagation());
   otherTabs.onmessage = signOut;
-  onClick("sign-out", () => (otherTabs.postMessage(null), signOut()));
+  onClick("sign-out", () => {
+    // It may hold a quotation or a link. A page cannot look, and may write only while it has the focus.
+    navigator.clipboard.writeText("").catch(() => {});
+    otherTabs.postMessage(null);
+    signOut();
+  });
   onClick("sign-in-again", signOut);
   setText("person", session.person ?? "Signed in");
   byId("account").hidden = false;

@@ -3,4 +3,3 @@ declare module "*.txt" {
   export default text;
 }
 declare module "*.css";
-declare module "pdfjs-dist/legacy/build/pdf.worker.mjs";

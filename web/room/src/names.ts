@@ -34,12 +34,18 @@ export function fileName(name: string, { title, date }: Details = {}): string {
   return `${safe.trim()}${date ? ` (${date.slice(0, 4)})` : ""}${ending.replace(/^\.pdf(?=\.)/i, "")}`;
 }
 
-/** As a brief would cite it: `Lafler v. Cooper, 566 U.S. 156 (2012)`, or by its docket number and court. */
-export function citationOf(name: string, details: Details = {}): string {
+const MONTHS = "Jan. Feb. Mar. Apr. May June July Aug. Sept. Oct. Nov. Dec.".split(" ");
+
+/**
+ * As a brief would cite it: `Lafler v. Cooper, 566 U.S. 156 (2012)`, or by its docket number, court and day.
+ * `slipPage` is a page of the court's own print, which is not the reporter's.
+ */
+export function citationOf(name: string, details: Details = {}, slipPage?: string): string {
   const { citations: [reported] = [], docket, court, date } = details;
-  const isSupreme = court === "Supreme Court of the United States";
-  const where = isSupreme ? !reported && "U.S." : court;
-  const remark = [where, date?.slice(0, 4)].filter(Boolean).join(" ");
-  const known = [describe(name, details).title, reported ?? (docket && `No. ${docket}`)].filter(Boolean).join(", ");
-  return remark ? `${known} (${remark})` : known;
+  const [year, month, day] = date?.split("-") ?? [];
+  const when = day && !reported ? `${MONTHS[Number(month) - 1]} ${Number(day)}, ${year}` : year;
+  const where = court === "Supreme Court of the United States" ? !reported && "U.S." : court;
+  const remarks = [[where, when].filter(Boolean).join(" "), reported && slipPage].filter(Boolean);
+  const known = [describe(name, details).title, ...(reported ? [reported] : [docket && `No. ${docket}`, slipPage])];
+  return [known.filter(Boolean).join(", "), ...remarks.map((remark) => `(${remark})`)].join(" ");
 }

@@ -4,31 +4,18 @@
  */
 
 import { type Details, ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
-import {
-  type Child,
-  type Tone,
-  announce,
-  button,
-  byId,
-  confirm,
-  icon,
-  make,
-  number,
-  onClick,
-  setText,
-  showView,
-  size,
-  sleep,
-} from "./dom.ts";
+import { announce, button, byId, confirm, make, number, onClick, setText, showView, size, sleep } from "./dom.ts";
 import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
 import { describe } from "./names.ts";
+import { cannotShow, failure, notify, recovered } from "./notices.ts";
 import type { Hit } from "./search/index.ts";
 import { type Position, Toolbar } from "./toolbar.ts";
 import { Trail } from "./trail.ts";
-import { type Form, type Viewer, isPdf } from "./viewer/index.ts";
-import type { OnCitation } from "./viewer/links.ts";
-import { decode, isScan } from "./viewer/text.ts";
+import { type Viewer, isPdf } from "./viewer/index.ts";
+import type { Form } from "./viewer/layout.ts";
+import type { OnCitation } from "./viewer/nodes.ts";
+import { isScan, pagesOf } from "./viewer/source.ts";
 
 /** The same for every long document, or the number would tell of its length. */
 const LONG_SLOTS = 16;
@@ -41,6 +28,9 @@ const CHANGED = "This document has changed since the list of names was made. Che
 const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
 const UNSURE_TEXT = "The list of names is out of date, so this may be another upload and not the PDF’s own text.";
 
+/** For so long a relay's status may not yet show the outage that it has refused a retrieval for. */
+const LEARNING_MS = 10_000;
+
 /** So many documents stay open for Back and Forward. Each has at most 16 slots. */
 const MOST_OPEN = 12;
 
@@ -50,8 +40,8 @@ type Choice = Pick<Hit, "name"> & Partial<Hit>;
 /** Where to begin reading. Without either, it is where the person last left this document. */
 interface Start {
   page?: number;
-  /** Words to find. */
-  find?: string;
+  /** Words to find. The first that the document has are taken. */
+  find?: string[];
 }
 
 interface Opening extends Start {
@@ -68,15 +58,8 @@ interface Opening extends Start {
   listed?: Choice;
   /** Whether that retrieval brought another upload, which has taken the name of the PDF's text. */
   isOtherUpload?: boolean;
-}
-
-interface Notice {
-  tone?: Tone;
-  symbol?: string;
-  title: string;
-  detail: string;
-  cause?: string;
-  actions?: Child[];
+  /** Called when it is next shown. */
+  onReturn?(): void;
 }
 
 export class Openings {
@@ -96,10 +79,12 @@ export class Openings {
   #positions = new Map<string, Position>();
   /** The form that the person last chose, for PDFs and for texts. */
   #forms: { pdf?: Form; text?: Form } = {};
+  #onOverview = () => {};
 
   constructor(library: Library, viewer: Promise<Viewer>) {
     this.#library = library;
     this.#viewer = viewer;
+    library.watch(() => this.#onOverview());
     onClick("close", () => {
       this.#trail.close();
       this.#begin(undefined);
@@ -119,6 +104,11 @@ export class Openings {
 
   get name() {
     return this.choice?.name;
+  }
+
+  /** Has something done when the person comes back to the document that is on the desk. */
+  onReturn(action: () => void) {
+    if (this.#current) this.#current.onReturn = action;
   }
 
   /** A long PDF opens as its text, which is a retrieval like any other, until a person asks for more slots. */
@@ -183,13 +173,13 @@ export class Openings {
     // Only now. Some titles take 20 ms longer than others to lay out, which would show in when the retrieval left.
     showCaption(choice);
     this.#showWayBack();
-    if (retrieved instanceof ReaderError) return notify(this.#failure(retrieved, opening));
+    if (retrieved instanceof ReaderError) return this.#showFailure(retrieved, opening, signal);
     if (retrieved.outcome === "missing") {
       const detail = "It has been deleted, or never was there. To the servers this looked like any other retrieval.";
       return notify({ symbol: "search", title: "This document is not in the library", detail });
     }
     const hasNoText = retrieved.outcome === "long" || opening.isOtherUpload;
-    if (hasNoText || (retrieved.isText && isScan(decode(retrieved.bytes).split("\f")))) {
+    if (hasNoText || (retrieved.isText && isScan(pagesOf(new TextDecoder().decode(retrieved.bytes))))) {
       const why = hasNoText ? "It has no text of its own" : "It is a scan, with almost no text";
       const detail = `${why} to read instead. You can get the whole of it. ${WHAT_THE_ORIGINAL_SHOWS}`;
       const whole = button("Get the whole document", () => this.#again(opening, LONG_SLOTS), "primary");
@@ -230,13 +220,16 @@ export class Openings {
     const shown = await (await this.#viewer).show(bytes, place, form);
     if (signal.aborted) return;
     if (!shown) return onTrouble();
-    byId("no-text").hidden = shown.form === form;
-    byId("only-text").hidden = kind !== "pdf" || shown.form !== "reflowed";
+    byId("no-text").hidden = shown.layout.form === form;
+    byId("only-text").hidden = kind !== "pdf" || shown.layout.form !== "reflowed";
     const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
     const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(choice.name));
-    await this.#toolbar.attach(shown, position, position ? undefined : opening.find);
+    await this.#toolbar.attach(shown, position, position ? [] : opening.find);
     const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
-    if (!signal.aborted) announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
+    if (signal.aborted) return;
+    announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
+    opening.onReturn?.();
+    opening.onReturn = undefined;
   }
 
   /** The list of names is not of the retrieval's snapshot, and meanwhile the name may have gone to another case. */
@@ -313,50 +306,19 @@ export class Openings {
     });
   }
 
-  #failure(error: ReaderError, opening: Opening): Notice {
-    const retry = button("Try again", () => this.#again(opening, opening.slots), "primary");
-    const [cause, actions] = [error.message, [retry, button("See the library’s status", () => showView("status"))]];
-    if (this.#library.overview.command?.hasStopped) {
-      return {
-        tone: "bad",
-        title: "The reading room has stopped",
-        detail: "Start Lanternfold again to go on reading.",
-      };
-    }
-    if (error.kind === "throttled") {
-      const detail = "You have opened many documents in a short time. Wait a moment.";
-      return { tone: "warn", title: "The library asks you to slow down", detail, actions: [retry] };
-    }
-    if (isRefusal(error)) {
-      const detail =
-        "Too few servers answered, or they are too busy. The attempt revealed nothing about what you wanted.";
-      return { tone: "warn", title: "The library cannot answer right now", detail, cause, actions };
-    }
-    if (error.kind === "verification") {
-      // No button: whoever spoiled the answer could learn from a prompt second try that it mattered.
-      const detail =
-        "What came back does not match what the library signed, so none of it is shown. Tell whoever runs your library.";
-      return { tone: "bad", title: "The answer failed verification", detail, cause };
-    }
-    if (error.kind === "sign-in-expired") {
-      return {
-        tone: "warn",
-        symbol: "lock",
-        title: "Your sign-in has ended",
-        detail: "Sign in again to go on reading.",
-        actions: [retry],
-      };
-    }
-    if (error.kind === "not-authorised") {
-      return {
-        tone: "bad",
-        symbol: "lock",
-        title: "The library does not let you in",
-        detail: "Ask whoever runs it for access.",
-        cause,
-      };
-    }
-    return { tone: "bad", title: "This document could not be opened", detail: cause, actions };
+  /** A refusal is taken back once a later status shows that it is past. Only the person tries again. */
+  #showFailure(error: ReaderError, opening: Opening, signal: AbortSignal) {
+    const retry = () => this.#again(opening, opening.slots);
+    let learnedBy = Date.now() + LEARNING_MS;
+    notify(failure(error, Boolean(this.#library.overview.command?.hasStopped), retry));
+    this.#onOverview = () => {
+      const { status } = this.#library.overview;
+      if (signal.aborted || !isRefusal(error) || !status) return;
+      if (status.sharesUp < status.sharesNeeded) return void (learnedBy = Math.min(learnedBy, Date.now()));
+      if (status.asked < learnedBy) return;
+      this.#onOverview = () => {};
+      notify(recovered(retry));
+    };
   }
 }
 
@@ -370,28 +332,4 @@ function showCaption({ name, details }: Choice) {
 
 function showFacts(facts: string[]) {
   setText("details", (byId("details").title = facts.join(" · ")));
-}
-
-function notify({ tone, symbol = "alert", title, detail, cause, actions }: Notice) {
-  const sheets = byId("sheets");
-  // Focus on something that is about to go would be lost to the top of the page.
-  if (sheets.contains(document.activeElement)) sheets.focus({ focusVisible: false } as FocusOptions);
-  const parts = [icon(symbol), make("h3", {}, title), make("p", {}, detail), cause && make("small", {}, cause)];
-  const buttons = actions && make("div", { class: "actions" }, ...actions);
-  sheets.replaceChildren(make("div", { class: "notice", "data-tone": tone }, ...parts, buttons));
-  announce(`${title}. ${detail}`);
-}
-
-function cannotShow(bytes: Uint8Array): Notice {
-  if (bytes.length === 0) {
-    return { symbol: "search", title: "This document is empty", detail: "It arrived intact, and holds nothing." };
-  }
-  const why = isPdf(bytes)
-    ? "This PDF is damaged, locked or too complex to draw."
-    : "The reading room shows PDFs and plain text.";
-  return {
-    symbol: "save",
-    title: "This document cannot be shown here",
-    detail: `${why} It arrived intact, and you can save it.`,
-  };
 }

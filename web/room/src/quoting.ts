@@ -1,39 +1,20 @@
-/** The selected words as one clean run of text, with the citation of the document that they are in. */
+/** A passage with the citation of the document that it is in. */
 
 import type { Details } from "@lanternfold/reader";
 import { citationOf } from "./names.ts";
-import { whoseWords } from "./running-head.ts";
-import type { Shown } from "./viewer/index.ts";
-import { unwrap } from "./viewer/reflow.ts";
+import { OF_THE_COURT, asCited } from "./viewer/labels.ts";
+import type { Passage } from "./viewer/passage.ts";
 
-export function quotation(name: string, details: Details | undefined, { sheets, form }: Shown) {
-  const [citation, selection] = [citationOf(name, details), getSelection()!];
-  const range = selection.isCollapsed ? undefined : selection.getRangeAt(0);
-  const pages = sheets.flatMap((sheet, at) => (range?.intersectsNode(sheet) ? [at] : []));
-  if (!range || pages.length === 0) return { text: citation, isQuoted: false };
-
-  const drawn = () => sheets.map(({ innerText }) => innerText).join("\n");
-  const words = form === "reflowed" ? withoutAsides(range) : unwrap(selection.toString(), drawn());
-  const [first, last] = [pages[0], pages.at(-1)!];
-  const whose = whoseWords(sheets[first].innerText);
+export function quotation(name: string, details: Details | undefined, passage: Passage): string {
+  const { words, pages, slipPages, label, marks } = passage;
+  const span = ([first, last]: Passage["pages"]) => (first === last ? `${first}` : `${first}–${last}`);
+  const remarks = [
+    // Saying nothing would pass the words off as the court's.
+    label !== OF_THE_COURT && (label ? asCited(label) : "opinion not identified"),
+    marks > 0 && (marks === 1 ? "footnote omitted" : "footnotes omitted"),
+  ];
+  const citation = citationOf(name, details, slipPages && `slip op. at ${span(slipPages)}`);
   // A file's pages are not a reporter's, so they are not passed off as a pinpoint.
-  const where = first === last ? `page ${first + 1}` : `pages ${first + 1}–${last + 1}`;
-  return { text: `“${words}” ${citation}${whose ? ` (${whose})` : ""} [${where} of the file]`, isQuoted: true };
-}
-
-/**
- * A sentence that crosses the end of a page is quoted without the footnotes and the running head that lie between.
- * Which lines those are is a guess, so the gap is marked.
- */
-function withoutAsides(range: Range): string {
-  const selected = range.cloneContents();
-  if (selected.querySelector(".block-paragraph, .block-quotation")) {
-    for (const aside of selected.querySelectorAll(".block-running, .block-note")) {
-      if (aside.textContent.trim()) aside.replaceWith(" […] ");
-    }
-  }
-  return selected.textContent
-    .replace(/\s+/g, " ")
-    .replace(/(?: \[…\])+/g, " […]")
-    .trim();
+  const where = `[${pages[0] === pages[1] ? "page" : "pages"} ${span(pages)} of the file]`;
+  return [`“${words}”`, citation, ...remarks.flatMap((remark) => (remark ? [`(${remark})`] : [])), where].join(" ");
 }

@@ -1,31 +1,31 @@
 /** Whether a listed case may be taken for the one that a citation names. A wrong authority is worse than one more click. */
 
-import { type Listed, reporterOf } from "@lanternfold/reader";
+import type { Listed } from "@lanternfold/reader";
 import { describe } from "./names.ts";
-import { type Citation, findCitations } from "./viewer/citations.ts";
+import type { Citation } from "./viewer/questions.ts";
+
+type Cited = Omit<Citation, "start" | "end">;
 
 /** They tell no party from another. */
 const FILLERS = new Set("the of and inc co corp llc llp ltd lp et al".split(" "));
-const SUPREME_COURT_REPORTERS = ["us", "sct", "led", "led2d"];
 
-/** The parties must agree side by side, and so must the year, the kind of court, and any page in the same reporter. */
-export function isSameCase({ parties, reported, year }: Citation, { name, details }: Pick<Listed, "name" | "details">) {
-  if (!parties || !year || !details.date?.startsWith(year)) return false;
+/**
+ * The parties must agree side by side, and so must the year, the kind of court, and any page in the same reporter.
+ * `own` are the listed case's citations. One without a page is never enough: a decree follows an opinion in its year.
+ */
+export function isSameCase(citation: Cited, { name, details }: Pick<Listed, "name" | "details">, own: Cited[]) {
+  const { parties, reported, reporter, isOfSupremeCourt, year } = citation;
+  if (!parties || !reported || !year || !details.date?.startsWith(year)) return false;
   const [cited, titled] = [parties, describe(name, details).title].map(sidesOf);
   const isSameSide = (words: string[], at: number) =>
     words.length === titled[at].length && words.every((word, place) => standsFor(word, titled[at][place]));
   if (cited.length !== titled.length || !cited.every(isSameSide)) return false;
-  if (!reported) return true;
 
-  const isSupreme = SUPREME_COURT_REPORTERS.includes(reporterIn(reported)!);
-  if (details.court && isSupreme !== (/supreme/i.test(details.court) && /united states/i.test(details.court)))
-    return false;
+  const isSupreme = (court: string) => /supreme/i.test(court) && /united states/i.test(court);
+  if (details.court && isOfSupremeCourt !== isSupreme(details.court)) return false;
   // Had it been the same page, the case would have been found by it.
-  const own = (details.citations ?? []).flatMap(findCitations).flatMap((found) => found.reported ?? []);
-  return !own.some((other) => reporterIn(other) === reporterIn(reported));
+  return !own.some((other) => other.reporter === reporter);
 }
-
-const reporterIn = (reported: string) => reporterOf(reported.toLowerCase().replace(/^\d+|\d+$|\W/g, ""));
 
 /** The words of each party. One that is cut short keeps its period or apostrophe. */
 function sidesOf(title: string): string[][] {

@@ -30,6 +30,8 @@ export function startStatus(library: Library) {
         "Failed verification",
         `The library’s catalog failed verification. Tell whoever runs it: ${objection}`,
       );
+    if (!status && statusProblem && !navigator.onLine)
+      return unknown("Offline", "This device is offline. Search by name still works.");
     if (!status)
       return statusProblem && unknown("Not connected", `The library did not say how it is: ${statusProblem.message}`);
 
@@ -69,7 +71,7 @@ function verdict({ shares, sharesUp: up, sharesNeeded: needed, spareFailures, no
   const down = `${shares - up} of ${shares} shares ${shares - up === 1 ? "is" : "are"} down`;
   if (spare < 0) {
     const until = `${-spare} more ${spare === -1 ? "returns" : "return"}`;
-    const detail = `${down}, and ${needed} must answer. Search still works; opening and adding are refused until ${until}.`;
+    const detail = `${down}, and ${needed} must answer. Search by name still works. Opening, searching the text and adding are refused until ${until}.`;
     return { tone: "bad" as Tone, title: "The library cannot answer", detail };
   }
   const isWritable = spareFailures >= 0 && nodes.some(({ role, state }) => role === "librarian" && state !== "down");

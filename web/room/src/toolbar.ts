@@ -3,9 +3,10 @@
 import type { Details } from "@lanternfold/reader";
 import { announce, byId, input, make, number, onClick, setText } from "./dom.ts";
 import { linkTo } from "./links.ts";
-import { fileName } from "./names.ts";
+import { citationOf, fileName } from "./names.ts";
 import { quotation } from "./quoting.ts";
-import type { Form, Listeners, Shown } from "./viewer/index.ts";
+import type { Shown } from "./viewer/index.ts";
+import { type Form, type Listeners, pageAt } from "./viewer/layout.ts";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2, 3];
 const COPIED_MS = 4000;
@@ -24,6 +25,8 @@ interface Held {
 export interface Position {
   page: number;
   part: number;
+  /** The part of the desk's contents that has been scrolled past sideways. */
+  across?: number;
 }
 
 export class Toolbar {
@@ -43,8 +46,8 @@ export class Toolbar {
       this.page = page;
       input("page").value = `${page}`;
     },
-    onMatches: (current, total) => {
-      const count = total === 0 ? "Not found" : `${number(current)} of ${number(total)}`;
+    onMatches: (current, total, areSimilar) => {
+      const count = total === 0 ? "Not found" : `${number(current)} of ${number(total)}${areSimilar ? " similar" : ""}`;
       setText("find-count", input("find-query").value.trim() ? count : "");
     },
   };
@@ -52,7 +55,7 @@ export class Toolbar {
   constructor(onMove: (position: Position) => void) {
     const [page, query] = [input("page"), input("find-query")];
     page.addEventListener("focus", () => page.select());
-    page.addEventListener("change", () => this.#goTo(Number(page.value)));
+    page.addEventListener("change", () => this.#goTo({ page: Number(page.value), part: 0 }));
     onClick("smaller", () => this.#stepZoom(-1));
     onClick("larger", () => this.#stepZoom(1));
     onClick("find", () => this.#showFinding(Boolean(byId("finding").hidden)));
@@ -68,7 +71,7 @@ export class Toolbar {
       "scroll",
       () => this.#hasArrived && !byId("read").hidden && onMove(this.#position()),
     );
-    onClick("form", () => this.#held!.onForm(this.#shown!.form === "original" ? "reflowed" : "original"));
+    onClick("form", () => this.#held!.onForm(this.#shown!.layout.form === "original" ? "reflowed" : "original"));
     // Pressing a button would otherwise end the selection that is to be quoted.
     byId("quote").addEventListener("mousedown", (event) => event.preventDefault());
     onClick("quote", () => this.#quote());
@@ -83,7 +86,7 @@ export class Toolbar {
     addEventListener("beforeprint", () => {
       if (this.#isOnPaper) return;
       const advice = "To print a document, open it and choose Print in the reading room.";
-      byId("paper").replaceChildren(...(this.#shown?.paperNow?.() ?? [make("p", {}, advice)]));
+      byId("paper").replaceChildren(...(this.#shown?.layout.paperNow?.() ?? [make("p", {}, advice)]));
     });
     // The browser's own finding and printing see only the pages that are on the screen.
     addEventListener("keydown", (event) => {
@@ -99,61 +102,71 @@ export class Toolbar {
   hold(held: Held | undefined) {
     this.#held = held;
     byId("toolbar").hidden = !held;
+    // What is saved or printed is then not the PDF.
+    const isText = held?.name !== held?.linked;
+    setText("save-label", isText ? "Save text" : "Save");
+    setText("print-label", isText ? "Print text" : "Print");
     this.attach(undefined);
   }
 
-  /** Offers the rest, and goes to a position or to some words. */
-  async attach(shown: Shown | undefined, position?: Position, words?: string) {
+  /** Offers the rest, and goes to a position or to the first of some words that the document has. */
+  async attach(shown: Shown | undefined, position?: Position, words: string[] = []) {
     this.#printing?.abort();
     this.#clearPaper();
     [this.#shown, this.#hasArrived] = [shown, false];
     this.#showFinding(false);
-    input("find-query").value = words ?? "";
+    input("find-query").value = "";
     for (const id of ["viewing", "quote", "print"]) byId(id).hidden = !shown;
     this.listeners.onPage(1);
     if (!shown) return;
-    setText("pages", `of ${number(shown.sheets.length)}`);
-    setText("form-label", shown.form === "original" ? "Reflow text" : "Original layout");
-    byId("form").title = shown.form === "original" ? "Show the text to fit the screen" : "Show the original layout";
-    shown.zoom(this.#zoom);
-    if (position) await this.#goTo(position.page, position.part);
+    const { sheets, form } = shown.layout;
+    setText("pages", `of ${number(sheets.length)}`);
+    setText("form-label", form === "original" ? "Reflow text" : "Original layout");
+    byId("form").title = form === "original" ? "Show the text to fit the screen" : "Show the original layout";
+    shown.layout.zoom(this.#zoom);
+    if (position) await this.#goTo(position);
     if (shown !== this.#shown) return;
+    if (words.length > 0) {
+      this.#showFinding(true);
+      // On a phone the keyboard would cover them.
+      byId("sheets").focus({ focusVisible: false } as FocusOptions);
+    }
     this.#hasArrived = true;
-    if (!words) return;
-    this.#showFinding(true);
-    // On a phone the keyboard would cover them.
-    byId("sheets").focus({ focusVisible: false } as FocusOptions);
+    // If it has none, the first is shown as not found.
+    for (const query of words.length > 1 ? [...words, words[0]] : words) {
+      input("find-query").value = query;
+      if ((await shown.finding.start(query)) || shown !== this.#shown || input("find-query").value !== query) return;
+    }
   }
 
   #position(): Position {
-    const [sheets, top] = [this.#shown!.sheets, byId("sheets").scrollTop];
-    const at = Math.max(
-      0,
-      sheets.findLastIndex(({ offsetTop }) => offsetTop <= top + 16),
-    );
-    return { page: at + 1, part: Math.max(0, (top - sheets[at].offsetTop) / (sheets[at].offsetHeight || 1)) };
+    const [{ sheets }, { scrollTop, scrollLeft, scrollWidth }] = [this.#shown!.layout, byId("sheets")];
+    const at = pageAt(sheets, scrollTop + 16);
+    const part = Math.max(0, (scrollTop - sheets[at].offsetTop) / (sheets[at].offsetHeight || 1));
+    return { page: at + 1, part, across: scrollLeft / scrollWidth };
   }
 
-  async #goTo(asked: number, part = 0) {
-    const shown = this.#shown!;
-    const page = Number.isInteger(asked) ? Math.max(1, Math.min(asked, shown.sheets.length)) : this.page;
-    if (shown.complete && page > 1) await shown.complete();
+  async #goTo({ page: asked, part, across }: Position) {
+    const [shown, desk] = [this.#shown!, byId("sheets")];
+    const { sheets, complete } = shown.layout;
+    const page = Number.isInteger(asked) ? Math.max(1, Math.min(asked, sheets.length)) : this.page;
+    if (complete && page > 1) await complete();
     if (shown !== this.#shown) return;
     shown.goTo(page);
-    const { offsetTop, offsetHeight } = shown.sheets[page - 1];
-    if (part > 0) byId("sheets").scrollTop = offsetTop + part * offsetHeight;
+    const { offsetTop, offsetHeight } = sheets[page - 1];
+    if (part > 0) desk.scrollTop = offsetTop + part * offsetHeight;
+    if (across !== undefined) desk.scrollLeft = across * desk.scrollWidth;
     this.listeners.onPage(page);
   }
 
-  async #find(step: 0 | 1 | -1) {
-    const shown = this.#shown;
-    if (shown?.complete) await shown.complete();
-    if (shown === this.#shown) shown?.find(byId("finding").hidden ? "" : input("find-query").value, step);
+  #find(step: 0 | 1 | -1) {
+    if (step === 0) this.#shown?.finding.start(byId("finding").hidden ? "" : input("find-query").value);
+    else this.#shown?.finding.step(step);
   }
 
   #stepZoom(step: number) {
     this.#zoom = ZOOMS[ZOOMS.indexOf(this.#zoom) + step] ?? this.#zoom;
-    this.#shown?.zoom(this.#zoom);
+    this.#shown?.layout.zoom(this.#zoom);
     announce(`Zoom ${Math.round(this.#zoom * 100)}%`);
   }
 
@@ -166,11 +179,12 @@ export class Toolbar {
     else setText("find-count", "");
   }
 
-  #quote() {
-    const { linked, details } = this.#held!;
-    const { text, isQuoted } = quotation(linked, details, this.#shown!);
-    const advice = "Citation copied. Select some words first to quote them with it.";
-    this.#copy(text, isQuoted ? "Quotation copied, with its citation." : advice);
+  async #quote() {
+    const [{ linked, details }, shown] = [this.#held!, this.#shown!];
+    const passage = await shown.passage();
+    if (shown !== this.#shown) return;
+    if (passage) this.#copy(quotation(linked, details, passage), "Quotation copied, with its citation.");
+    else this.#copy(citationOf(linked, details), "Citation copied. Select some words first to quote them with it.");
   }
 
   async #copy(text: string, done: string) {
@@ -193,18 +207,18 @@ export class Toolbar {
   async #print() {
     const [shown, dialog] = [this.#shown!, byId<HTMLDialogElement>("preparing")];
     if (dialog.open) return;
-    await shown.complete?.();
+    await shown.layout.complete?.();
     if (shown !== this.#shown) return;
     if (shown.paperPage && !this.#isOnPaper) {
       const { signal } = (this.#printing = new AbortController());
       const progress = Object.assign(byId<HTMLProgressElement>("preparing-progress"), {
-        max: shown.sheets.length,
+        max: shown.layout.sheets.length,
         value: 0,
       });
       signal.addEventListener("abort", () => dialog.close());
       this.#clearPaper();
       dialog.showModal();
-      for (let page = 1; page <= shown.sheets.length; progress.value = page++) {
+      for (let page = 1; page <= shown.layout.sheets.length; progress.value = page++) {
         const failed = () => make("p", {}, `Page ${page} could not be drawn.`);
         const sheet = await shown.paperPage(page).catch(failed);
         if (signal.aborted) return;

@@ -1,51 +1,41 @@
 /** Shows a document's bytes. Nothing in this folder sends anything. */
 
-import type { OnCitation } from "./links.ts";
-import type { Inspection } from "./pdf.ts";
-import { decode, showText, whole } from "./text.ts";
+import { type Ask, Engine, TooSlow } from "./engine.ts";
+import { Finding } from "./finding.ts";
+import type { Dictionary } from "./joining.ts";
+import { type Form, type Layout, type Place, pageAt } from "./layout.ts";
+import { selected } from "./nodes.ts";
+import { type Passage, passage } from "./passage.ts";
+import { PdfPages } from "./pdf.ts";
+import { type Size, paperPage } from "./picture.ts";
+import type { Citation, Inspection } from "./questions.ts";
+import { Source, isScan, pagesOf } from "./source.ts";
+import { showText } from "./text.ts";
+
+const MAX_PAGES = 10_000;
+/** So many pages of a PDF are reflowed at once. */
+const FIRST_PAGES = 4;
 
 export interface Viewer {
   /** Resolves to `undefined` for a document that cannot be shown. */
   show(bytes: Uint8Array, place: Place, form: Form): Promise<Shown | undefined>;
-  /** What a PDF says of itself, with the text of its first `pages`. */
+  /**
+   * What a PDF says of itself, with the text of its first `pages`. `undefined` if it is damaged, locked or too large.
+   * Running out of time says nothing of the PDF, so that throws.
+   */
   inspect(bytes: Uint8Array, pages: number): Promise<Inspection | undefined>;
-}
-
-/** A document is shown in its own pages and lines, or as a text that flows to fit the screen. */
-export type Form = "original" | "reflowed";
-
-export interface Listeners {
-  onPage(page: number): void;
-  onMatches(current: number, total: number): void;
-}
-
-export interface Place extends Listeners {
-  /** The element that scrolls. */
-  desk: HTMLElement;
-  /** Ends the showing. */
-  signal: AbortSignal;
-  /** Called if the document proves too much to draw, which may be after it was first shown. */
-  onTrouble(): void;
-  /** Called if a part of it is left out, such as a picture that is too large. */
-  onGap(): void;
-  /** Called when a person follows a citation, and never otherwise. */
-  onCitation: OnCitation;
+  /** The citations in each of some texts of a line or so. `undefined` if that cannot be told. */
+  citationsIn(texts: string[]): Promise<Citation[][] | undefined>;
 }
 
 export interface Shown {
-  /** It may differ from the one asked for: a scan has no text to reflow. */
-  form: Form;
-  /** The element of each page. */
-  sheets: HTMLElement[];
-  /** Resolves once every page has its height and its words, if they were not all there at first. */
-  complete?(): Promise<void>;
+  layout: Layout;
+  finding: Finding;
+  /** Pages count from 1. */
   goTo(page: number): void;
-  /** At 1, a page fits the desk's width. */
-  zoom(factor: number): void;
-  /** Starts a search with a step of 0, and goes to the next or the previous match with 1 or -1. */
-  find(query: string, step: 0 | 1 | -1): void;
-  /** Every page for printing, if they can be had at once, or else one page. */
-  paperNow?(): HTMLElement[];
+  /** What is selected, if anything is. */
+  passage(): Promise<Passage | undefined>;
+  /** Of a PDF, in either form. */
   paperPage?(page: number): Promise<HTMLElement>;
 }
 
@@ -57,21 +47,93 @@ export const isPdf = (bytes: Uint8Array) =>
 
 /** `pack` has all that any document could need. Loading some of it later would tell the host what kind had been opened. */
 export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
-  // It is part of this script, and is only run now.
-  const { Pdfs } = await import("./pdf.ts");
-  const pdfs = new Pdfs(unpack(pack));
+  const files = unpack(pack);
+  const engine = new Engine(files.get("worker.js")!, await WebAssembly.compile(files.get("viewer.wasm")!));
+  const dictionary = new Set(new TextDecoder().decode(files.get("words.txt")).split("\n"));
+  await engine.ready;
   performance.mark("viewer loaded");
   return {
-    async show(bytes, place, form) {
-      if (isPdf(bytes)) return pdfs.show(bytes, place, form);
-      const text = decode(bytes);
-      return /[\0-\x06]/.test(text) || !text.trim() ? undefined : showText(whole(text), place, form);
+    show: (bytes, place, form) => show(engine, dictionary, bytes, place, form),
+    citationsIn: (texts) =>
+      engine
+        .about(new Uint8Array())({ ask: "citations", texts, most: 1000 })
+        .catch(() => undefined),
+    async inspect(bytes, pages) {
+      if (!isPdf(bytes)) return;
+      try {
+        const found = await engine.about(bytes)({ ask: "inspect", pages: Math.min(pages, MAX_PAGES) });
+        return found && { ...found, title: found.title ?? undefined };
+      } catch (problem) {
+        if (!(problem instanceof TooSlow)) throw problem;
+        throw new Error("the browser took too long to read this PDF. Try again, or use the command.");
+      }
     },
-    inspect: async (bytes, pages) => (isPdf(bytes) ? pdfs.inspect(bytes, pages) : undefined),
   };
 }
 
-/** PDF.js's worker, fonts, character maps and image decoders, as build.js packs them. */
+async function show(engine: Engine, dictionary: Dictionary, bytes: Uint8Array, given: Place, form: Form) {
+  const trouble = new AbortController();
+  const signal = AbortSignal.any([given.signal, trouble.signal]);
+  const place = { ...given, signal, onTrouble: () => void (signal.aborted || (trouble.abort(), given.onTrouble())) };
+  const asking = engine.about(bytes, signal);
+  const ask: Ask = (question) => asking(question).catch(() => void place.onTrouble());
+  const onGap = () => signal.aborted || place.onGap();
+
+  if (!isPdf(bytes)) {
+    const text = await ask({ ask: "decode" });
+    if (!text?.trim()) return;
+    const source = new Source(pagesOf(text), ask, dictionary, onGap);
+    const layout = await showText(source, await source.whole(), place, form);
+    return layout && shown(source, layout, place);
+  }
+  const sizes = await ask({ ask: "sizes" });
+  const isSane = (size: Size) => size.every((side) => side >= 1 && side < 1e6);
+  if (!sizes?.length || sizes.length > MAX_PAGES || !sizes.every(isSane)) return;
+  const source = new Source(Array(sizes.length).fill(undefined), ask, dictionary, onGap);
+  const first = form === "reflowed" && (await source.first(FIRST_PAGES));
+  if (signal.aborted) return;
+  const isReflowed = first && !isScan(first.pages);
+  const layout = isReflowed ? await showText(source, first, place, form, true) : new PdfPages(source, sizes, place);
+  const onPaper = (page: number) => paperPage(ask, page - 1, sizes[page - 1]);
+  return layout && { ...shown(source, layout, place), paperPage: onPaper };
+}
+
+/** What is the same in every layout. */
+function shown(source: Source, layout: Layout, place: Place): Shown {
+  const [{ desk, signal }, { sheets }] = [place, layout];
+  let wentTo = -1;
+  // The last pages may be too short to reach the top.
+  const notePage = () =>
+    desk.scrollTop === wentTo || place.onPage(1 + pageAt(sheets, desk.scrollTop + desk.clientHeight / 3));
+  desk.addEventListener("scroll", notePage, { signal });
+  // Copying cannot wait for the text, and some browsers do not let Quote wait for long.
+  const readAhead = () => getSelection()!.isCollapsed || (getSelection()!.containsNode(desk, true) && source.whole());
+  document.addEventListener("selectionchange", readAhead, { signal });
+  const copy = (event: ClipboardEvent) => {
+    const span = !(document.activeElement instanceof HTMLInputElement) && selected(sheets);
+    if (!span) return;
+    const lines = source.between(span);
+    event.clipboardData!.setData("text/plain", layout instanceof PdfPages ? lines.replace(/^ +/gm, "") : lines);
+    event.preventDefault();
+  };
+  if (layout.form === "original") document.addEventListener("copy", copy, { signal });
+  return {
+    layout,
+    finding: new Finding(source, layout, place),
+    goTo(page) {
+      desk.scrollTop = sheets[page - 1].offsetTop - 8;
+      wentTo = desk.scrollTop;
+    },
+    async passage() {
+      const span = selected(sheets);
+      if (!span) return;
+      const { parts, joiner } = await source.whole();
+      return passage(parts, joiner, span);
+    },
+  };
+}
+
+/** The files that build.js has packed. */
 function unpack(pack: ArrayBuffer): Map<string, Uint8Array<ArrayBuffer>> {
   let at = 0;
   const take = (bytes: number) => new Uint8Array(pack, (at += bytes) - bytes, bytes);
