@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Listing, Manifest, ReadersPart, SnapshotId, TextIndex};
+use lanternfold_protocol::catalog::{Head, Listing, Manifest, ReadersPart, SnapshotId, TextIndex};
 use lanternfold_protocol::queries::Span;
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
 
 use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies};
 pub use crate::secret::apart::{Opened, Retrieval, SecretHalf, Wish};
+use crate::state::Mark;
 use crate::threads::Threads;
 use crate::{Class, Client, Error, Given, Options};
 
@@ -32,6 +33,22 @@ impl Apart {
         let client = Client::build(given, options, Threads::Simulated, network, Arc::default())?;
         client.network.take_recent();
         Ok(Self { client, posted_index: Mutex::default(), posted_listing: Mutex::default() })
+    }
+
+    /// Reads the stored roster and index, which every call does that needs them.
+    pub async fn resume(&self) {
+        self.client.network.resume().await;
+    }
+
+    /// Holds the device to the encoded head that a page or a Node program of the format before this one has stored.
+    pub async fn take_over(&self, head: &[u8]) -> Result<(), Error> {
+        let head: Head = decode(head).map_err(Refusal::from)?;
+        self.client.network.state.keep_mark(&Mark { head, roster: head.roster }).await
+    }
+
+    /// Whether a relay's news has lately come.
+    pub fn is_following(&self) -> bool {
+        self.client.network.is_following()
     }
 
     /// For all but reading and searching, which it would do on this thread.

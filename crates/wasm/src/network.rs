@@ -1,24 +1,34 @@
-//! The network half. It is never told a name to read.
+//! The network half's exports, which the reader's own thread calls. It is never told a name to read.
 
-use std::collections::BTreeSet;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use js_sys::{Function, Promise, Uint8Array};
+use bytes::Bytes;
+use js_sys::{Array, Reflect, Uint8Array};
 use lanternfold_client::apart::Apart;
 use lanternfold_client::store::{Shared, Store};
-use lanternfold_client::{Class, Client, Details, EarlierDetails, Error, Fields, Given, Heading, Mistake, Options};
+use lanternfold_client::{
+    Class, Client, Details, EarlierDetails, Error, Fields, Given, Heading, Mistake, Options, Receipt,
+};
+use lanternfold_protocol::runtime::spawn;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{PublicKey, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Role, Roster, Signed};
 use send_wrapper::SendWrapper;
 use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::JsFuture;
 
-use crate::fronts::{Fronts, JsFronts};
+use crate::front::Fronts;
+use crate::half::Half;
+use crate::line::{Addresses, Line};
+use crate::pace::Pace;
+use crate::passes::{Identity, Passes};
 use crate::store::{Bound, JsHost, JsStore, bytes_of};
-use crate::values::{Outcome, Problem, from_js, name_of, plain_details, to_js, with_field};
+use crate::surroundings::Surroundings;
+use crate::timers::of_ms;
+use crate::upkeep::Upkeep;
+use crate::values::{Outcome, Problem, from_js, name_of, to_js, with_field};
 use crate::vetting::told;
 
 /// For someone whose rate we are not told.
@@ -26,17 +36,21 @@ const USUAL_RATE: u32 = 10;
 
 #[wasm_bindgen]
 pub struct NetworkHalf {
-    apart: Arc<Apart>,
-    fronts: Fronts,
+    half: Rc<Half>,
+    upkeep: OnceCell<Rc<Upkeep>>,
+    follows: Rc<Cell<bool>>,
+    /// The last document that was asked for. An earlier one is drawn only if the person goes back to it.
+    latest: Cell<Option<u32>>,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Setup {
-    library: PublicKey,
+    config: Addresses,
     rate: Option<u32>,
     home: Option<usize>,
     deadline_ms: Option<f64>,
+    quiet_ms: f64,
 }
 
 #[derive(Default, Deserialize)]
@@ -59,138 +73,140 @@ impl NetworkHalf {
     pub fn open(
         setup: JsValue,
         roster: &[u8],
-        fronts: JsFronts,
+        surroundings: Surroundings,
         store: Option<JsStore>,
         host: Option<JsHost>,
     ) -> Outcome<Self> {
-        let Setup { library, rate, home, deadline_ms } = from_js(&setup)?;
+        let Setup { config, rate, home, deadline_ms, quiet_ms } = from_js(&setup)?;
         let damaged = || Problem::input("the roster is damaged, is of another version, or is not the tenant's");
-        let roster: Signed<Roster> = decode(roster).map_err(|_| damaged())?;
+        let (library, roster): (_, Signed<Roster>) = (config.library, decode(roster).map_err(|_| damaged())?);
         let web = roster.open(&library).map_err(|_| damaged())?.web;
         let rate = rate.or(web.sign_in.as_ref().map(|sign_in| sign_in.retrievals_per_second)).unwrap_or(USUAL_RATE);
 
         let mut store = store.map(|store| Arc::new(Bound(SendWrapper::new(store))) as Arc<dyn Store>);
-        if let Some((own, host)) = store.clone().zip(host) {
+        if let Some(host) = host {
+            let own = store.unwrap_or_else(|| Arc::new(lanternfold_client::store::MemoryStore::default()));
             store = Some(Arc::new(Shared::new(own, Arc::new(Bound(SendWrapper::new(host))))));
         }
-        let usual = Options::default();
-        let deadline = deadline_ms.and_then(|ms| Duration::try_from_secs_f64(ms / 1000.0).ok());
-        let (home, deadline) = (home.unwrap_or(usual.home), deadline.unwrap_or(usual.deadline));
+        let usual = Options::forgetful();
+        let (home, deadline) = (home.unwrap_or(usual.home), deadline_ms.map_or(usual.deadline, of_ms));
         let options = Options { store, follow: false, home, deadline, ..usual };
 
         // A renewed sign-in can bring another role, so the caller says who may write.
-        let (given, fronts) = (Given { library, roster, role: Role::Writer, rate }, Fronts::new(fronts, library, web));
-        let apart = Arc::new(Apart::open(&given, options, Arc::new(fronts.clone())).map_err(|error| match error {
+        let given = Given { library, roster, role: Role::Writer, rate };
+        let line = Rc::new(Line::new(surroundings, config, web, Pace::start(quiet_ms)));
+        let apart = Apart::open(&given, options, Arc::new(Fronts(SendWrapper::new(line.clone()))));
+        let apart = Arc::new(apart.map_err(|error| match error {
             Error::Input(Mistake::DamagedProfile) => damaged(),
             error => error.into(),
         })?);
-        fronts.serve(&apart);
-        Ok(Self { apart, fronts })
+        _ = line.client.set(Arc::downgrade(&apart));
+        let (half, follows) = (Rc::new(Half::new(apart, line)), Rc::<Cell<bool>>::default());
+        spawn(watch(half.clone(), follows.clone()));
+        Ok(Self { half, upkeep: OnceCell::new(), follows, latest: Cell::default() })
     }
 
-    /// What the newest roster says of the library.
-    pub fn about(&self) -> JsValue {
-        let (members, limits) = (self.client().members(), self.client().limits());
-        let Roster { name, test, .. } = &members.roster;
-        let (slot_bytes, document_bytes) = (limits.slot_bytes, limits.document_bytes());
-        to_js(&json!({ "name": name, "test": test, "slotBytes": slot_bytes, "documentBytes": document_bytes }))
+    /// Takes over the newest head that a release before this format stored.
+    #[wasm_bindgen(js_name = takeOver)]
+    pub async fn take_over(&self, head: Vec<u8>) -> Outcome<()> {
+        Ok(self.half.apart.take_over(&head).await?)
     }
 
-    /// The version of the roster that last set a part of the history aside, or 0.
-    pub fn since(&self) -> f64 {
-        let Roster { endorsement, epochs, .. } = &self.client().members().roster;
-        epochs.last().map(|epoch| epoch.since).max(endorsement.map(|it| it.since)).unwrap_or(0) as f64
+    /// Reads the stored roster, and returns what the newest says of the library.
+    pub async fn about(&self) -> JsValue {
+        self.half.apart.resume().await;
+        to_js(&self.half.about())
     }
 
-    /// `aim` is given each order, and resolves to its aim. Returns the replies.
-    pub async fn fetch(&self, slots: usize, aim: Function) -> Outcome<Vec<u8>> {
-        let class = Class::long(slots).unwrap_or_default();
-        self.settled(self.apart.fetch(class, async |order| ask(&aim, order).await).await)
+    #[wasm_bindgen(js_name = signInAs)]
+    pub fn sign_in_as(&self, identity: Option<Identity>) -> Outcome<()> {
+        *self.half.line.passes.borrow_mut() = identity.as_ref().map(Passes::of).transpose()?.map(Rc::new);
+        Ok(())
     }
 
-    #[wasm_bindgen(js_name = fetchBlocks)]
-    pub async fn fetch_blocks(&self, switched: f64, aim: Function) -> Outcome<Vec<u8>> {
-        self.settled(self.apart.fetch_blocks(switched as u64, async |order| ask(&aim, order).await).await)
+    #[wasm_bindgen(js_name = noteDrawingElsewhere)]
+    pub fn note_drawing_elsewhere(&self) {
+        self.half.line.pace.note_drawing_elsewhere();
+    }
+
+    /// Fetches the replies to queries that the secret half aims, a set for each slot, and has them opened.
+    pub async fn retrieve(&self, retrieval: u32, slots: usize) -> Outcome<()> {
+        // Only an opening ends the drawing of the last document. A search leaves that on the desk.
+        self.latest.set(Some(retrieval));
+        self.half.line.pace.end_own_quiet();
+        let (class, aim) = (Class::long(slots).unwrap_or_default(), async |order| self.aim(retrieval, order).await);
+        let replies = self.half.run(self.half.apart.fetch(class, aim)).await;
+        self.finish(retrieval, replies, || self.latest.get() == Some(retrieval)).await
+    }
+
+    /// Likewise for the blocks of a search.
+    #[wasm_bindgen(js_name = retrieveBlocks)]
+    pub async fn retrieve_blocks(&self, retrieval: u32, switched: f64) -> Outcome<()> {
+        let fetch = self.half.apart.fetch_blocks(switched as u64, async |order| self.aim(retrieval, order).await);
+        self.finish(retrieval, self.half.run(fetch).await, || true).await
     }
 
     #[wasm_bindgen(js_name = textIndex)]
     pub async fn text_index(&self) -> Outcome<JsValue> {
-        let index = self.settled(self.apart.text_index().await)?;
+        let index = self.half.run(self.half.apart.text_index()).await?;
         let plain = json!({ "switched": index.switched, "generations": index.generations });
         Ok(with_field(&plain, "header", Uint8Array::from(&index.header[..])))
     }
 
-    /// Where writes do not settle, news would save no round trip, so a page then sends nothing by the clock.
+    pub async fn refresh(&self) -> Outcome<f64> {
+        Ok(self.half.run(self.client().refresh()).await? as f64)
+    }
+
+    /// Returns the words for what was accepted, if anything was.
+    #[wasm_bindgen(js_name = acceptLoss)]
+    pub async fn accept_loss(&self) -> Outcome<Option<String>> {
+        Ok(self.half.run(self.client().accept_loss()).await?.map(|loss| loss.to_string()))
+    }
+
     pub fn follow(&self) {
-        if self.client().members().roster.settling_ms > 0 {
-            self.client().steps().follow();
+        self.follows.set(true);
+        self.half.line.activity.notify_one();
+    }
+
+    #[wasm_bindgen(js_name = keepCurrent)]
+    pub fn keep_current(&self, every_ms: f64) {
+        let upkeep = Rc::new(Upkeep::new(self.half.clone()));
+        if self.upkeep.set(upkeep.clone()).is_ok() {
+            spawn(upkeep.run(every_ms));
         }
     }
 
-    pub async fn refresh(&self) -> Outcome<f64> {
-        Ok(self.settled(self.client().refresh().await)? as f64)
+    #[wasm_bindgen(js_name = holdClock)]
+    pub async fn hold_clock(&self, is_held: bool) {
+        if let Some(upkeep) = self.upkeep.get() {
+            upkeep.hold(is_held).await;
+        }
     }
 
-    #[wasm_bindgen(js_name = refreshListing)]
-    pub async fn refresh_listing(&self) -> Outcome<()> {
-        self.settled(self.client().refresh_listing().await.map(drop))
+    /// What has changed in the listing since the last call, if there is a listing. It is refreshed first, unless `stored`.
+    #[wasm_bindgen(js_name = updateListing)]
+    pub async fn update_listing(&self, stored: bool) -> Outcome<JsValue> {
+        if !stored {
+            self.half.run(self.client().refresh_listing()).await?;
+        }
+        let Some((snapshot, bytes)) = self.half.apart.update_of_listing().await else { return Ok(JsValue::UNDEFINED) };
+        self.half.report();
+        let bytes = Uint8Array::from(&bytes[..]);
+        let update = with_field(&json!({ "snapshot": snapshot, "since": self.half.since() }), "bytes", &bytes);
+        _ = Reflect::set(&update, &"transfer".into(), &Array::of1(&bytes.buffer()));
+        Ok(update)
     }
 
-    /// Whether news or a pin has told of a snapshot that the listing lacks.
-    #[wasm_bindgen(js_name = isListingBehind)]
-    pub fn is_listing_behind(&self) -> bool {
-        self.client().listing().is_some_and(|listing| Some(listing.snapshot()) < self.client().steps().snapshot())
-    }
-
-    #[wasm_bindgen(js_name = hasListing)]
-    pub async fn has_listing(&self) -> bool {
-        self.apart.has_listing().await
-    }
-
-    /// What has changed in the listing since the last call, if there is a listing.
-    #[wasm_bindgen(js_name = updateOfListing)]
-    pub async fn update_of_listing(&self) -> JsValue {
-        let Some((snapshot, bytes)) = self.apart.update_of_listing().await else { return JsValue::UNDEFINED };
-        with_field(&json!({ "snapshot": snapshot }), "bytes", Uint8Array::from(&bytes[..]))
-    }
-
-    /// Of each part that is being downloaded.
-    pub fn progress(&self) -> JsValue {
-        let parts = ["index", "listing"].into_iter().zip(self.apart.progress());
-        let under_way = parts.filter_map(|(of, progress)| Some((of, progress?)));
-        to_js(&Vec::from_iter(under_way.map(|(of, (done, total))| json!({ "of": of, "done": done, "total": total }))))
-    }
-
-    /// What the commits since the last call did to each document.
-    #[wasm_bindgen(js_name = takeRecent)]
-    pub fn take_recent(&self) -> JsValue {
-        let commits = self.apart.take_recent().into_iter().map(|manifest| {
-            let changes = manifest.names.iter().enumerate().filter(|(_, (name, _))| name_of(name.as_str()).is_ok());
-            let changes = changes.map(|(at, (name, entry))| {
-                let details =
-                    manifest.details.get(at).map(|details| plain_details(details.view())).unwrap_or(json!({}));
-                json!({ "name": name, "isText": entry.is_some_and(|entry| entry.is_text), "details": details })
-            });
-            json!({ "snapshot": manifest.number, "changes": Vec::from_iter(changes) })
-        });
-        to_js(&Vec::from_iter(commits))
-    }
-
-    /// The client's own status, and how many shares there are, are needed, and are up in the slice with the fewest.
     pub async fn status(&self) -> Outcome<JsValue> {
-        let status = self.settled(self.client().status().await)?;
-        let Roster { scheme, cells, .. } = &self.client().members().roster;
-        let up_in = |slice| {
-            let is_of_slice = |id| cells.iter().any(|cell| cell.id == id && cell.slice == slice);
-            let ready = status.nodes.iter().filter(|node| node.state == "ready" && node.cell.is_some_and(is_of_slice));
-            BTreeSet::from_iter(ready.map(|node| node.share)).len()
-        };
-        let (up, needed) = ((0..scheme.slices).map(up_in).min(), scheme.write_quorum());
-        Ok(to_js(&json!({ "status": status, "shares": scheme.servers, "sharesNeeded": needed, "sharesUp": up })))
+        let status = self.half.status().await;
+        if !matches!(status, Ok((_, true))) {
+            self.upkeep.get().inspect(|upkeep| upkeep.note_outage());
+        }
+        Ok(to_js(&status?.0))
     }
 
-    /// `text` is called only if the document turns out to be long, and resolves to its text if it has any.
-    pub async fn put(&self, name: &str, document: Vec<u8>, options: JsValue, text: Function) -> Outcome<JsValue> {
+    /// If the document turns out to be long, the caller is asked for the text of the put of this `number`.
+    pub async fn put(&self, name: &str, document: Vec<u8>, options: JsValue, number: Option<u32>) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
         let earlier = match (write.clear_details, write.keep_details, write.only_if_same) {
             (false, false, false) => EarlierDetails::KeepIfSame,
@@ -200,28 +216,32 @@ impl NetworkHalf {
             _ => return Err(Problem::input("details cannot be both cleared and kept")),
         };
         let text = async {
-            let failed = |_| std::io::Error::other("its text could not be had");
-            let text = JsFuture::from(Promise::resolve(&text.call0(&JsValue::NULL).map_err(failed)?)).await;
-            Ok(text.map_err(failed)?.as_string())
+            let Some(number) = number else { return Ok(None) };
+            let text = self.half.line.surroundings.text_of(number).await;
+            text.map(|text| text.as_string()).map_err(|_| std::io::Error::other("its text could not be had"))
         };
         let (writer, details) = (self.writer(&write), Details::new(&write.details).map_err(Problem::input)?);
         let put = writer.put_with(name_of(name)?, document.into(), details, write.heading, earlier, text);
-        let stored = self.settled(put.await)?;
-        Ok(with_field(&stored.receipt, "lacksText", told(stored.lacks_text)))
+        let stored = self.half.run(put).await?;
+        let receipt = self.written(stored.receipt);
+        if stored.lacks_text.is_some() {
+            _ = Reflect::set(&receipt, &"lacksText".into(), &told(stored.lacks_text));
+        }
+        Ok(receipt)
     }
 
     pub async fn describe(&self, name: &str, options: JsValue) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
         let details = Details::new(&write.details).map_err(Problem::input)?.with_guessed(&write.guessed);
-        Ok(to_js(&self.settled(self.writer(&write).describe(name_of(name)?, details).await)?))
+        Ok(self.written(self.half.run(self.writer(&write).describe(name_of(name)?, details)).await?))
     }
 
     pub async fn delete(&self, name: &str, options: JsValue) -> Outcome<JsValue> {
-        Ok(to_js(&self.settled(self.writer(&from_js(&options)?).delete(name_of(name)?).await)?))
+        Ok(self.written(self.half.run(self.writer(&from_js(&options)?).delete(name_of(name)?)).await?))
     }
 
     pub async fn settle(&self, snapshot: f64) -> Outcome<()> {
-        self.settled(self.client().settle(snapshot as u64).await)
+        self.half.run(self.client().settle(snapshot as u64)).await
     }
 
     /// Merges the catalog's changes into it, if there are enough to slow the next start.
@@ -232,7 +252,19 @@ impl NetworkHalf {
 
 impl NetworkHalf {
     fn client(&self) -> &Client {
-        self.apart.client()
+        self.half.client()
+    }
+
+    async fn aim(&self, retrieval: u32, order: Vec<u8>) -> Option<Bytes> {
+        self.half.line.surroundings.aim(retrieval, order[..].into()).await.ok().map(bytes_of)
+    }
+
+    /// There is a quiet after a refusal too, since the page then lays out the title.
+    async fn finish(&self, retrieval: u32, replies: Outcome<Vec<u8>>, will_be_drawn: impl Fn() -> bool) -> Outcome<()> {
+        let Line { pace, surroundings, .. } = &*self.half.line;
+        let opening = surroundings.finish(retrieval, replies.as_deref().ok().map(Uint8Array::from));
+        pace.quietly(opening, will_be_drawn, || surroundings.tell_other_tabs()).await;
+        replies.map(drop)
     }
 
     fn writer(&self, write: &Write) -> Client {
@@ -240,17 +272,22 @@ impl NetworkHalf {
         if write.provisional { client.provisional() } else { client }
     }
 
-    fn settled<T>(&self, outcome: Result<T, Error>) -> Outcome<T> {
-        outcome.map_err(|error| match Problem::from(error) {
-            Problem { kind: "not-authorised", message } if self.fronts.is_expiry(&message) => {
-                Problem { kind: "sign-in-expired", message }
-            }
-            problem => problem,
-        })
+    fn written(&self, Receipt { snapshot, existed, .. }: Receipt) -> JsValue {
+        if let Some(upkeep) = self.upkeep.get().cloned() {
+            spawn(async move { upkeep.check_listing().await });
+        }
+        to_js(&json!({ "snapshot": snapshot, "existed": existed }))
     }
 }
 
-async fn ask(function: &Function, bytes: Vec<u8>) -> Option<bytes::Bytes> {
-    let promise = function.call1(&JsValue::NULL, &Uint8Array::from(&bytes[..])).ok()?;
-    JsFuture::from(Promise::resolve(&promise)).await.ok().map(bytes_of)
+/// Looks at the client whenever it has had to do with the line.
+async fn watch(half: Rc<Half>, follows: Rc<Cell<bool>>) {
+    loop {
+        half.line.activity.notified().await;
+        half.report();
+        // Where writes do not settle, news would save no round trip, so a page then sends nothing by the clock.
+        if follows.get() && half.client().members().roster.settling_ms > 0 {
+            half.client().steps().follow();
+        }
+    }
 }

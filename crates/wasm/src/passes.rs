@@ -1,11 +1,79 @@
-//! The encodings around a pass. Its key cannot leave WebCrypto, so JavaScript does the signing.
+//! The passes that a device shows. Their key cannot leave WebCrypto, which therefore does the signing.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use js_sys::Uint8Array;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Voucher};
+use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Voucher, unix_seconds};
+use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
-use crate::values::{Outcome, Problem, to_js};
+use crate::values::{Outcome, Problem, from_js, to_js};
+
+/// A page's clock may be wrong, and its voucher ends sooner anyway.
+const PASS_SECONDS: u64 = 24 * 3600;
+
+#[wasm_bindgen]
+extern "C" {
+    /// The `Identity` of `web/reader/src/session/identity.ts`.
+    #[wasm_bindgen(typescript_type = "object")]
+    pub type Identity;
+    #[wasm_bindgen(method, getter, js_name = secretKey)]
+    fn secret_key(this: &Identity) -> JsValue;
+    #[wasm_bindgen(method, getter, js_name = publicKey)]
+    fn public_key(this: &Identity) -> Vec<u8>;
+    #[wasm_bindgen(method, getter)]
+    fn voucher(this: &Identity) -> JsValue;
+
+    #[wasm_bindgen(js_namespace = ["crypto", "subtle"], catch)]
+    async fn sign(algorithm: &str, key: &JsValue, message: Uint8Array) -> Result<JsValue, JsValue>;
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Tokens {
+    id_token: String,
+    renewal: Option<String>,
+}
+
+/// One person's passes.
+pub struct Passes {
+    secret_key: JsValue,
+    key: PublicKey,
+    voucher: Voucher,
+    /// For each node, when its pass was made, and that pass.
+    made: RefCell<BTreeMap<PublicKey, (u64, Vec<u8>)>>,
+}
+
+impl Passes {
+    pub fn of(identity: &Identity) -> Outcome<Self> {
+        let voucher = match identity.voucher().dyn_into::<Uint8Array>() {
+            Ok(encoded) => decode(&encoded.to_vec()).map_err(Problem::input)?,
+            Err(tokens) => {
+                from_js(&tokens).map(|Tokens { id_token, renewal }| Voucher::Provider { id_token, renewal })?
+            }
+        };
+        let key = decode(&identity.public_key()).map_err(Problem::input)?;
+        Ok(Self { secret_key: identity.secret_key(), key, voucher, made: RefCell::default() })
+    }
+
+    /// A node remembers a pass that it has checked, so the same one is shown for as long as it can be.
+    pub async fn for_node(&self, library: PublicKey, node: PublicKey) -> Option<Vec<u8>> {
+        let (now, made) = (unix_seconds(), self.made.borrow().get(&node).cloned());
+        if let Some((_, pass)) = made.filter(|(at, _)| at.abs_diff(now) <= PASS_SECONDS / 2) {
+            return Some(pass);
+        }
+        let (voucher, until_unix_seconds) = (self.voucher.clone(), now + PASS_SECONDS);
+        let statement = Pass::to_be_signed(&voucher, library, node, until_unix_seconds);
+        let signature = sign("Ed25519", &self.secret_key, statement[..].into()).await.ok()?;
+        let signature = decode(&Uint8Array::new(&signature).to_vec()).ok()?;
+        let pass = encode(&Pass { voucher, key: self.key, until_unix_seconds, signature });
+        self.made.borrow_mut().insert(node, (now, pass.clone()));
+        Some(pass)
+    }
+}
 
 /// What the tenant's credential in an encoded voucher says. It is not checked: the nodes do that.
 #[wasm_bindgen(js_name = readCredential)]
@@ -13,39 +81,4 @@ pub fn read_credential(voucher: &[u8]) -> Option<JsValue> {
     let Ok(Voucher::Credential(signed)) = decode(voucher) else { return None };
     let Credential { key, role, holder, retrievals_per_second, .. } = signed.unchecked().ok()?;
     Some(to_js(&json!({ "key": key, "role": role, "person": holder, "rate": retrievals_per_second })))
-}
-
-/// The voucher for a provider's tokens, encoded.
-#[wasm_bindgen(js_name = voucherOfTokens)]
-pub fn voucher_of_tokens(id_token: String, renewal: Option<String>) -> Vec<u8> {
-    encode(&Voucher::Provider { id_token, renewal })
-}
-
-/// A pass for one node, but for its signature.
-#[wasm_bindgen]
-pub struct UnsignedPass {
-    voucher: Voucher,
-    key: PublicKey,
-    until_unix_seconds: u64,
-}
-
-#[wasm_bindgen]
-impl UnsignedPass {
-    #[wasm_bindgen(constructor)]
-    pub fn new(voucher: &[u8], key: &[u8], until_unix_seconds: f64) -> Outcome<Self> {
-        let (voucher, key) = (decode(voucher).map_err(Problem::input)?, decode(key).map_err(Problem::input)?);
-        Ok(Self { voucher, key, until_unix_seconds: until_unix_seconds as u64 })
-    }
-
-    /// What the key must sign. Both keys are in hexadecimal.
-    pub fn statement(&self, library: &str, node: &str) -> Outcome<Vec<u8>> {
-        let (library, node) = (library.parse().map_err(Problem::input)?, node.parse().map_err(Problem::input)?);
-        Ok(Pass::to_be_signed(&self.voucher, library, node, self.until_unix_seconds))
-    }
-
-    /// The encoded pass.
-    pub fn signed(self, signature: &[u8]) -> Outcome<Vec<u8>> {
-        let Self { voucher, key, until_unix_seconds } = self;
-        Ok(encode(&Pass { voucher, key, until_unix_seconds, signature: decode(signature).map_err(Problem::input)? }))
-    }
 }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use js_sys::{JSON, Reflect};
-use lanternfold_client::{Cause, Details, Error, Name};
+use lanternfold_client::{Cause, Details, Error, Mismatch, Name};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -33,6 +33,7 @@ impl From<Error> for Problem {
             Error::Refused(Cause::Throttled) => "throttled",
             Error::Refused(Cause::Deadline) => "deadline",
             Error::Refused(Cause::Changed) => "changed",
+            Error::Verification(Mismatch::Loss(_)) => "loss",
             Error::Verification(_) => "verification",
             Error::NotAuthorised(_) => "not-authorised",
             Error::UnknownOutcome(_) => "unknown-outcome",

@@ -13,6 +13,8 @@ export type ErrorKind =
   | "superseded"
   /** Something did not verify, or the library shows another history than this device has seen. */
   | "verification"
+  /** The tenant has declared lost a snapshot that this device has seen. Tell the person, and then call `acceptLoss`. */
+  | "loss"
   /** The sign-in has run out, and could not be renewed. Signing in again will help. */
   | "sign-in-expired"
   | "not-authorised"

@@ -1,7 +1,7 @@
 /** What a worker does with the one message that it is sent: it becomes one of the two halves. */
 
 import { useModule } from "./module.ts";
-import { NetworkHalf, type News, type Setup } from "./network/half.ts";
+import { type News, openNetworkHalf, type Setup } from "./network/half.ts";
 import { type Handover, SecretHalf } from "./secret.ts";
 import type { Store } from "./store.ts";
 import { connect, serve } from "./threads.ts";
@@ -24,7 +24,7 @@ export function becomeHalf(start: Start, openStore: (state: string, library: str
     const tell = (news: News) => caller.postMessage({ news });
     serve(
       caller,
-      loaded.then(() => new NetworkHalf(start.setup, store, connect<Handover>(other), tell)),
+      loaded.then(() => openNetworkHalf(start.setup, store, connect<Handover>(other), tell)),
     );
   }
 }

@@ -16,7 +16,6 @@ export { Listing, type ListingData, type ListingUpdate } from "./listing.ts";
 export { type ErrorKind, inDoubt, type Problem, ReaderError } from "./error.ts";
 export { loadModule, type ModuleSource } from "./module.ts";
 export { type Fetch, fetchFromHolderOf } from "./network/forwarder.ts";
-export type { Check } from "./network/upkeep.ts";
 export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";
 export { type RenewalOptions, Session } from "./session/session.ts";

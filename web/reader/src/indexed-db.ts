@@ -2,7 +2,7 @@
 
 import { type IDBPDatabase, type IDBPObjectStore, openDB } from "idb";
 import type { Bytes } from "./bytes.ts";
-import type { Store } from "./store.ts";
+import { newestOfEarlierHeads, type Store } from "./store.ts";
 
 const startingWith = (prefix: string) => IDBKeyRange.bound(prefix, `${prefix}\uffff`);
 /** What must never be lost has an object store to itself, so that it never waits behind megabytes of catalog. */
@@ -30,6 +30,14 @@ export class IndexedDbStore implements Store {
 
   removeAll(prefix: string): Promise<void> {
     return this.#request(prefix, "readwrite", (shelf) => shelf.delete(startingWith(prefix)));
+  }
+
+  async handOverEarlierHead(keep: (head: Uint8Array) => Promise<void>) {
+    const database = await this.#database();
+    if (!database.objectStoreNames.contains("newest")) return;
+    const key = newestOfEarlierHeads((await database.getAllKeys("newest")) as string[]);
+    const stored = key && (await database.get("newest", key));
+    if (stored) await keep(stored.bytes).then(() => database.clear("newest"));
   }
 
   /** One request, committed at once. Otherwise a tab that is frozen now would hold up all the others. */

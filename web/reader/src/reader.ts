@@ -7,8 +7,7 @@ import { BLOCKS_IN_A_SEARCH, HEADING_BYTES } from "./limits.ts";
 import type { Listing, ListingUpdate } from "./listing.ts";
 import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
-import type { Check } from "./network/upkeep.ts";
-import { withinPause } from "./network/waiting.ts";
+import { sleep, withinPause } from "./network/waiting.ts";
 import { type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
 import { rankText, type TextDelivery } from "./search.ts";
 import type { SecretHalf } from "./secret.ts";
@@ -17,6 +16,7 @@ import { connect, type Remote } from "./threads.ts";
 import type {
   About,
   BlockNumber,
+  Check,
   Config,
   DescribeOptions,
   Details,
@@ -40,6 +40,8 @@ const RANKING_MS = 25;
 const RANKING_A_DOCUMENT_MS = 0.001;
 /** An indexer switches at most once a minute, so more than this would not be chance. */
 const MOST_SEARCH_TRIES = 3;
+/** A call to settle waits no longer than this for the one before. */
+const SETTLINGS_APART_MS = 1000;
 
 /** What a reader needs of a worker. */
 export interface Thread {
@@ -88,6 +90,8 @@ export class Reader {
   /** For each put that is under way, what gives its document's text. */
   readonly #texts = new Map<number, () => void>();
   #puts = 0;
+  #settling?: Promise<void>;
+  #nextSettling?: { snapshot: number; done?: Promise<void> };
   readonly #ended = new AbortController();
 
   private constructor(module: WebAssembly.Module, options: Options) {
@@ -236,6 +240,11 @@ export class Reader {
     return this.#network.refresh();
   }
 
+  /** Goes on after the error `loss`. Call it only once a person has been told. Resolves to what was given up, in words. */
+  acceptLoss(): Promise<string | undefined> {
+    return this.#network.acceptLoss();
+  }
+
   /**
    * From the first `refresh` or `get` on, asks a relay for news about twice a second and leaves queries with it, so that
    * a `get` takes one round trip. For a reader that stays open.
@@ -302,7 +311,14 @@ export class Reader {
 
   /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
   settle(snapshot: number): Promise<void> {
-    return this.#writing(() => this.#network.settle(snapshot));
+    // Calls that come while one is under way share the next, so that a folder does not take one for each file.
+    const next = (this.#nextSettling ??= { snapshot });
+    next.snapshot = Math.max(next.snapshot, snapshot);
+    return (next.done ??= Promise.race([this.#settling, sleep(SETTLINGS_APART_MS)]).then(() => {
+      const settling = this.#writing(() => this.#network.settle(next.snapshot));
+      [this.#nextSettling, this.#settling] = [undefined, settling.catch(() => {})];
+      return settling;
+    }));
   }
 
   /** Deletes a document, and with a long PDF its text. */
@@ -319,7 +335,7 @@ export class Reader {
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */
   async close(): Promise<void> {
-    await this.#network.flush().catch(() => {});
+    await this.#network.tidy().catch(() => {});
     this.#ended.abort(new ReaderError("unavailable", "the reader has been closed"));
   }
 

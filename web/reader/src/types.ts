@@ -1,5 +1,7 @@
 /** The plain values that callers give and get. */
 
+import type { Problem } from "./error.ts";
+
 /** The `config.json` of docs/web-api.md. It must come from the tenant, never from a relay or a server. */
 export interface Config {
   /** The tenant's key, in hexadecimal. */
@@ -179,6 +181,9 @@ export interface Progress {
   done: number;
   total: number;
 }
+
+/** What `keepCurrent` has found. After a listing with no problem, `updateListing({ stored: true })` has the changes. */
+export type Check = { of: "listing"; problem?: Problem } | { of: "status"; status?: LibraryStatus; problem?: Problem };
 
 export interface LibraryStatus {
   name: string;

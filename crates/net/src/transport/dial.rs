@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternfold_protocol::messages::MOST_REPLY_BYTES;
 use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
@@ -22,9 +23,6 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::transport::frame::{Batch, Frame, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Traffic, congestion, tls, version};
-
-/// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
-const REPLY_LIMIT: usize = 4 << 20;
 
 /// Makes links to nodes, as one identity.
 #[derive(Clone)]
@@ -211,7 +209,7 @@ impl Line {
 
     async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Ending {
         let mut ending = Ending::Displaced;
-        while let Ok(frame) = Frame::read(reader, REPLY_LIMIT).await {
+        while let Ok(frame) = Frame::read(reader, MOST_REPLY_BYTES).await {
             ending = Ending::Lost;
             let outcome = match frame.kind {
                 Kind::Beat => continue,

@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { Bytes } from "../bytes.ts";
-import type { Store } from "../store.ts";
+import { newestOfEarlierHeads, type Store } from "../store.ts";
 
 /** A file whose name begins so is being written. */
 const DRAFT = ".";
@@ -51,6 +51,13 @@ export class FolderStore implements Store {
 
   async removeAll(prefix: string) {
     for (const key of await this.#keys(prefix)) await rm(join(this.#folder, key), { force: true });
+  }
+
+  /** Today's keys all lie in folders, and none of that release's did. */
+  async handOverEarlierHead(keep: (head: Uint8Array) => Promise<void>) {
+    const key = newestOfEarlierHeads(await this.#keys(""));
+    const head = key && (await this.get(key));
+    if (head) await keep(head).then(() => this.removeAll(""));
   }
 
   async #keys(prefix: string): Promise<string[]> {

@@ -2,7 +2,7 @@
 
 import { join } from "node:path";
 import type { TestContext } from "node:test";
-import { NetworkHalf } from "../../src/network/half.ts";
+import { openNetworkHalf } from "../../src/network/half.ts";
 import { loadProfile } from "../../src/node/index.ts";
 import { SecretHalf } from "../../src/secret.ts";
 import type { Library } from "./library.ts";
@@ -20,7 +20,7 @@ export async function openHalves(library: Library, mock: TestContext["mock"]) {
   const { config, session } = await loadProfile(join(library.home, "reader.toml"));
   const setup = { config, identity: session.identity, home: 0, quietMs: QUIET_MS };
   const secret = new SecretHalf();
-  const half = new NetworkHalf(setup, undefined, secret, () => {});
+  const half = await openNetworkHalf(setup, undefined, secret, () => {});
 
   const [send, sentAt] = [fetch, [] as number[]];
   mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {

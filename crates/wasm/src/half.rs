@@ -1,0 +1,128 @@
+//! The network half behind its exports: the client, and what the reader's own thread is told without having asked.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lanternfold_client::apart::Apart;
+use lanternfold_client::{Client, Error};
+use lanternfold_protocol::catalog::Manifest;
+use lanternfold_protocol::trust::Roster;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+
+use crate::line::Line;
+use crate::values::{Outcome, Problem, name_of, plain_details, to_js};
+
+pub struct Half {
+    pub apart: Arc<Apart>,
+    pub line: Rc<Line>,
+    told: RefCell<Told>,
+}
+
+#[derive(Default)]
+struct Told {
+    about: Value,
+    since: u64,
+    /// Of the index and of the listing.
+    progress: [Option<(u64, u64)>; 2],
+}
+
+impl Half {
+    pub fn new(apart: Arc<Apart>, line: Rc<Line>) -> Self {
+        Self { apart, line, told: RefCell::default() }
+    }
+
+    pub fn client(&self) -> &Client {
+        self.apart.client()
+    }
+
+    /// Runs something that somebody waits for.
+    pub async fn run<T>(&self, operation: impl Future<Output = Result<T, Error>>) -> Outcome<T> {
+        let outcome = self.line.pace.awaiting(operation).await;
+        self.report();
+        outcome.map_err(|error| match Problem::from(error) {
+            Problem { kind: "not-authorised", message } if self.line.is_expiry(&message) => {
+                Problem { kind: "sign-in-expired", message }
+            }
+            problem => problem,
+        })
+    }
+
+    /// What the newest roster says of the library.
+    pub fn about(&self) -> Value {
+        let (members, limits) = (self.client().members(), self.client().limits());
+        let Roster { name, test, .. } = &members.roster;
+        json!({ "name": name, "test": test, "slotBytes": limits.slot_bytes, "documentBytes": limits.document_bytes() })
+    }
+
+    /// The version of the roster that last set a part of the history aside, or 0.
+    pub fn since(&self) -> u64 {
+        let Roster { endorsement, epochs, .. } = &self.client().members().roster;
+        epochs.last().map(|epoch| epoch.since).max(endorsement.map(|it| it.since)).unwrap_or(0)
+    }
+
+    /// The `LibraryStatus` of `types.ts`, and whether enough shares are up.
+    pub async fn status(&self) -> Outcome<(Value, bool)> {
+        let status = self.run(self.client().status()).await?;
+        let Roster { scheme, cells, .. } = &self.client().members().roster;
+        let up_in = |slice| {
+            let is_of_slice = |id| cells.iter().any(|cell| cell.id == id && cell.slice == slice);
+            let ready = status.nodes.iter().filter(|node| node.state == "ready" && node.cell.is_some_and(is_of_slice));
+            BTreeSet::from_iter(ready.map(|node| node.share)).len()
+        };
+        let (up, needed) = ((0..scheme.slices).map(up_in).min().unwrap_or(0), scheme.write_quorum());
+        let mut plain = json!(status);
+        (plain["shares"], plain["shares_needed"], plain["shares_up"]) =
+            (scheme.servers.into(), needed.into(), up.into());
+        Ok((in_camel_case(plain), up >= needed))
+    }
+
+    pub fn tell(&self, news: impl Serialize) {
+        self.line.surroundings.tell(to_js(&news));
+    }
+
+    /// Tells the caller what has changed. All of it is public.
+    pub fn report(&self) {
+        let now = Told { about: self.about(), since: self.since(), progress: self.apart.progress() };
+        let (commits, told) = (self.apart.take_recent(), &mut *self.told.borrow_mut());
+        if now.about != told.about {
+            self.tell(json!({ "about": now.about }));
+        }
+        if now.since != told.since || !commits.is_empty() {
+            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it))) }));
+        }
+        for ((of, new), old) in ["index", "listing"].into_iter().zip(now.progress).zip(told.progress) {
+            // A download that has ended has no more to wait for.
+            if let Some((done, total)) = new.or(old.map(|(_, total)| (total, total))).filter(|_| new != old) {
+                self.tell(json!({ "progress": { "of": of, "done": done, "total": total } }));
+            }
+        }
+        *told = now;
+    }
+}
+
+/// What a commit did to each document.
+fn commit(manifest: &Manifest) -> Value {
+    let changes = manifest.names.iter().enumerate().filter(|(_, (name, _))| name_of(name.as_str()).is_ok());
+    let changes = changes.map(|(at, (name, entry))| {
+        let details = manifest.details.get(at).map_or(json!({}), |details| plain_details(details.view()));
+        json!({ "name": name, "isText": entry.is_some_and(|entry| entry.is_text), "details": details })
+    });
+    json!({ "snapshot": manifest.number, "changes": Vec::from_iter(changes) })
+}
+
+/// Fields as JavaScript spells them, without those that are null.
+fn in_camel_case(value: Value) -> Value {
+    let capital = |word: &str| word[..1].to_uppercase() + &word[1..];
+    let spelled = |name: &str| name.split('_').map(String::from).reduce(|start, word| start + &capital(&word));
+    match value {
+        Value::Array(items) => items.into_iter().map(in_camel_case).collect(),
+        Value::Object(fields) => {
+            let given = fields.into_iter().filter(|(_, value)| !value.is_null());
+            Map::from_iter(given.filter_map(|(name, value)| Some((spelled(&name)?, in_camel_case(value))))).into()
+        }
+        plain => plain,
+    }
+}

@@ -1,0 +1,98 @@
+//! Keeps the catalog and the status current, by the clock. It never waits for the caller, so nothing that the caller's
+//! thread does with a document can delay or stop it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use serde_json::json;
+use tokio::sync::Mutex;
+
+use crate::half::Half;
+use crate::timers::{now, roughly, sleep};
+
+/// How often it looks whether anything is due. Until there is a listing nothing can be searched, so each look tries for one.
+const LOOK_MS: f64 = 5000.0;
+/// So that a page does not go on reporting an outage long after its end.
+const OUTAGE_RETRY_MS: f64 = 30_000.0;
+
+pub struct Upkeep {
+    half: Rc<Half>,
+    is_held: Cell<bool>,
+    next_round: Cell<f64>,
+    /// Locked while the clock has something under way.
+    turn: Mutex<()>,
+}
+
+impl Upkeep {
+    pub fn new(half: Rc<Half>) -> Self {
+        Self { half, is_held: false.into(), next_round: now().into(), turn: Mutex::default() }
+    }
+
+    pub async fn run(self: Rc<Self>, every_ms: f64) {
+        loop {
+            if !self.is_held.get() {
+                let _turn = self.turn.lock().await;
+                if now() >= self.next_round.get() || !self.half.apart.has_listing().await {
+                    let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS.min(every_ms) };
+                    self.next_round.set(now() + roughly(wait));
+                } else if self.is_listing_behind() {
+                    self.check_listing().await;
+                }
+            }
+            let until_round = Some(self.next_round.get() - now()).filter(|left| *left > 0.0);
+            sleep(roughly(LOOK_MS).min(until_round.unwrap_or_else(|| roughly(every_ms)))).await;
+        }
+    }
+
+    /// Somebody else has found one, and the clock looks again as soon as if it had done so itself.
+    pub fn note_outage(&self) {
+        self.next_round.set(self.next_round.get().min(now() + roughly(OUTAGE_RETRY_MS)));
+    }
+
+    /// While it is held the clock starts nothing. Resolves once what it had started is over.
+    pub async fn hold(&self, is_held: bool) {
+        self.is_held.set(is_held);
+        drop(self.turn.lock().await);
+    }
+
+    /// Returns whether the listing is now current.
+    pub async fn check_listing(&self) -> bool {
+        let problem = self.half.run(self.half.client().refresh_listing()).await.err();
+        let mut check = json!({ "of": "listing" });
+        problem.iter().for_each(|problem| check["problem"] = json!(problem));
+        self.half.tell(json!({ "check": check }));
+        problem.is_none()
+    }
+
+    /// Whether a relay's news has told of a snapshot that the listing lacks. Without news the index moves only when a
+    /// document is opened, and then a refresh would follow each opening.
+    fn is_listing_behind(&self) -> bool {
+        let client = self.half.client();
+        let is_behind = client.listing().is_some_and(|listing| Some(listing.snapshot()) < client.steps().snapshot());
+        is_behind && self.half.apart.is_following()
+    }
+
+    /// Returns whether all is well.
+    async fn check_all(&self) -> bool {
+        let index = || self.half.run(self.half.client().refresh());
+        let catalog = async {
+            if self.half.apart.has_listing().await {
+                return tokio::join!(self.check_listing(), index()).0;
+            }
+            // On a first visit the index, which only retrievals need, leaves the line to the listing.
+            (self.check_listing().await, index().await).0
+        };
+        let (is_current, is_answering) = tokio::join!(catalog, self.check_status());
+        is_current && is_answering
+    }
+
+    /// Returns whether the library can answer.
+    async fn check_status(&self) -> bool {
+        let (check, is_answering) = match self.half.status().await {
+            Ok((status, is_answering)) => (json!({ "of": "status", "status": status }), is_answering),
+            Err(problem) => (json!({ "of": "status", "problem": problem }), false),
+        };
+        self.half.tell(json!({ "check": check }));
+        is_answering
+    }
+}
