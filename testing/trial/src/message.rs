@@ -38,7 +38,7 @@ impl Message {
                 }
             };
         }
-        let output = replies!(GetBlob GetNews GetOutline GetProof GetStatus Pin Retrieve Write);
+        let output = replies!(GetBlob GetManifests GetNews GetOutline GetProof GetStatus Pin Retrieve Write);
         Ok(std::io::stdout().write_all(&output)?)
     }
 

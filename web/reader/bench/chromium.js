@@ -19,10 +19,11 @@ async function visit(retrievals) {
   const listing = (window.listing = Listing.empty.updated(update));
   times.listing = performance.now();
   await indexed;
-  const gets = [];
+  const [gets, names] = [[], []];
+  for (const { name } of listing) if (names.push(name) === 1000) break;
   for (let turn = 0; turn < retrievals; turn++) {
     await new Promise((resolve) => setTimeout(resolve, 500));
-    const [name, began] = [listing.table.name(Math.floor(Math.random() * listing.table.size)), performance.now()];
+    const [name, began] = [names[Math.floor(Math.random() * names.length)], performance.now()];
     if ((await reader.get(name)).outcome !== "found") throw new Error("a listed document is missing");
     gets.push(performance.now() - began);
   }

@@ -15,6 +15,8 @@ await library.put("full", full);
 afterEach(() => library.closeReaders());
 after(() => library.stop());
 
+const SHORTEST_TICK_MS = 375;
+
 async function until(condition: () => unknown) {
   for (const began = Date.now(); !condition(); await sleep(10)) assert.ok(Date.now() < began + 30_000, `${condition}`);
 }
@@ -32,8 +34,8 @@ async function untilReady(relay: Tap) {
   await until(() => of(relay, "GetNews", from).filter(isNew).length >= 2);
 }
 
-async function openReader(conduct: Tap["conduct"] = {}) {
-  const { reader, relays } = await library.reader();
+async function openReader(conduct: Tap["conduct"] = {}, deadlineMs?: number) {
+  const { reader, relays } = await library.reader("reader", { deadlineMs });
   relays[0].conduct = conduct;
   await reader.follow();
   await reader.refresh();
@@ -119,15 +121,22 @@ test("old news cannot hide an upload, and the second try has queries of its own"
 });
 
 test("a relay that withholds manifests cannot make the reader call between two ticks, again and again", async () => {
-  const { relay } = await openReader();
-  relay.conduct = { GetNews: async (it) => it.reply({ ...(await it.honest()), manifests: [] }) };
+  const [{ relay }, { reader: writer }] = [await openReader(), await library.reader("writer")];
+  let resolve!: () => void;
+  const written = new Promise<void>((done) => (resolve = done));
+  relay.conduct = {
+    GetNews: (it) => (it.hold(), written.then(async () => it.reply({ ...(await it.honest()), manifests: [] }))),
+    // One at a time, so that each reply would bring the next call.
+    GetManifests: async (it) => it.reply((await it.honest()).slice(0, 1)),
+  };
   const from = relay.seen.length;
-  for (const name of ["one", "two"]) {
-    await library.put(name, noise(9));
-    const heard = relay.count("GetNews");
-    await until(() => relay.count("GetNews") > heard);
-  }
-  assert.equal(of(relay, "Pin", from).length, 1);
+  for (const name of ["a", "b", "c", "d", "e", "f"]) await writer.put(name, noise(9), { provisional: true });
+  resolve();
+  await until(() => of(relay, "GetManifests", from).length >= 5);
+  const calls = of(relay, "GetManifests", from);
+  // Five ticks are at least four pauses apart. One is left for a call that was slow to arrive.
+  assert.ok(calls[4].arrived - calls[0].arrived >= 3 * SHORTEST_TICK_MS);
+  assert.equal(of(relay, "Pin", from).length, 0);
 });
 
 test("a relay that holds its news back is not asked for signs of life, which would be a clock for it to watch", async () => {
@@ -151,7 +160,7 @@ test("the time that a retrieval says is left does not tell a relay how soon the 
 });
 
 test("once a pin has gone unanswered, no aim leaves before a valid one", async () => {
-  const { reader, relay } = await openReader();
+  const { reader, relay } = await openReader({}, 4400);
   relay.conduct = { Pin: (pin) => pin.hold() };
   await assert.rejects(reader.get("full"));
   await untilReady(relay);

@@ -24,10 +24,16 @@ test("a pass that was made while the clock was a month behind is not shown once 
     return send(url, init);
   });
   for (seconds of [today, today - 30 * DAY, today]) {
-    const outcome = await half.refresh().then(() => "refreshed", ({ kind }) => kind);
+    const outcome = await half.refresh().then(
+      () => "refreshed",
+      ({ kind }) => kind,
+    );
     assert.equal(outcome, seconds === today ? "refreshed" : "sign-in-expired");
     // The pass's end is in the five bytes before its signature, seven bits in each.
     const until = sent.subarray(4, 4 + sent.readUInt32LE(0)).subarray(-69, -64);
-    assert.equal(until.reduceRight((sum, byte) => 128 * sum + (byte & 127), 0), seconds + DAY);
+    assert.equal(
+      until.reduceRight((sum, byte) => 128 * sum + (byte & 127), 0),
+      seconds + DAY,
+    );
   }
 });

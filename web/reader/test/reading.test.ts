@@ -117,11 +117,12 @@ test("a later start downloads no catalog, unless its copy is damaged", async () 
   await library.put("later still", bytes);
   assert.deepEqual(await visit(), { wasStored: true, downloaded: false });
   const folder = join(state, readdirSync(state)[0]);
+  const files = () => readdirSync(folder, { recursive: true, encoding: "utf8" });
   const damage = (kind: string) =>
-    readdirSync(folder).forEach((file) => file.includes(kind) && writeFileSync(join(folder, file), "rubbish"));
-  damage(".log.");
+    files().forEach((file) => file.includes(kind) && writeFileSync(join(folder, file), "rubbish"));
+  damage("/changes/");
   assert.equal((await visit()).wasStored, true);
-  damage(".blob.");
+  damage("/checkpoint");
   assert.deepEqual(await visit(), { wasStored: false, downloaded: true });
 });
 
