@@ -73,6 +73,17 @@ test("a clerk signs in and uploads", async () => {
   assert.equal((await library.command("get", "memo.txt")).toString(), "from clara");
 });
 
+test("a clerk whose sign-in is renewed without that role is no longer offered writing", async (t) => {
+  provider.people.set("dora", ["caseworker", "clerk"]);
+  provider.tokenSeconds = 15;
+  t.after(() => (provider.tokenSeconds = 600));
+  const page = await signIn("dora");
+  await click(page, "Add or delete");
+  provider.people.set("dora", ["caseworker"]);
+  await sees(page, "#role", "You may read, but not add");
+  assert.deepEqual(await texts(page, "#write-tab, #write"), []);
+});
+
 test("someone without a role is told so, and gets no catalog", async () => {
   const page = await signIn("visitor");
   await sees(page, "#gate-problem, #arrival-title", /role|not let you in/);
@@ -157,6 +168,7 @@ test("signing out clears the screen before the provider has answered, and an upl
   });
   await click(page, "Library");
   await until(() => page.evaluate(() => window.isUploading));
+  await sees(page, "#account", "Signing out now stops 1 change");
   await click(page, "Sign out");
   await page.keyboard.press("/");
   assert.equal(await page.evaluate(() => document.body.innerText.trim()), "Signing out…");
@@ -164,4 +176,6 @@ test("signing out clears the screen before the provider has answered, and an upl
   await until(() => page.evaluate(() => Boolean(window.failProvider)));
   await page.evaluate(() => void setTimeout(() => window.failProvider(new TypeError("no answer"))));
   await sees(page, "#gate", "Sign in with your work account");
+  await sees(page, "#abandoned", "ended with 1 change not acknowledged");
+  assert.doesNotMatch(await page.evaluate(() => document.body.innerText + JSON.stringify(sessionStorage)), /late\.txt|unfinished/);
 });

@@ -10,7 +10,7 @@ const documents = {
   "Vance-v-Orchard-County.pdf": lengthened(rulingPdf("Vance v. Orchard County", "22-301")),
   "transcript.txt": lengthened(Buffer.from("The transcript. startxref")),
 };
-const { library, enter, retrievalsDuring } = await suite(documents, ["--long-documents"]);
+const { library, proxy, enter, retrievalsDuring } = await suite(documents, ["--long-documents"]);
 const WARNING = /servers will be able to tell that you asked for a long document, though not which/;
 
 test("a long PDF opens as its text with one retrieval, and its original, 16, comes only after a warning and a yes", async () => {
@@ -46,6 +46,25 @@ test("a long PDF that is uploaded in the page is stored with its text", async ()
   await (await page.$("#files")).uploadFile(file);
   await sees(page, "#writes li", "Added");
   assert.match((await library.command("get", "ibarra.pdf.txt")).toString(), /Ibarra v\. Holt[^]*We reverse[^]*\f[^]*Page 3/);
+});
+
+test("long files go one at a time, and one that is stored without its text says so", async () => {
+  await library.put("taken.pdf.txt", "Somebody's notes.");
+  const files = { "taken.pdf": rulingPdf("Oak v. Ash", "22-20"), "wordless.pdf": Buffer.from(`${rulingPdf("Elm v. Ash", "22-21")}`.replaceAll(" Tj", "   ")) };
+  for (const [name, pdf] of Object.entries(files)) writeFileSync(join(library.dir, name), lengthened(pdf));
+  const page = await enter(library.page("writer"));
+  await click(page, "Add or delete");
+  const sent = await proxy.during(async () => {
+    await (await page.$("#files")).uploadFile(...Object.keys(files).map((name) => join(library.dir, name)));
+    await sees(page, "#writes li", /taken\.pdfAdded.*without its text: its name with \.txt added is taken/);
+    await sees(page, "#writes li", /wordless\.pdfAdded.*without its text: it is a scan/);
+  });
+  const writes = sent.filter(({ kind }) => kind === "Write");
+  assert.ok(writes.length >= 2 && writes.at(-1).began > writes[0].ended);
+
+  writeFileSync(join(library.dir, "over.pdf"), Buffer.alloc(4_204_918));
+  await (await page.$("#files")).uploadFile(join(library.dir, "over.pdf"));
+  await sees(page, "#writes li", "it is 4,204,918 bytes, and the limit is 4,194,304 bytes");
 });
 
 test("a long PDF that a short one has replaced since the list was made opens as that, with one retrieval", async () => {

@@ -1,39 +1,13 @@
 import assert from "node:assert/strict";
-import { mkdirSync, writeFileSync } from "node:fs";
-import { dirname, join } from "node:path";
+import { dirname } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, fill, isFirefox, open, sees, texts } from "./support/browser.js";
+import { choose, clerk } from "./support/clerk.js";
 import { PDF, RULINGS, TEXT, rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const { library, proxy, enter, retrievalsDuring } = await suite(RULINGS);
-const stored = async (name) => (await library.command("get", name)).toString();
-
-async function detailsOf(name) {
-  const { documents } = JSON.parse(await library.command("search", name, "--json"));
-  const { title, citations, docket, court, date } = documents.find((one) => one.name === name);
-  return { title, citations, docket, court, date };
-}
-
-function file(name, contents) {
-  const path = join(library.dir, "uploads", name);
-  mkdirSync(dirname(path), { recursive: true });
-  writeFileSync(path, contents);
-  return path;
-}
-
-async function enterToWrite(address = library.page("writer")) {
-  const page = await enter(address);
-  await click(page, "Add or delete");
-  return page;
-}
-
-async function choose(page, label, paths) {
-  const chooser = page.waitForFileChooser();
-  await page.evaluate(() => {});
-  await click(page, label);
-  await (await chooser).accept(paths);
-}
+const { stored, detailsOf, file, enterToWrite, enterToChange } = clerk(library, enter);
 
 const skip = isFirefox && "only Chromium lets a test drag real files";
 test("files and folders dragged onto the page are acknowledged, and can be found and opened", { skip }, async () => {
@@ -105,7 +79,7 @@ test("an upload gets the same details in the page as from the command", async ()
   }
 });
 
-test("a writer corrects details without retrieving the document, and they outlast a new upload", async () => {
+test("a writer corrects details without retrieving the document, and they outlast an upload of the same bytes", async () => {
   const [name, pdf] = ["wrong.pdf", rulingPdf("Wrongly v. Read", "22-40")];
   await library.put(name, pdf);
   const page = await enterToWrite();
@@ -120,10 +94,10 @@ test("a writer corrects details without retrieving the document, and they outlas
   };
   assert.equal(await retrievalsDuring(correcting), 0);
   const corrected = { title: "Rightly v. Read", citations: ["5 F.4th 6", "7 S. Ct. 8"], court: "Quillmarsh Court of Appeals", date: "2022-02-03" };
-  assert.deepEqual(await detailsOf(name), { ...corrected, docket: undefined });
+  assert.deepEqual(await detailsOf(name), { ...corrected, docket: undefined, guessed: ["court"] });
   assert.deepEqual(await library.command("get", name), pdf);
   await library.put(name, pdf);
-  assert.deepEqual(await detailsOf(name), { ...corrected, docket: "22-40" });
+  assert.deepEqual(await detailsOf(name), { ...corrected, docket: "22-40", guessed: ["docket", "court"] });
 });
 
 test("a taken name is replaced only on request, and a file larger than a slot is refused", async () => {
@@ -146,8 +120,7 @@ test("a file that is stored but not acknowledged is not called unstored when it 
   await sees(page, "#writes li", "may or may not have been stored");
   proxy.meddle = undefined;
   await click(page, "Send it again");
-  await sees(page, "#writes li", "Replace it");
-  assert.match((await texts(page, "#writes li")).join(), /Not acknowledged.*your earlier try/);
+  await sees(page, "#writes li", "Already there, byte for byte. Acknowledged");
   assert.equal(await stored("doubted.txt"), "stored");
 });
 
@@ -158,17 +131,6 @@ test("of two files with one name that are chosen together, the second does not r
   await sees(page, "#writes li", "this name is taken");
   assert.equal(await stored("order.txt"), "the first");
 });
-
-/** A new device, so that the first list that it shows has the document. */
-async function enterToChange(name) {
-  await library.put(name, "the first");
-  const page = await enter(library.page("writer"), { isNew: true });
-  await sees(page, "#count", "in the library");
-  await click(page, "Add or delete");
-  // In one go, since each keystroke draws the buttons anew.
-  await page.$eval("#change-query", (field, name) => Object.assign(field, { value: name }).dispatchEvent(new Event("input")), name);
-  return page;
-}
 
 test("a colleague's upload is not deleted by someone who has not seen it", async () => {
   const page = await enterToChange("kept.txt");
@@ -235,7 +197,7 @@ test("replacing and deleting ask first, and retrieve nothing", async () => {
     await click(page, `Delete ${PDF}`);
     await assertAccessible(page);
     await click(page, "Cancel");
-    await choose(page, `Replace ${PDF}`, [file("corrected.txt", "corrected")]);
+    await choose(page, `Replace ${PDF}`, [file("corrected.pdf", "corrected")]);
     await sees(page, "dialog", "Replace this document?");
     await click(page, "Replace");
     await sees(page, "#writes li", "Replaced. Acknowledged");
@@ -256,6 +218,11 @@ test("a reader is offered no writing, and is refused it", async () => {
     const page = await enter(address);
     await sees(page, "#count", "in the library");
     assert.deepEqual(await texts(page, "#write-tab"), []);
+    await sees(page, "#role", "You may read, but not add");
+    await page.evaluate(() => {
+      dispatchEvent(Object.defineProperty(new Event("dragenter"), "dataTransfer", { value: { types: ["Files"] } }));
+    });
+    await sees(page, "#read-only", "Ask a clerk");
   }
   const reply = await fetch(`${readers.address}v1/document?name=a`, { method: "PUT", body: "a" });
   assert.deepEqual([reply.status, (await reply.json()).error], [403, "not_authorised"]);

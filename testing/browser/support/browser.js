@@ -37,8 +37,11 @@ export async function launch(folder, { proxy, args = [], preferences, acceptInse
   return Object.assign(await puppeteer.launch({ ...settings, ...(isFirefox ? firefox : chromium) }), { downloads });
 }
 
-/** Opens the page. `page.surprises` gathers script errors, breaches of the policy, dialogs and new windows. */
-export async function visit(browser, address) {
+/**
+ * Opens the page. `page.surprises` gathers script errors, breaches of the policy, dialogs and new windows. Unless it
+ * `catchesUp`, its list is not refreshed by the clock, so that a test can tell what caused each request.
+ */
+export async function visit(browser, address, { catchesUp = false } = {}) {
   const page = await browser.newPage();
   page.setDefaultTimeout(PATIENCE_MS);
   page.surprises = [];
@@ -49,6 +52,13 @@ export async function visit(browser, address) {
   await page.evaluateOnNewDocument(() => {
     addEventListener("securitypolicyviolation", (breach) => console.log(`Content Security: ${breach.violatedDirective} ${breach.blockedURI}`));
   });
+  await page.evaluateOnNewDocument((catchesUp) => {
+    const { json } = Response.prototype;
+    Response.prototype.json = async function () {
+      const value = await json.call(this);
+      return this.url.endsWith("/config.json") && !catchesUp && !(value.refreshSeconds < 60) ? { ...value, refreshSeconds: 86_400 } : value;
+    };
+  }, catchesUp);
   await page.goto(address);
   return page;
 }

@@ -29,9 +29,9 @@ export async function suite(documents, options) {
     browser,
     proxy,
     /** Every page is checked for surprises when its test ends. With `isNew`, it starts from empty storage. */
-    async enter(address = library.page("reader"), { isNew = false } = {}) {
+    async enter(address = library.page("reader"), { isNew = false, ...options } = {}) {
       if (isNew) contexts.push(await browser.createBrowserContext());
-      pages.push(await visit(isNew ? contexts.at(-1) : browser, address));
+      pages.push(await visit(isNew ? contexts.at(-1) : browser, address, options));
       return pages.at(-1);
     },
     async retrievalsDuring(action) {

@@ -69,6 +69,7 @@ export class Library {
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
   readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
   readonly lookUp = async (name: string) => (await this.#catalog).get(name);
+  readonly displacedText = async (name: string) => (await this.refresh(), (await this.#catalog).displacedText(name));
   /** Calls to a worker that has failed are never answered. */
   readonly searchFailed: Promise<unknown>;
   overview: Overview = {};
@@ -188,7 +189,7 @@ export class Library {
   }
 
   describe(name: string, details: Details, seen?: number) {
-    return this.#attempt(this.#reader.describe(name, details, { seen }));
+    return this.#attempt(this.#reader.describe(name, details, { seen, guessed: details.guessed }));
   }
 
   delete(name: string, seen?: number) {

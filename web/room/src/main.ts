@@ -11,7 +11,7 @@ import { type Programs, loadPrograms, loadViewerFiles, showDelay, tryAFewTimes }
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
-import { startWriter } from "./writer.ts";
+import { startWriter, tellOfUnfinished } from "./writer/index.ts";
 
 const arrivedBy = takeLink();
 const reload = () => location.reload();
@@ -41,6 +41,7 @@ function giveUp(problem: Error) {
 }
 
 async function start() {
+  tellOfUnfinished();
   // A credential is read by the module, which must be the one that is checked against its hash.
   const [programs, [config, session]] = await Promise.all([loadPrograms(), signIn()]);
   await enter(config, session, programs);
@@ -70,7 +71,7 @@ async function enter(config: Config, session: Session, programs: Programs) {
   await library.connected;
   startStatus(library);
   if (!config.via) startAccount(config, session, library);
-  startWriter(library, viewer);
+  startWriter(library, session, viewer);
 
   for (const name of ["read", "write", "status"] as const) {
     document.querySelector(`[data-view=${name}]`)!.addEventListener("click", () => showView(name));

@@ -4,14 +4,15 @@ import type { Details } from "@lanternfold/reader";
 
 export interface Caption {
   title: string;
-  /** Citations, docket number, court and year, as far as they are known. */
+  /** Citations, docket number, court and year, as far as they are known, and then which are only guesses. */
   facts: string[];
   /** The end of its name, such as `PDF`. */
   kind: string;
 }
 
 /** A document without a title is shown by its name, such as `housing/Reyes-v-Alder-Court_2021_No-20-418.pdf`. */
-export function describe(name: string, { title, citations = [], docket, court, date }: Details = {}): Caption {
+export function describe(name: string, details: Details = {}): Caption {
+  const { title, citations = [], docket, court, date } = details;
   const [, folder, stem, kind = ""] = name.match(/^(?:(.*)\/)?(.*?)(?:\.([a-z][a-z0-9]{1,3}))?$/is)!;
   const [parties, ...rest] = stem.split("_");
   const isCase = /-vs?\.?-/i.test(parties);
@@ -19,9 +20,17 @@ export function describe(name: string, { title, citations = [], docket, court, d
   const inName = isCase ? rest.map((part) => part.replace(/^No-/, "No. ")) : [];
   return {
     title: title || (isCase ? parties.replaceAll("-", " ").replace(/ vs? /i, " v. ") : stem) || name,
-    facts: (known.length > 0 ? known : [folder, ...inName]).filter((fact): fact is string => Boolean(fact)),
+    facts: [...(known.length > 0 ? known : [folder, ...inName]), guessesIn(details)].filter((fact): fact is string =>
+      Boolean(fact),
+    ),
     kind: kind.toUpperCase(),
   };
+}
+
+function guessesIn({ guessed = [], ...fields }: Details): string | undefined {
+  if (guessed.length === 0) return;
+  if (Object.entries(fields).every(([field, value]) => !value || guessed.includes(field))) return "details guessed";
+  return `${new Intl.ListFormat("en-GB").format(guessed.map((field) => field.replace(/s$/, "")))} guessed`;
 }
 
 /** For a saved copy. A name that does not tell the case, such as `10-209.pdf`, gives way to the title. */

@@ -15,6 +15,7 @@ const catalog = {
   search: (query: Query) => pageOf(finder.search(requestOf(query)), finder.listing),
   rank: (delivery: TextDelivery, query: Omit<Query, "text">) =>
     textPageOf(finder.rank(delivery, requestOf(query)), finder.listing),
+  displacedText: (name: string) => finder.listing.displacedText(name),
   get(name: string) {
     const hit = finder.get(name);
     return hit && hitOf(hit, finder.listing);

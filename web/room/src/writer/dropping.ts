@@ -1,21 +1,27 @@
 /** Files and folders that are dragged onto the page. */
 
-import { byId, showView } from "./dom.ts";
+import { byId, showView } from "../dom.ts";
 
 export interface Named {
   name: string;
   file: File;
 }
 
-export const named = (file: File): Named => ({ name: file.name, file });
+/** One that was chosen with its folder is named by its path below that. */
+export const named = (file: File): Named => ({
+  name: file.webkitRelativePath.replace(/^[^/]*\//, "") || file.name,
+  file,
+});
 
-/** A drop is caught even without `accept`, since a browser would open the file and put its name in the history. */
-export function catchDrops(accept?: (files: Named[]) => void) {
+/** A drop is caught even where it is not allowed, since a browser would open the file and put its name in the history. */
+export function catchDrops(accept: (files: Named[], folder?: string) => void, isAllowed: () => boolean) {
   const caught = (event: DragEvent) => event.dataTransfer!.types.includes("Files") && (event.preventDefault(), true);
   const welcome = (event: DragEvent) => {
     if (!caught(event)) return;
-    event.dataTransfer!.dropEffect = accept ? "copy" : "none";
-    if (accept && byId("write").hidden) showView("write");
+    event.dataTransfer!.dropEffect = isAllowed() ? "copy" : "none";
+    // No drop follows where it is not allowed.
+    if (!isAllowed()) byId("read-only").hidden = false;
+    else if (byId("write").hidden) showView("write");
     document.body.classList.add("dragging");
   };
   addEventListener("dragenter", welcome);
@@ -23,10 +29,10 @@ export function catchDrops(accept?: (files: Named[]) => void) {
   addEventListener("dragleave", () => document.body.classList.remove("dragging"));
   addEventListener("drop", async (event) => {
     document.body.classList.remove("dragging");
-    if (!caught(event) || !accept) return;
+    if (!caught(event) || !isAllowed()) return;
     const items = [...event.dataTransfer!.items].filter(({ kind }) => kind === "file");
     for (const [entry, file] of items.map((item) => [item.webkitGetAsEntry(), item.getAsFile()] as const)) {
-      if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)));
+      if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)), entry.name);
       else accept([file ? named(file) : unreadable(entry?.name ?? "A file", "it")]);
     }
   });
@@ -38,7 +44,7 @@ function unreadable(name: string, what: string): Named {
   return { name, file: Object.assign(new File([], name), { arrayBuffer }) };
 }
 
-/** As `lanternfold put` names them: a folder's files by their paths below it. Hidden ones stay out. */
+/** As `lanternfold put` names them: a folder's files by their paths below it. */
 async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator<Named> {
   if (entry.isFile) {
     const name = prefix + entry.name;
@@ -53,7 +59,7 @@ async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator
   const next = () => new Promise<FileSystemEntry[]>((found, failed) => folder.readEntries(found, failed));
   try {
     for (let batch; (batch = await next()).length > 0;) {
-      for (const child of batch) if (!child.name.startsWith(".")) yield* filesIn(child, below);
+      for (const child of batch) yield* filesIn(child, below);
     }
   } catch {
     const what = "all of this folder. Files of it that are not listed here were left out; look for an odd name";
