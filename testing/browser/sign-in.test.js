@@ -106,8 +106,8 @@ test("a front says which wire versions it speaks to a page that uses another", a
   const call = (version) => fetch(`${relay.address}/v1/call?wire=${version}`, { method: "POST", body: sized("") });
   const refused = await call(9);
   assert.equal(refused.status, 426);
-  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 5, 5, 9, 9])));
-  assert.notEqual((await call(5)).status, 426);
+  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 6, 6, 9, 9])));
+  assert.notEqual((await call(6)).status, 426);
   // The pages of version 2 named none.
   assert.equal((await fetch(`${relay.address}/v1/call`, { method: "POST", body: sized("") })).status, 426);
 });

@@ -41,7 +41,7 @@ test("two tabs that start together both read, and each sees what was written sin
 });
 
 // Only Chromium lets a test into a worker.
-test("known bug 744: a tab reads while another is frozen as it stores a head", { todo: "bug 744", skip: isFirefox }, async () => {
+test("a tab reads while another is frozen as it stores a head", { skip: isFirefox }, async () => {
   const [frozen, other] = [await enter(), await enter()];
   for (const page of [frozen, other]) await reads(page, "reyes", "We reverse");
   // A transaction that reads before it writes then stays open, as it would if its worker never ran again.
@@ -117,7 +117,7 @@ test("a library that is rolled back is refused in every tab, also one that never
   const opened = await enter((await library.room("reader", { state: "remembering" })).address);
   await sees(opened, "#banner", "failed verification");
   // The page is told what that has seen, so it takes no catalog. Nor does it follow a link, which needs none.
-  await sees(opened, "#arrival", "two snapshots numbered");
+  await sees(opened, "#arrival", "two different snapshots");
   assert.deepEqual(await texts(opened, "#count"), ["The catalog has not arrived."]);
   assert.deepEqual(await texts(opened, "#seal, .sheet, [role=option]"), []);
   const sent = await proxy.during(async () => {

@@ -4,14 +4,17 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use lanternfold_protocol::timing::WATCH_PAUSE;
 use serde_json::json;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 
 use crate::half::Half;
-use crate::timers::{now, roughly, sleep};
+use crate::timers::{in_ms, now, roughly, sleep};
 
-/// How often it looks whether anything is due. Until there is a listing nothing can be searched, so each look tries for one.
-const LOOK_MS: f64 = 5000.0;
+/// Until there is a listing nothing can be searched, so the first one is tried for more often.
+const FIRST_LISTING_RETRY_MS: f64 = 5000.0;
+/// Between two rounds it looks so often whether the listing has fallen behind.
+const LOOKS_IN_A_ROUND: f64 = 60.0;
 /// So that a page does not go on reporting an outage long after its end.
 const OUTAGE_RETRY_MS: f64 = 30_000.0;
 
@@ -19,34 +22,43 @@ pub struct Upkeep {
     half: Rc<Half>,
     is_held: Cell<bool>,
     next_round: Cell<f64>,
+    hastened: Notify,
     /// Locked while the clock has something under way.
     turn: Mutex<()>,
 }
 
 impl Upkeep {
     pub fn new(half: Rc<Half>) -> Self {
-        Self { half, is_held: false.into(), next_round: now().into(), turn: Mutex::default() }
+        Self { half, is_held: false.into(), next_round: now().into(), hastened: Notify::new(), turn: Mutex::default() }
     }
 
     pub async fn run(self: Rc<Self>, every_ms: f64) {
+        let look_ms = (every_ms / LOOKS_IN_A_ROUND).max(in_ms(WATCH_PAUSE));
         loop {
-            if !self.is_held.get() {
-                let _turn = self.turn.lock().await;
-                if now() >= self.next_round.get() || !self.half.apart.has_listing().await {
-                    let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS.min(every_ms) };
-                    self.next_round.set(now() + roughly(wait));
-                } else if self.is_listing_behind() {
-                    self.check_listing().await;
-                }
+            if self.is_held.get() {
+                sleep(roughly(OUTAGE_RETRY_MS.min(every_ms))).await;
+                continue;
             }
-            let until_round = Some(self.next_round.get() - now()).filter(|left| *left > 0.0);
-            sleep(roughly(LOOK_MS).min(until_round.unwrap_or_else(|| roughly(every_ms)))).await;
+            let turn = self.turn.lock().await;
+            if now() >= self.next_round.get() {
+                let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS };
+                let wait = if self.half.apart.has_listing().await { wait } else { FIRST_LISTING_RETRY_MS };
+                self.next_round.set(now() + roughly(wait.min(every_ms)));
+            } else if self.is_listing_behind() {
+                self.check_listing().await;
+            }
+            drop(turn);
+            tokio::select! {
+                () = sleep(roughly(look_ms).min(self.next_round.get() - now())) => {}
+                () = self.hastened.notified() => {}
+            }
         }
     }
 
     /// Somebody else has found one, and the clock looks again as soon as if it had done so itself.
     pub fn note_outage(&self) {
         self.next_round.set(self.next_round.get().min(now() + roughly(OUTAGE_RETRY_MS)));
+        self.hastened.notify_one();
     }
 
     /// While it is held the clock starts nothing. Resolves once what it had started is over.
