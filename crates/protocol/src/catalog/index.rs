@@ -98,7 +98,8 @@ impl Index {
         let (key, back) = (name.short(), || self.steps.range(first..).rev());
 
         // One more than the slot, or 0.
-        let here = |(at, &other): (usize, &u64)| (at as u32 + 1) & u32::from(other == key).wrapping_neg();
+        let is_key = Mask::of_equal(key);
+        let here = |(at, &other): (usize, &u64)| is_key(other).word(at as u32 + 1, 0);
         let mut found = self.keys.iter().enumerate().map(here).fold(0, |found, here| found | here);
         for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
             found = Mask::of(after == key).word(0, found);

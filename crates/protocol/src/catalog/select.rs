@@ -16,6 +16,17 @@ impl Mask {
         Self(black_box(u32::from(condition)).wrapping_neg())
     }
 
+    /// For comparing many words with this one. Hiding each outcome would take a trip through memory, so it hides
+    /// the shift that makes one.
+    #[inline]
+    pub fn of_equal(word: u64) -> impl Fn(u64) -> Self {
+        let to_top_bit = black_box(63);
+        move |other| {
+            let difference = word ^ other;
+            Self((((difference | difference.wrapping_neg()) >> to_top_bit) as u32).wrapping_sub(1))
+        }
+    }
+
     /// `one` if the condition held, and otherwise `other`.
     #[inline]
     pub fn word(self, one: u32, other: u32) -> u32 {
