@@ -83,6 +83,9 @@ pub enum Cause {
     /// The write was decided on a snapshot, and its name may have been written since.
     #[error("{}", Refusal::Changed)]
     Changed,
+    /// The library has no room to keep the version that the write would displace. Only its tenant can mend that.
+    #[error("{}", Refusal::ArchiveFull)]
+    ArchiveFull,
     /// Something that it needs is down, broken or not there yet.
     #[error(transparent)]
     Unavailable(Outage),
@@ -103,6 +106,8 @@ pub enum Outage {
     StripeGone,
     #[error("part of the log cannot be read: {0}")]
     LogUnreadable(Refusal),
+    #[error("part of the log or of the earlier versions cannot be read: {0}")]
+    ArchiveUnreadable(Refusal),
     #[error("the catalog is being replaced")]
     NoCatalog,
     #[error(transparent)]
@@ -209,6 +214,7 @@ impl From<Refusal> for Error {
             Refusal::Behind => Self::Refused(Cause::Behind),
             Refusal::OtherLibrarian => Self::Refused(Cause::Contention),
             Refusal::Changed => Self::Refused(Cause::Changed),
+            Refusal::ArchiveFull => Self::Refused(Cause::ArchiveFull),
             Refusal::Missing => Outage::SnapshotLost.into(),
             _ => Outage::Reported(refusal).into(),
         }

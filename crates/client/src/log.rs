@@ -47,7 +47,7 @@ pub struct Logged {
     pub is_kept: bool,
     /// Whether that version is the text of a long PDF.
     pub is_text: bool,
-    /// Whether it is marked as a loss that an admin gave up. Earlier librarians marked none.
+    /// Whether it is marked as a loss that an admin gave up.
     pub is_given_up: bool,
 }
 

@@ -27,7 +27,7 @@ use lanternfold_protocol::trust::Digest;
 use serde::de::DeserializeOwned;
 
 pub use crate::records::{Cover, Deed, Described, Document, LogItem, Saved, Version, Write};
-pub use crate::write::Writer;
+pub use crate::write::{Lacks, Writer};
 
 const INDEX: &str = "index.jsonl";
 const COVER: &str = "history/cover.jsonl";
@@ -53,7 +53,7 @@ impl Export {
     pub fn open(dir: &Path) -> Result<Self> {
         let open = || {
             let documents: Vec<Document> = read_list(dir, INDEX)?;
-            ensure!(dir.join(COVER).exists(), "it has no log. `lanternfold put` can import its documents");
+            ensure!(dir.join(COVER).exists(), "it lacks its history. `lanternfold put` can import its documents");
             let cover: Cover = read_list(dir, COVER)?.pop().context("its cover is empty")?;
             ensure!(documents.iter().all(|it| it.snapshot == cover.snapshot), "its history is another export's");
             Ok(Self {
@@ -71,6 +71,11 @@ impl Export {
     pub fn documents_in(dir: &Path) -> Result<Vec<Document>> {
         read_list(dir, INDEX).map_err(|why| bad_input!("{} is not a whole export: {why:#}", dir.display()).into())
     }
+
+    /// Its earlier versions, if it has a sound list of them.
+    pub fn versions_in(dir: &Path) -> Vec<Version> {
+        read_list(dir, VERSIONS).unwrap_or_default()
+    }
 }
 
 impl Saved {
@@ -86,6 +91,9 @@ impl Saved {
 fn read_list<T: DeserializeOwned>(dir: &Path, list: &str) -> Result<Vec<T>> {
     let read = |file: &str| std::fs::read_to_string(dir.join(file)).with_context(|| format!("cannot read {file}"));
     let (text, hash) = (read(list)?, read(&format!("{list}.sha256"))?);
-    ensure!(hash.starts_with(&Digest::of(text.as_bytes()).to_string()), "{list} does not match {list}.sha256");
+    ensure!(
+        hash.starts_with(&Digest::of(text.as_bytes()).to_string()),
+        "{list} does not match {list}.sha256, so the index is damaged"
+    );
     text.lines().map(serde_json::from_str).collect::<Result<_, _>>().with_context(|| format!("cannot use {list}"))
 }

@@ -4,7 +4,8 @@
 
 use std::path::PathBuf;
 
-use lanternfold_protocol::catalog::{Action, Details, DetailsError, Fields, LogEntry};
+use lanternfold_protocol::catalog::{Action, Details, DetailsError, Fields, Item, LogEnd, LogEntry, LogPage, Loss};
+use lanternfold_protocol::trust::encoding::{Malformed, decode};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,7 @@ pub struct Described {
     #[serde(flatten)]
     pub fields: Fields,
     /// The names of those that were only guessed.
+    #[serde(default)]
     pub guessed: Vec<String>,
 }
 
@@ -85,6 +87,9 @@ pub struct Version {
     pub was_text: bool,
     /// The library's age from which its time is counted.
     pub since_ms: u64,
+    /// The root of the volume that it was read from, if a later export can go by that.
+    #[serde(default)]
+    pub volume: Digest,
 }
 
 /// A line of the log.
@@ -146,6 +151,23 @@ impl Document {
     /// Whether it is the text of a long PDF.
     pub fn is_text(&self) -> bool {
         self.saved.file.starts_with("texts") || self.saved.file.starts_with("other-texts")
+    }
+}
+
+impl LogItem {
+    /// From an item of the log's volumes. The mark that follows an earlier import is left out.
+    pub fn of(item: &Item) -> Result<Option<Self>, Malformed> {
+        Ok(Some(match item.entry {
+            Item::AFTER_A_MOVE => return Ok(None),
+            Item::AFTER_A_LOSS => {
+                let Loss { end: LogEnd { entries, hash }, snapshot } = decode(&item.bytes)?;
+                Self::Loss { entries, hash, snapshot }
+            }
+            first => {
+                let LogPage { snapshot, unix_seconds, entries } = decode(&item.bytes)?;
+                Self::Page { first, snapshot, unix_seconds, writes: entries.into_iter().map(Write::from).collect() }
+            }
+        }))
     }
 }
 

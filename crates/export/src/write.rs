@@ -63,24 +63,42 @@ impl Writer {
     }
 }
 
-impl Export {
-    /// What the index is called while something is missing.
-    pub const PARTIAL_INDEX: &str = "index.partial.jsonl";
+/// What an export could not read.
+#[derive(Clone, Copy, Default)]
+pub struct Lacks {
+    /// Some of the documents.
+    pub documents: bool,
+    /// Some of the log or of the earlier versions.
+    pub history: bool,
+}
 
-    /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` is a whole export.
-    pub fn write_lists(&mut self, is_whole: bool) -> Result<()> {
+impl Lacks {
+    /// What the index is then called.
+    pub fn index(self) -> &'static str {
+        if self.documents { "index.partial.jsonl" } else { INDEX }
+    }
+
+    fn cover(self) -> &'static str {
+        if self.history { "history/cover.partial.jsonl" } else { COVER }
+    }
+}
+
+impl Export {
+    /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` has every document.
+    pub fn write_lists(&mut self, lacks: Lacks) -> Result<()> {
         self.documents.sort_by(|one, other| one.name.cmp(&other.name));
         self.versions.sort_by_key(|version| version.entry);
         create_folder(&self.dir.join(COVER).with_file_name(""))?;
         lanternfold_disk::sync_everything(&self.dir)?;
-        self.write_list(COVER, &[&self.cover])?;
+        self.write_list(lacks.cover(), &[&self.cover])?;
         self.write_list(LOG, &self.log)?;
         self.write_list(VERSIONS, &self.versions)?;
-        self.write_list(if is_whole { INDEX } else { Self::PARTIAL_INDEX }, &self.documents)
+        self.write_list(lacks.index(), &self.documents)
     }
 
     fn write_list(&self, list: &str, lines: &[impl Serialize]) -> Result<()> {
-        let lines = lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n"));
+        // By way of a value, which has its keys in order.
+        let lines = lines.iter().map(|line| Ok(format!("{}\n", serde_json::to_value(line)?)));
         let (text, path) = (lines.collect::<Result<String>>()?, self.dir.join(list));
         let hash = format!("{}  {}\n", Digest::of(text.as_bytes()), path.file_name().unwrap_or_default().display());
         write(&path.with_added_extension("sha256"), hash.as_bytes())?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
-use lanternfold_client::{Error, Mismatch, NameError, ProfileError};
+use lanternfold_client::{Cause, Error, Mismatch, NameError, ProfileError};
 use lanternfold_front::site::SiteError;
 use lanternfold_node::BadInput;
 use lanternfold_scheme::SettingsError;
@@ -14,14 +14,31 @@ overload, deadline), 5 failed verification, 6 not authorised, 7 a write whose ou
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Code {
-    Other = 1,
-    BadInput = 2,
-    NotFound = 3,
-    Refused = 4,
-    Verification = 5,
-    NotAuthorised = 6,
-    UnknownOutcome = 7,
-    Long = 8,
+    Other,
+    BadInput,
+    NotFound,
+    Refused,
+    /// A refusal that only somebody's act will end. Its own words say whose.
+    Blocked,
+    Verification,
+    NotAuthorised,
+    UnknownOutcome,
+    Long,
+}
+
+impl From<Code> for ExitCode {
+    fn from(code: Code) -> Self {
+        Self::from(match code {
+            Code::Other => 1,
+            Code::BadInput => 2,
+            Code::NotFound => 3,
+            Code::Refused | Code::Blocked => 4,
+            Code::Verification => 5,
+            Code::NotAuthorised => 6,
+            Code::UnknownOutcome => 7,
+            Code::Long => 8,
+        })
+    }
 }
 
 /// A failure of the command's own.
@@ -53,7 +70,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
             eprintln!("lanternfold: {error:#}");
             let code = code(&error);
             match code {
-                Code::Refused if !error.is::<Outage>() => {
+                Code::Refused => {
                     eprintln!("Try again shortly. `lanternfold status` shows which nodes are down or behind.")
                 }
                 _ if matches!(error.downcast_ref(), Some(Error::Verification(Mismatch::Loss(_)))) => {
@@ -69,7 +86,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
                 ),
                 _ => {}
             }
-            ExitCode::from(code as u8)
+            code.into()
         }
     }
 }
@@ -78,12 +95,13 @@ pub fn code(error: &anyhow::Error) -> Code {
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Failure(code, _)), _) => *code,
         (_, Some(Error::Input(_))) => Code::BadInput,
+        (_, Some(Error::Refused(Cause::ArchiveFull))) => Code::Blocked,
         (_, Some(Error::Refused(_) | Error::Superseded)) => Code::Refused,
         (_, Some(Error::Verification(_))) => Code::Verification,
         (_, Some(Error::NotAuthorised(_))) => Code::NotAuthorised,
         (_, Some(Error::UnknownOutcome(_))) => Code::UnknownOutcome,
         (_, Some(Error::Long { .. })) => Code::Long,
-        _ if error.is::<Outage>() => Code::Refused,
+        _ if error.is::<Outage>() => Code::Blocked,
         _ if error.is::<NameError>()
             || error.is::<ProfileError>()
             || error.is::<BadInput>()

@@ -13,6 +13,7 @@ mod node;
 mod open;
 mod passphrase;
 mod profile;
+mod purge;
 mod put;
 mod recover;
 mod serve;
@@ -71,7 +72,7 @@ enum Command {
     /// Undo a deletion or a replacement, or all that one writer did, with an admin's profile
     Restore(undo::Restore),
     /// Erase a document and all its earlier versions for good, with an admin's profile
-    Purge(undo::Purge),
+    Purge(purge::Purge),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
     /// Name the documents that too few disks hold, and with --yes go on without them, with an admin's profile

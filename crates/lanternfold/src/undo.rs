@@ -1,16 +1,14 @@
-//! An admin's commands: `log`, `restore` and `purge`. docs/undoing.md is their guide.
+//! An admin's commands: `log` and `restore`. docs/undoing.md is their guide.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use lanternfold_client::{Cause, Client, Error, Gap, Logged, Name, Since, Undo};
-use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
-use lanternfold_protocol::timing::RETENTION;
-use lanternfold_protocol::trust::{Cell, unix_seconds};
+use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, Person};
+use lanternfold_protocol::trust::unix_seconds;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use crate::browse::print;
 use crate::exit::{self, Code, Failure};
@@ -21,8 +19,6 @@ use crate::terminal::bar;
 const RESTORED_AT_ONCE: usize = 96;
 /// Rounds in a row in which every restore may be overtaken by other writes.
 const FRUITLESS_ROUNDS: u32 = 3;
-/// How long `purge` waits for the next volume to be rid of the document, and then for the servers.
-const ERASING_PATIENCE: Duration = Duration::from_secs(30);
 /// The last second that can be printed as a date.
 const LAST_SECOND: u64 = 253_402_300_799;
 
@@ -61,11 +57,6 @@ pub struct Restore {
     /// Only list what would be done
     #[arg(long, conflicts_with = "name")]
     dry_run: bool,
-}
-
-#[derive(clap::Args)]
-pub struct Purge {
-    name: String,
 }
 
 impl Log {
@@ -260,78 +251,6 @@ fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged]) -> (usi
 async fn settle_all(client: &Client, snapshots: &[u64]) -> Result<()> {
     let newest = snapshots.iter().copied().chain(client.steps().snapshot()).max();
     Ok(client.settle(newest.expect("reading the log leaves an index")).await?)
-}
-
-impl Purge {
-    pub fn run(self, session: &Session) -> Result<()> {
-        let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
-        online(async {
-            let tags = NameTag::purged_with(&name);
-            // Only for the message: a purge must not wait on anything that can fail.
-            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
-            let receipt = receipt?;
-            eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
-            let erased = until_erased(&client).await?;
-            report_on_servers(&client, erased).await?;
-
-            let was_never_there = before.is_ok_and(|(snapshot, archive)| {
-                let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
-                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| tags.contains(&version.tag))
-            });
-            let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
-            if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
-        })?
-    }
-}
-
-/// Returns a snapshot whose volumes hold no purged bytes.
-async fn until_erased(client: &Client) -> Result<u64> {
-    let (mut fewest, mut since) = (usize::MAX, Instant::now());
-    loop {
-        let (snapshot, archive) = client.admin().archive().await?;
-        match archive.volumes().filter(|volume| volume.holds_purged).count() {
-            0 => return Ok(snapshot),
-            left if left < fewest => (fewest, since) = (left, Instant::now()),
-            left if since.elapsed() > ERASING_PATIENCE => {
-                let why = format!("{left} volumes still hold purged bytes; the librarian goes on trying to erase them");
-                return Err(Failure(Code::Refused, why).into());
-            }
-            _ => sleep(Duration::from_millis(500)).await,
-        }
-    }
-}
-
-/// Waits until each server that is up says that it has erased what came before snapshot `erased`, and names the others.
-async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
-    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + RETENTION + ERASING_PATIENCE);
-    sleep(RETENTION).await;
-    let (down, late) = loop {
-        let (mut down, mut late) = (Vec::new(), Vec::new());
-        for (address, reply) in client.admin().erased().await? {
-            match reply {
-                _ if done.contains(&address) => {}
-                Ok(up_to) if up_to >= erased => _ = done.insert(address),
-                Err(refusal) if refusal.is_passing() => down.push(address),
-                _ => late.push(address),
-            }
-        }
-        if late.is_empty() || Instant::now() > deadline {
-            break (down, late);
-        }
-        sleep(Duration::from_millis(500)).await;
-    };
-    eprintln!("{} servers have erased their pieces of it.", done.len());
-    down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
-    late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
-    let roster = &client.members().roster;
-    let is_mostly_down =
-        |cell: &Cell| cell.servers.iter().filter(|node| down.contains(&node.address)).count() > roster.scheme.silent;
-    if !late.is_empty() || roster.cells.iter().any(is_mostly_down) {
-        let why = "it is not erased yet: a server removes a piece once enough others hold what replaces it, and its disk \
-                   lets it; see `lanternfold status`, and purge again when that is mended";
-        return Err(Failure(Code::Refused, why.into()).into());
-    }
-    Ok(())
 }
 
 fn in_words(Gap { lost, intact, resumed }: Gap) -> String {

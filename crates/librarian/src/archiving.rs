@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, Loss, NameTag,
-    Piece, Shelf, Splice, Volume,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
+    Shelf, Splice, Volume,
 };
 use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::Digest;
@@ -212,9 +212,8 @@ impl Archivist {
 }
 
 /// What the tenant should know before writes are refused for want of room.
-pub fn warning(archive: &Archive, keeping: Keeping) -> Option<String> {
-    let percent = archive.weight().saturating_mul(100) / keeping.bytes.max(1);
-    (percent >= 80).then(|| {
+pub fn warning(percent: u64) -> Option<String> {
+    (percent >= Archive::NEARLY_FULL_PERCENT).then(|| {
         format!("earlier versions take {percent}% of restore_gigabytes; at 100% deleting and replacing are refused")
     })
 }

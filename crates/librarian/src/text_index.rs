@@ -56,7 +56,7 @@ impl IndexWrite {
             }
             Self::Switch(new) => {
                 let is_whole = |&Generation { id, blocks }| (0..blocks).all(|number| plan.has(&id.block(number)));
-                let is_usable = |generation: &Generation| !is_overtaken(plan.text_index(), generation.id);
+                let is_usable = |generation: &Generation| !plan.text_index().has_overtaken(generation.id);
                 if new.switched != plan.text_index().switched
                     || !new.generations.iter().all(|generation| is_usable(generation) && is_whole(generation))
                 {
@@ -73,7 +73,7 @@ impl IndexWrite {
 pub fn erase_unused(plan: &mut SeatingPlan, is_full: impl Fn(&SeatingPlan) -> bool) -> bool {
     let (catalog, in_use) = (plan.catalog(), plan.text_index().clone());
     let unused = || catalog.blocks().filter(|&(generation, _)| !in_use.uses(generation));
-    let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !is_overtaken(&in_use, id)).collect();
+    let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !in_use.has_overtaken(id)).collect();
     let kept: Vec<_> = waiting.into_iter().rev().take(MOST_WAITING).collect();
     let mut has_erased = false;
     for (generation, number) in unused().filter(|(generation, _)| !kept.contains(generation)) {
@@ -83,8 +83,4 @@ pub fn erase_unused(plan: &mut SeatingPlan, is_full: impl Fn(&SeatingPlan) -> bo
         has_erased |= plan.remove(&generation.block(number));
     }
     has_erased
-}
-
-fn is_overtaken(in_use: &TextIndex, generation: GenerationId) -> bool {
-    generation.begun < in_use.switched && !in_use.uses(generation)
 }

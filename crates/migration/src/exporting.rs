@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use lanternfold_export::{Cover, Deed, Described, Document, Export, LogItem, Version, Write, Writer};
+use lanternfold_export::{Cover, Deed, Described, Document, Export, Lacks, LogItem, Version, Write, Writer};
 use lanternfold_format3 as old;
 use lanternfold_protocol::catalog::Fields;
 use lanternfold_protocol::trust::{Digest, PublicKey};
@@ -34,7 +34,8 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
         let old::Document { name, bytes, details, is_text } = document;
         let (saved, described) = (writer.save_version(entry, false, &bytes, None)?, described(details)?);
         let text = text.map(|text| writer.save_version(entry, true, &text, None)).transpose()?;
-        versions.lock().push(Version { entry, name, saved, described, text, is_text, was_text, since_ms });
+        let volume = Digest::default();
+        versions.lock().push(Version { entry, name, saved, described, text, is_text, was_text, since_ms, volume });
         Ok(())
     })?;
     let mut export = Export {
@@ -44,7 +45,7 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
         log: library.log()?.into_iter().map(log_item).collect(),
         versions: versions.into_inner(),
     };
-    export.write_lists(true).map(|()| export)
+    export.write_lists(Lacks::default()).map(|()| export)
 }
 
 fn described(old::Details { title, date, docket, court, citations, guessed }: old::Details) -> Result<Described> {

@@ -67,6 +67,12 @@ pub enum Refusal {
     /// The name may have been written since the snapshot that a write was decided on. No try of that write is applied.
     #[error("it has been changed since you looked")]
     Changed,
+    /// The write would displace a version, and there is no room to keep that. Trying again does not help.
+    #[error(
+        "earlier versions fill the room that the library has for them, so nothing can be deleted or replaced until the \
+         tenant raises restore_gigabytes"
+    )]
+    ArchiveFull,
 }
 
 impl Refusal {

@@ -164,6 +164,8 @@ pub const SERVER_ROUND: Duration = ms(1200);
 pub const CATCH_UP_WAIT: Duration = ms(3000);
 /// How long a server keeps a snapshot after the next has come.
 pub const RETENTION: Duration = ms(8000);
+/// A server keeps the pieces of a snapshot that an export reads for this long after it was last asked to.
+pub const HOLD_LIFETIME: Duration = ms(600_000);
 
 fit!(QUEUE_WAIT + SERVER_ROUND, within QUERY_LIFETIME);
 fit!(CATCH_UP_WAIT, within QUERY_LIFETIME);

@@ -1,5 +1,6 @@
 //! History for readers. They all want the same, so the servers are asked for it about once, and not told by whom.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -21,15 +22,30 @@ const BLOB_BYTES: usize = 256 << 20;
 pub struct Cache {
     manifests: Mutex<Recent<SnapshotId, Arc<Manifest>>>,
     blobs: Mutex<Recent<Digest, Bytes>>,
+    forgotten_up_to: AtomicU64,
 }
 
 impl Default for Cache {
     fn default() -> Self {
-        Self { manifests: Mutex::new(Recent::new(MANIFEST_BYTES)), blobs: Mutex::new(Recent::new(BLOB_BYTES)) }
+        Self {
+            manifests: Mutex::new(Recent::new(MANIFEST_BYTES)),
+            blobs: Mutex::new(Recent::new(BLOB_BYTES)),
+            forgotten_up_to: 0.into(),
+        }
     }
 }
 
 impl Cache {
+    /// A manifest that keeps no history follows a purge, whose titles must not be served from here either. It must be the
+    /// manifest of a verified head.
+    pub fn forget_with(&self, newest: &Manifest) {
+        let start = newest.log_start();
+        if start == newest.checkpoint.number && self.forgotten_up_to.swap(start, Relaxed) != start {
+            self.manifests.lock().retain(|id, _| id.number > start);
+            self.blobs.lock().retain(|_, _| false);
+        }
+    }
+
     pub fn blob(&self, digest: &Digest) -> Option<Bytes> {
         self.blobs.lock().get(digest)
     }

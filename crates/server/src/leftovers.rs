@@ -5,7 +5,15 @@
 
 use std::collections::BTreeMap;
 
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::Hold;
+use lanternfold_protocol::timing::HOLD_LIFETIME;
+use tokio::time::Instant;
+
 use crate::store::File;
+
+/// Each may come to a second copy of the shard and the archive, on disk alone.
+const MOST_HOLDS: usize = 4;
 
 #[derive(Default)]
 pub struct Leftovers {
@@ -14,6 +22,10 @@ pub struct Leftovers {
     seen_at: BTreeMap<File, u64>,
     /// Whatever only snapshots before this one need is a leftover by now, or gone.
     swept_up_to: u64,
+    /// The snapshots that exports are reading, with when each was last asked for.
+    holds: BTreeMap<u64, (u64, Instant)>,
+    /// No snapshot before this one is held, since it may have what was purged.
+    holds_from: u64,
 }
 
 struct Leftover {
@@ -21,6 +33,8 @@ struct Leftover {
     seen_at: u64,
     /// What `swept_up_to` was before it came.
     swept_after: u64,
+    /// Neither this snapshot nor any later one needs it.
+    unneeded_at: u64,
     may_go: bool,
 }
 
@@ -38,9 +52,9 @@ impl Leftovers {
         self.seen_at.get(&file).copied().unwrap_or(0)
     }
 
-    pub fn add(&mut self, file: File) {
+    pub fn add(&mut self, file: File, unneeded_at: u64) {
         let seen_at = self.seen_at.remove(&file).unwrap_or(0);
-        self.files.insert(file, Leftover { seen_at, swept_after: self.swept_up_to, may_go: false });
+        self.files.insert(file, Leftover { seen_at, swept_after: self.swept_up_to, unneeded_at, may_go: false });
     }
 
     pub fn contains(&self, file: File) -> bool {
@@ -62,7 +76,30 @@ impl Leftovers {
     }
 
     pub fn released(&self) -> impl Iterator<Item = File> {
-        self.files.iter().filter(|(_, one)| one.may_go).map(|(&file, _)| file)
+        self.files.iter().filter(|(_, one)| one.may_go && !self.is_held(one)).map(|(&file, _)| file)
+    }
+
+    pub fn hold(&mut self, Hold { id, snapshot }: Hold) -> Result<(), Refusal> {
+        self.holds.retain(|&other, (_, asked)| other != id && asked.elapsed() < HOLD_LIFETIME);
+        let Some(snapshot) = snapshot else { return Ok(()) };
+        if snapshot < self.holds_from {
+            return Err(Refusal::Missing);
+        }
+        // The one that has gone longest without a renewal is most likely of an export that was killed.
+        let stalest = self.holds.iter().min_by_key(|(_, (_, asked))| *asked).map(|(&id, _)| id);
+        stalest.filter(|_| self.holds.len() == MOST_HOLDS).map(|id| self.holds.remove(&id));
+        self.holds.insert(id, (snapshot, Instant::now()));
+        Ok(())
+    }
+
+    pub fn end_holds_before(&mut self, snapshot: u64) {
+        self.holds_from = snapshot;
+        self.holds.retain(|_, (held, _)| *held >= snapshot);
+    }
+
+    fn is_held(&self, one: &Leftover) -> bool {
+        let may_need = |snapshot| (one.seen_at..one.unneeded_at).contains(&snapshot);
+        self.holds.values().any(|&(snapshot, asked)| may_need(snapshot) && asked.elapsed() < HOLD_LIFETIME)
     }
 
     pub fn note_swept(&mut self, up_to: u64) {
@@ -73,5 +110,41 @@ impl Leftovers {
     pub fn erased_up_to(&self, is_needed: impl Fn(File) -> bool) -> u64 {
         let left = self.files.iter().filter(|&(&file, _)| !is_needed(file));
         left.map(|(_, one)| one.swept_after).fold(self.swept_up_to, u64::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::trust::Digest;
+
+    use super::*;
+
+    /// Whether a piece that snapshots 5 to 9 needed may go.
+    fn goes(prepare: impl FnOnce(&mut Leftovers)) -> bool {
+        let (mut leftovers, file) = (Leftovers::default(), File::Piece(Digest::default()));
+        leftovers.note_seen(file, 5);
+        leftovers.add(file, 10);
+        leftovers.release(file);
+        prepare(&mut leftovers);
+        leftovers.released().count() == 1
+    }
+
+    fn hold(leftovers: &mut Leftovers, snapshot: Option<u64>) {
+        _ = leftovers.hold(Hold { id: 1, snapshot });
+    }
+
+    #[test]
+    fn a_hold_keeps_only_what_its_snapshot_needs_until_it_is_let_go() {
+        assert_eq!([4, 5, 9, 10].map(|snapshot| goes(|it| hold(it, Some(snapshot)))), [true, false, false, true]);
+        assert!(goes(|it| [Some(5), None].into_iter().for_each(|snapshot| hold(it, snapshot))));
+    }
+
+    #[test]
+    fn no_renewal_brings_back_a_hold_that_a_purge_has_ended() {
+        assert!(goes(|it| {
+            hold(it, Some(5));
+            it.end_holds_before(10);
+            hold(it, Some(5));
+        }));
     }
 }

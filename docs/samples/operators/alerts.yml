@@ -71,6 +71,14 @@ groups:
         expr: lanternfold_text_index_lag_seconds > 3600
         labels: { severity: ticket }
         annotations: { summary: "A write has waited {{ $value | humanizeDuration }} to be indexed. Is `lanternfold index --follow` running?" }
+      - alert: ArchiveNearlyFull
+        expr: lanternfold_archive_percent >= 80 < 100
+        labels: { severity: ticket }
+        annotations: { summary: "Earlier versions take {{ $value }}% of their room. The tenant should raise restore_gigabytes." }
+      - alert: ArchiveFull
+        expr: lanternfold_archive_percent >= 100
+        labels: { severity: page }
+        annotations: { summary: "Nothing can be deleted or replaced. `lanternfold doctor` says what the tenant must do." }
       - alert: ServerLies
         expr: lanternfold_lying_servers > 0
         labels: { severity: page }

@@ -400,8 +400,8 @@ fn an_export_takes_no_older_version_that_a_writer_gave_up_as_an_admin() {
         assert!(given_up.is_kept && given_up.write.action == lanternfold_protocol::catalog::Action::Delete);
         assert_eq!(given_up.write.by.holder, holder);
 
-        let take = |_, bytes| if bytes == Some(vec![2; 50]) { Ok(()) } else { Err(bytes) };
-        assert_eq!(exporter.admin().read_as_of(&then, then.listing().iter(), take).await, Ok(()));
+        let read = futures::StreamExt::collect::<Vec<_>>(exporter.admin().read_openly(&then, then.listing().iter()));
+        assert!(read.await.into_iter().flatten().all(|(_, bytes)| bytes == Some(vec![2; 50])));
     });
 }
 

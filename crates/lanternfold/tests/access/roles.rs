@@ -32,6 +32,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetHeld.into(), EVERYONE),
         (GetHoldings(head.id).into(), EVERYONE),
         (GetErased.into(), &[Admin]),
+        (Hold { id: 1, snapshot: None }.into(), &[Admin]),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay]),

@@ -4,6 +4,7 @@ use lanternfold_client::{Client, Details, EarlierDetails, Fields, Options, Profi
 use serde_json::json;
 
 use super::*;
+use crate::long::{pdf, with_long_documents};
 
 impl User {
     /// For what the page and programs can write, and the commands cannot.
@@ -79,7 +80,7 @@ fn a_guess_that_was_removed_is_not_made_again() {
 
 #[test]
 fn a_text_that_cannot_be_made_anew_comes_back_with_its_document_or_is_named() {
-    let (user, names) = (long::with_long_documents(), ["../scan", "scan"]);
+    let (user, names) = (with_long_documents(), ["../scan", "scan"]);
     user.as_a_program(async |client| {
         for name in names {
             let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Ok(Some(format!("Read from {name}"))) });
@@ -119,7 +120,7 @@ fn a_text_whose_document_is_short_here_or_was_lost_is_named_and_can_be_stored_al
 
 #[test]
 fn a_text_whose_name_a_document_has_taken_comes_back_or_is_named() {
-    let user = long::with_long_documents();
+    let user = with_long_documents();
     user.as_a_program(async |client| {
         let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Ok(Some("Reversed.".into())) });
         let (name, details) = ("scan".parse().unwrap(), Details::default());
@@ -148,8 +149,8 @@ fn a_document_that_had_no_details_keeps_none_of_a_forgerys() {
 
 #[test]
 fn a_text_that_was_purged_is_not_made_anew_but_one_that_the_export_lost_is() {
-    let user = long::with_long_documents();
-    user.write("a.pdf", long::pdf("Sealed.", 2 * SLOT_BYTES));
+    let user = with_long_documents();
+    user.write("a.pdf", pdf("Sealed.", 2 * SLOT_BYTES));
     user.run(&["put", "a.pdf"]).succeeds();
     user.run(&["--profile", &user.library("admin.toml"), "purge", "a.pdf.txt"]).succeeds();
     user.export_and_remove(&[]);
@@ -166,4 +167,39 @@ fn a_text_that_was_purged_is_not_made_anew_but_one_that_the_export_lost_is() {
         user.run(&["put", "--details", "backup/other.jsonl", "backup/documents"]).succeeds();
         assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["Sealed."], "{key}");
     }
+}
+
+#[test]
+fn a_new_library_takes_back_all_of_an_export_with_its_log_and_earlier_versions() {
+    let mut user = with_long_documents();
+    let admin =
+        |user: &User, arguments: &[&str]| user.run(&[&["--profile", &user.library("admin.toml")], arguments].concat());
+    for line in ["We reverse.", "We affirm."] {
+        user.write("a.pdf", pdf(line, 2 * SLOT_BYTES));
+        user.run(&["put", "a.pdf"]).succeeds();
+    }
+    user.write("list.csv", "name,title\nb,Lafler v. Cooper");
+    user.write("b", "Deleted.");
+    user.run(&["put", "b", "--details", "list.csv"]).succeeds();
+    user.run(&["rm", "b"]).succeeds();
+    let log = admin(&user, &["log", "--json"]).0;
+    admin(&user, &["export", "backup"]).succeeds();
+    user.stop(Signal::TERM);
+    user.run(&["up", "--from", "backup"]).fails(2, &["holds a library already"]);
+    std::fs::remove_dir_all(user.library("")).unwrap();
+
+    let port = free_ports();
+    user.run(&["up", "--from", "backup", "--port", &port]).fails(2, &["a.pdf", "must take long documents"]);
+    user.write("backup/history/versions/4", "Altered.");
+    let arguments = ["--from", "backup", "--long-documents", "--port", &port];
+    user.run(&[&["up"], &arguments[..]].concat()).fails(2, &["versions/4 is not as it was exported"]);
+    user.write("backup/history/versions/4", "Deleted.");
+    user.up(&arguments);
+
+    // With the hash at which it ends.
+    assert_eq!(admin(&user, &["log", "--json"]).0, log);
+    assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["We affirm."]);
+    ["a.pdf", "b"].iter().for_each(|name| admin(&user, &["restore", name]).succeeds());
+    assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["We reverse."]);
+    assert_eq!(user.run(&["search", "Lafler"]).lines(), ["b"]);
 }

@@ -218,7 +218,39 @@ fn a_purge_takes_every_version_off_every_disk_even_of_servers_that_were_down() {
 }
 
 #[test]
-fn an_earlier_snapshot_is_read_exactly_after_every_kind_of_write_or_not_at_all() {
+fn a_purge_that_succeeds_has_taken_the_title_and_the_indexed_words_too() {
+    let user = user_with(&[]);
+    let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
+    user.write("list.csv", "name,title\nsealed,Quixotic v. Zephyr\nopen,Lafler v. Cooper");
+    user.write("in/sealed", "The witness is Rumpelstiltskin.");
+    user.write("in/open", "The judgment is vacated.");
+    user.run(&["put", "in", "--details", "list.csv"]).succeeds();
+    user.admin(&["index"]).succeeds();
+    let on_disks = |start: &str| {
+        let files = servers.iter().flat_map(|node| fs::read_dir(&node.data).unwrap().map(Result::unwrap));
+        let files = files.filter(|file| file.file_name().to_str().unwrap().starts_with(start));
+        Vec::from_iter(files.map(|file| file.path()))
+    };
+    let is_titled = |title: &str| {
+        let files = [on_disks("manifest-"), on_disks("checkpoint-")].concat().into_iter();
+        let plain = files.map(|file| fs::read(file).unwrap()).map(|it| zstd::decode_all(&it[..]).unwrap_or(it));
+        plain.into_iter().any(|bytes| bytes.windows(title.len()).any(|window| window == title.as_bytes()))
+    };
+    // Words lie in blocks as hashes, so all that can be seen is that no block of that index is left.
+    let pieces = on_disks("piece-");
+    assert!(is_titled("Quixotic"));
+
+    user.admin(&["purge", "sealed"]).succeeds();
+    assert!(!is_titled("Quixotic") && is_titled("Lafler"));
+    assert!(!pieces.iter().any(|piece| piece.exists()));
+    assert_eq!(user.run(&["search", "--text", "vacated"]).lines(), ["open"]);
+    assert!(user.admin(&["index"]).lines()[0].contains("up to date"));
+    assert_eq!(user.run(&["ls", "--state", "new-device"]).lines(), ["open"]);
+}
+
+#[test]
+fn a_snapshot_that_is_held_is_read_exactly_after_every_kind_of_write_until_a_purge() {
+    use futures::StreamExt;
     use lanternfold_client::{Client, Options, Profile};
 
     let user = long::with_long_documents();
@@ -231,27 +263,28 @@ fn an_earlier_snapshot_is_read_exactly_after_every_kind_of_write_or_not_at_all()
     let _context = runtime.enter();
     let client = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::forgetful()).unwrap();
     let then = runtime.block_on(client.admin().catalog(None)).unwrap();
-    let read = || {
-        let mut names = Vec::new();
-        let take = |listed: lanternfold_protocol::catalog::Listed, bytes| {
+    let read = async || {
+        let documents = client.admin().read_openly(&then, then.listing().iter()).collect::<Vec<_>>().await;
+        let check = |(listed, bytes): (lanternfold_client::Listed, _)| {
             let folder = if listed.is_text { "texts" } else { "documents" };
             assert!(bytes == Some(user.read(&format!("before/{folder}/{}", listed.name))), "{}", listed.name);
-            names.push(listed.name.to_owned());
-            Ok::<_, ()>(())
+            listed.name.to_owned()
         };
-        runtime.block_on(client.admin().read_as_of(&then, then.listing().iter(), take)).unwrap();
-        names
+        Vec::from_iter(documents.into_iter().flatten().map(check))
     };
 
-    user.put("replaced.pdf", pdf("REPLACED.PDF", 2 * SLOT_BYTES));
-    ["deleted.pdf", "untexted.pdf.txt"].iter().for_each(|name| user.run(&["rm", name]).succeeds());
-    user.put("untexted.pdf", pdf("UNTEXTED.PDF", 2 * SLOT_BYTES));
-    ["once", "more"].iter().for_each(|bytes| user.put("twice", bytes));
-    user.admin(&["restore", "restored"]).succeeds();
-    assert_eq!(read().len(), 11);
+    let writes = async {
+        user.put("replaced.pdf", pdf("REPLACED.PDF", 2 * SLOT_BYTES));
+        ["deleted.pdf", "untexted.pdf.txt"].iter().for_each(|name| user.run(&["rm", name]).succeeds());
+        user.put("untexted.pdf", pdf("UNTEXTED.PDF", 2 * SLOT_BYTES));
+        ["once", "more"].iter().for_each(|bytes| user.put("twice", bytes));
+        user.admin(&["restore", "restored"]).succeeds();
+        assert_eq!(read().await.len(), 11);
 
-    user.admin(&["purge", "twice"]).succeeds();
-    assert_eq!(read(), [""; 0]);
+        user.admin(&["purge", "twice"]).succeeds();
+        assert!(!read().await.contains(&"twice".into()));
+    };
+    runtime.block_on(client.admin().holding(then.snapshot(), writes)).unwrap();
 }
 
 #[test]

@@ -30,7 +30,8 @@ async fn export(library: &Path, role: &str, dir: &Path) -> Option<i32> {
 fn read(dir: &Path) -> (u64, BTreeMap<String, Vec<u8>>) {
     let index = std::fs::read_to_string(dir.join("index.jsonl")).unwrap();
     let lines: Vec<Value> = index.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    let files = walkdir::WalkDir::new(dir).into_iter().filter(|entry| entry.as_ref().unwrap().file_type().is_file());
+    let outside_history = walkdir::WalkDir::new(dir).into_iter().filter_entry(|it| it.path() != dir.join("history"));
+    let files = outside_history.filter(|entry| entry.as_ref().unwrap().file_type().is_file());
     assert!(dir.join("index.jsonl.sha256").is_file());
     assert_eq!(files.count(), lines.len() + 2);
     let document = |line: &Value| {
@@ -125,7 +126,7 @@ fn known_bug_705_a_direct_reader_finds_the_cell_that_replaced_the_one_it_knew() 
 }
 
 #[test]
-fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
+fn an_export_whose_snapshot_a_purge_takes_away_ends_as_exactly_a_newer_one() {
     let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
     let (dir, copy) = (folder.path().join("library"), folder.path().join("copy"));
     block_on(async {
@@ -158,8 +159,10 @@ fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
                 expected.remove(&name);
             }
         }
-        // Longer than the servers keep a snapshot.
-        sleep(Duration::from_secs(12)).await;
+        let (sealed, _) = expected.pop_last().unwrap();
+        let mut purge = Command::new(PROGRAM);
+        purge.arg("--profile").arg(dir.join("admin.toml")).arg("--state").arg(dir.join("purging"));
+        assert!(purge.args(["purge", &sealed]).status().await.unwrap().success());
         kill_process(pid, Signal::CONT).unwrap();
         let ended = export.wait().await.unwrap();
         assert!(ended.success(), "the export ended with {ended}");
@@ -175,8 +178,7 @@ fn an_export_that_writes_outrun_ends_as_exactly_the_snapshot_it_began_with() {
 }
 
 #[test]
-#[should_panic(expected = "it began again")]
-fn known_bug_510_an_export_that_writes_outrun_needs_no_earlier_versions() {
+fn an_export_that_writes_outrun_needs_no_earlier_versions() {
     outrun_an_export(Keeping::new(0.0, 240.0));
 }
 
@@ -212,4 +214,20 @@ fn outrun_an_export(keeping: Keeping) {
         let first = (0..5000).map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index)));
         assert!(read(&copy).1 == first.collect(), "it began again");
     });
+}
+
+#[test]
+fn a_tenant_founds_a_library_that_holds_an_export() {
+    let mut shell = small_library(&[]);
+    shell.run(
+        "lanternfold --profile clerk.toml rm iqbal.txt; lanternfold --profile registrar.toml export backup
+        for node in server-* relay librarian; do stop $node; done; mkdir new; cd new",
+    );
+    let setting_up = patient("Set up across operators").replace("tenant sign", "tenant sign --from ../backup");
+    shell.run(&setting_up);
+    shell.run(
+        "lanternfold tenant issue heir --role admin -o heir.toml; lanternfold --profile heir.toml restore iqbal.txt",
+    );
+    shell.run("lanternfold --profile heir.toml export again; diff -r ../cases again/documents");
+    shell.refuses("tenant sign --from ../backup", 2, "has begun");
 }

@@ -40,7 +40,7 @@ impl Deeds {
             fetched,
             written,
             keeps_versions,
-            is_full: keeps_versions && archive.weight() >= keeping.bytes,
+            is_full: archive.percent_of(keeping) >= 100,
         }
     }
 
@@ -83,8 +83,7 @@ impl Deeds {
         let old = old.filter(|_| self.keeps_versions);
         // To make room instead would let a thief push out the very versions that undo the theft.
         if self.is_full && old.is_some() && !matches!(action, Action::Restore(_) | Action::Purge) {
-            let why = "there is no room to keep the earlier version; the tenant must raise restore_gigabytes";
-            return Err(Refusal::Unavailable(why.into()));
+            return Err(Refusal::ArchiveFull);
         }
 
         let existed = match edit {

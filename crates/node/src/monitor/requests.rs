@@ -45,6 +45,7 @@ impl Observer for Requests {
             Refusal::OtherLibrarian => "other_librarian",
             Refusal::UnknownKey => "unknown_key",
             Refusal::Changed => "changed",
+            Refusal::ArchiveFull => "archive_full",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",

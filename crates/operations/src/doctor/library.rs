@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternfold_client::{LibraryStatus, NodeStatus};
+use lanternfold_protocol::catalog::Archive;
 use lanternfold_protocol::trust::Role;
 
 use crate::doctor::Severity::{Outage, Warning};
@@ -18,6 +19,7 @@ pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
         slack(status),
         answers(status),
         writes(status),
+        archive(status),
         register(status),
         pages(facts, norm),
         own_clock(facts, norm),
@@ -77,6 +79,23 @@ fn writes(status: &LibraryStatus) -> Option<Finding> {
         trouble: "No librarian is ready, so writes are refused.".into(),
         nodes,
         advice: "Start one, or do as it says. If it is lost, see \"Replace a librarian\" in the tenant's guide.",
+    })
+}
+
+fn archive(status: &LibraryStatus) -> Option<Finding> {
+    let percent = with_role(status, Role::Librarian).map(|librarian| librarian.archive_percent).max()?;
+    let (severity, outcome) = match percent {
+        ..Archive::NEARLY_FULL_PERCENT => return None,
+        100.. => (Outage, "so deletions and replacements are refused"),
+        _ => (Warning, "and at 100% deletions and replacements are refused"),
+    };
+    Some(Finding {
+        severity,
+        subject: Subject::Archive,
+        trouble: format!("Earlier versions take {percent}% of their room, {outcome}."),
+        nodes: Vec::new(),
+        advice: "See in `lanternfold log` whether a thief is filling it. Then raise restore_gigabytes in the tenant's \
+                 library.toml, sign and publish.",
     })
 }
 

@@ -72,7 +72,7 @@ pub struct Affected {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Severity {
-    /// Some people cannot read, or nobody can write.
+    /// Some people cannot read, or nobody can write, or nobody can delete.
     Outage,
     /// The library serves, but somebody should act.
     Warning,
@@ -86,6 +86,7 @@ pub enum Subject {
     Slack,
     Answers,
     Writes,
+    Archive,
     Pages,
     Reach,
     State,

@@ -1,6 +1,7 @@
 //! What can be wrong with one node. The limits are those of the sample alerts.
 
 use lanternfold_client::NodeStatus;
+use lanternfold_protocol::catalog::Archive;
 use lanternfold_protocol::vitals::DiskSpace;
 
 use crate::doctor::{Seen, Subject, roughly};
@@ -79,7 +80,8 @@ pub const RULES: &[Rule] = &[
                  card; if only one relay says so, the fault may be that relay's.",
         check: |Case { node, .. }| match node.state {
             "blocked" | "lying" => Some(node.trouble.clone().unwrap_or(node.state.into())),
-            "ready" => node.trouble.clone(),
+            // A librarian's word on the archive is a finding about the whole library.
+            "ready" => node.trouble.clone().filter(|_| node.archive_percent < Archive::NEARLY_FULL_PERCENT),
             _ => None,
         },
     },

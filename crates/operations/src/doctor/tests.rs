@@ -35,6 +35,7 @@ fn healthy() -> Facts {
         wire: None,
         oldest_key_seconds: 7300,
         unindexed_since_unix_seconds: (role == Role::Librarian).then_some(NOW - 3600),
+        archive_percent: if role == Role::Librarian { 79 } else { 0 },
         vitals: Some(Vitals {
             clock_unix_seconds: NOW,
             disk: Some(DiskSpace { free_mib: 1000, size_mib: 10_000 }),
@@ -133,6 +134,8 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Version 5", |it| it.node(5).roster = Some(2)),
         ("CongestionControl 5", |it| it.vitals(5).lacks_congestion_control = true),
         ("SealingKey 5", |it| it.node(5).oldest_key_seconds += 1),
+        ("Archive", |it| it.node(42).archive_percent = 80),
+        ("!Archive", |it| it.node(43).archive_percent = 100),
         ("TextIndex 42", |it| it.node(42).unindexed_since_unix_seconds = Some(NOW - 3601)),
     ];
     check(cases, diagnose);

@@ -152,6 +152,8 @@ impl Keeping {
 impl Archive {
     /// What a version weighs beyond its bytes. It bounds their number, and so the memory that nodes list them in.
     pub const VERSION_WEIGHT: u64 = 64_000;
+    /// From [so much of its room](Self::percent_of) on, the tenant is warned.
+    pub const NEARLY_FULL_PERCENT: u64 = 80;
 
     /// A volume of this size is left alone. Few are over twice as large, which is a full stripe.
     pub fn full_volume_bytes(scheme: &Scheme) -> usize {
@@ -177,6 +179,11 @@ impl Archive {
     pub fn weight(&self) -> u64 {
         let weight = |one: &Arc<Volume>| u64::from(one.coded.bytes) + one.versions.len() as u64 * Self::VERSION_WEIGHT;
         self.shelf(Shelf::Versions).iter().map(weight).sum()
+    }
+
+    /// How much of its room that is. From 100 on, deletions and replacements are refused.
+    pub fn percent_of(&self, keeping: Keeping) -> u64 {
+        if keeping.seconds == 0 { 0 } else { self.weight().saturating_mul(100) / keeping.bytes.max(1) }
     }
 
     /// Whether any volume still holds purged bytes.

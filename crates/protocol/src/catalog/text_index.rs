@@ -65,6 +65,11 @@ impl TextIndex {
         self.generations.iter().any(|generation| generation.id == id)
     }
 
+    /// Whether readers never will search this generation, so that its blocks are only waiting to be erased.
+    pub fn has_overtaken(&self, id: GenerationId) -> bool {
+        id.begun < self.switched && !self.uses(id)
+    }
+
     /// What the catalog calls a block. A number that is out of range, or none, gets a name that is not in it.
     pub fn name_of(&self, number: Option<BlockNumber>) -> Name {
         let number = number.unwrap_or(BlockNumber { generation: usize::MAX, block: 0 });

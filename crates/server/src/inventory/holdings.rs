@@ -54,9 +54,15 @@ impl Inventory {
         self.applied().filter(|_| !files.is_empty()).map(|applied| (applied, files))
     }
 
+    /// Erasing and room on the disk both come before an export, which can move on to a later snapshot.
+    pub fn end_holds(&mut self) {
+        self.leftovers.end_holds_before(self.applied().unwrap_or_default().number);
+    }
+
     /// No piece is left here that only snapshots before this one need.
     pub fn erased_up_to(&self) -> u64 {
-        self.leftovers.erased_up_to(|file| self.needs(file))
+        // Its older checkpoints stay until it has the newest.
+        if self.lacks_checkpoint { 0 } else { self.leftovers.erased_up_to(|file| self.needs(file)) }
     }
 
     /// Our pieces of what a commit writes.

@@ -9,6 +9,7 @@ use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lanternfold_node::settings::{NodeSettings, write_toml};
+use lanternfold_protocol::catalog::{Archive, Keeping};
 use lanternfold_testbed::local::Plan;
 use scene::{ON_OWN_DISK, Scene, free_address, until};
 
@@ -188,6 +189,27 @@ fn an_index_that_nobody_brings_up_to_date_is_noticed() {
 
     index();
     scene.finds(&[], 0, &["warning clock: librarian 0"]);
+}
+
+#[test]
+fn a_full_archive_is_an_outage_that_no_waiting_ends() {
+    let mut scene = Scene::keeping(Keeping { bytes: 5 * Archive::VERSION_WEIGHT, ..Keeping::default() });
+    scene.restart("librarian 0", |_, _| {});
+    scene.until_metric("librarian 0", "lanternfold_ready 1");
+    std::fs::write(scene.path("draft"), "Another draft.").unwrap();
+    let put = || scene.run(&["put", scene.path("draft").to_str().unwrap(), "--profile", "../writer.toml"]);
+    (0..5).for_each(|_| assert_eq!(put().code, 0));
+    has(&scene.finds(&[], 0, &["warning archive"]), &["80% of their room", "restore_gigabytes"]);
+    scene.alerts(&[("ArchiveNearlyFull", "librarian 0")]);
+
+    assert_eq!(put().code, 0);
+    for refused in [put(), scene.run(&["rm", "draft", "--profile", "../writer.toml"])] {
+        assert!(refused.code == 4 && !refused.err.contains("ry again"), "{refused:?}");
+        has(&refused.err, &["until the tenant raises restore_gigabytes"]);
+    }
+    has(&scene.finds(&[], 4, &["outage archive"]), &["deletions and replacements are refused"]);
+    assert_eq!(scene.run(&["status"]).code, 4);
+    scene.alerts(&[("ArchiveFull", "librarian 0")]);
 }
 
 /// No sound server keeps a key for so long, so this one figure is made up.

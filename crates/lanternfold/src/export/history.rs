@@ -1,0 +1,145 @@
+//! The log and the earlier versions of an export in the making. A volume never changes, so they go by their volumes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::Result;
+use futures::StreamExt;
+use lanternfold_client::{Client, Error, Log, Mismatch};
+use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
+use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, NameTag, Shelf, Volume, unpack};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::decode;
+
+use crate::terminal::bar;
+
+pub struct History<'a> {
+    client: &'a Client,
+    writer: &'a Writer,
+    /// The items of the log's volumes, by their first roots.
+    pages: BTreeMap<Digest, Vec<Item>>,
+    /// By entry.
+    versions: BTreeMap<u64, Version>,
+    /// What stands for each version that does not expand, by entry.
+    damaged: BTreeMap<u64, String>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(client: &'a Client, writer: &'a Writer) -> Self {
+        Self { client, writer, pages: BTreeMap::new(), versions: BTreeMap::new(), damaged: BTreeMap::new() }
+    }
+
+    /// Takes from an earlier export the versions that are still kept in the same volumes, if their files there are sound.
+    pub fn take_over(&mut self, catalog: &Catalog, from: &Path) -> Result<()> {
+        let kept = kept(catalog);
+        for version in Export::versions_in(from).into_iter().filter(|it| kept.contains(&(it.entry, it.volume))) {
+            let read = |saved: &Saved| saved.read(from).map(|bytes| (bytes, from.join(&saved.file)));
+            let (Ok(own), Ok(text)) = (read(&version.saved), version.text.as_ref().map(read).transpose()) else {
+                continue;
+            };
+            let save = |is_text, (bytes, same): (Vec<u8>, std::path::PathBuf)| {
+                self.writer.save_version(version.entry, is_text, &bytes, Some(&same))
+            };
+            let (saved, text) = (save(false, own)?, text.map(|text| save(true, text)).transpose()?);
+            self.versions.insert(version.entry, Version { saved, text, ..version });
+        }
+        Ok(())
+    }
+
+    /// Takes out what has been purged, has expired, or lies in another volume now.
+    pub fn drop_outdated(&mut self, catalog: &Catalog) -> Result<()> {
+        let kept = kept(catalog);
+        self.damaged.retain(|&entry, _| catalog.archive().holder_of(entry).is_some());
+        for (_, Version { saved, text, .. }) in
+            self.versions.extract_if(.., |_, it| !kept.contains(&(it.entry, it.volume)))
+        {
+            [saved].iter().chain(&text).try_for_each(|saved| self.writer.remove(saved))?;
+        }
+        Ok(())
+    }
+
+    /// The volumes that are yet to be read.
+    pub fn missing<'c>(&self, catalog: &'c Catalog) -> impl Iterator<Item = (Shelf, &'c Volume)> {
+        let shelf = |shelf| catalog.archive().shelf(shelf).iter().map(move |volume| (shelf, &**volume));
+        let pages = shelf(Shelf::Log).filter(|(_, volume)| !self.pages.contains_key(&root(volume)));
+        pages.chain(shelf(Shelf::Versions).filter(|(_, volume)| volume.versions.iter().any(|it| !self.has(it.entry))))
+    }
+
+    /// Returns why a volume could not be read, if any could not.
+    pub async fn fetch_missing(&mut self, catalog: &Catalog) -> Result<Option<Error>> {
+        let missing: Vec<_> = self.missing(catalog).map(|(shelf, volume)| ((shelf, volume), &volume.coded)).collect();
+        let progress = bar("Exporting the history", "{percent}%", missing.len() as u64);
+        let (mut volumes, mut failure) = (std::pin::pin!(self.client.admin().read_volumes(missing.into_iter())), None);
+        while let Some(((shelf, volume), items)) = volumes.next().await {
+            match (shelf, items) {
+                (_, Err(refusal)) => failure = Some(lanternfold_client::Outage::ArchiveUnreadable(refusal).into()),
+                (Shelf::Log, Ok(items)) => _ = self.pages.insert(root(volume), items),
+                // A volume may still have the bytes of purged versions, which it no longer lists.
+                (Shelf::Versions, Ok(items)) => {
+                    volume.versions.iter().try_for_each(|&kept| self.add(volume, kept, &items))?;
+                }
+            }
+            progress.inc(1);
+        }
+        Ok(failure)
+    }
+
+    fn has(&self, entry: u64) -> bool {
+        self.versions.contains_key(&entry) || self.damaged.contains_key(&entry)
+    }
+
+    fn add(&mut self, volume: &Volume, KeptVersion { entry, tag }: KeptVersion, items: &[Item]) -> Result<()> {
+        if self.has(entry) {
+            return Ok(());
+        }
+        let slot_bytes = self.client.limits().slot_bytes;
+        let open = |item: &Item| {
+            let version: catalog::Version = decode(&item.bytes).ok()?;
+            let text = version.text.as_ref().map(|(_, slot)| unpack(slot_bytes, &[slot])).transpose().ok()?;
+            Some((unpack(slot_bytes, &version.parts).ok()?, text, version))
+        };
+        let Some((bytes, text, version)) = items.iter().find(|item| item.entry == entry).and_then(open) else {
+            self.damaged.insert(entry, format!("the version of entry {entry}"));
+            return Ok(());
+        };
+        let version = Version {
+            entry,
+            name: version.name.as_str().into(),
+            saved: self.writer.save_version(entry, false, &bytes, None)?,
+            described: Described::from(&version.details),
+            text: text.map(|text| self.writer.save_version(entry, true, &text, None)).transpose()?,
+            is_text: version.is_text,
+            was_text: tag != NameTag::of(&version.name),
+            since_ms: volume.last_ms,
+            volume: root(volume),
+        };
+        self.versions.insert(entry, version);
+        Ok(())
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = &str> {
+        self.damaged.values().map(String::as_str)
+    }
+
+    pub fn versions(&self) -> Vec<Version> {
+        self.versions.values().cloned().collect()
+    }
+
+    /// The log, if all of it was read and it leads to the hash that the manifests lead to.
+    pub fn log(&self, catalog: &Catalog) -> Result<Vec<LogItem>, Mismatch> {
+        let volumes = || catalog.archive().shelf(Shelf::Log).iter();
+        let items = || volumes().filter_map(|volume| self.pages.get(&root(volume))).flatten();
+        Log::verify(catalog.archive(), items().cloned())?;
+        items().filter_map(|item| LogItem::of(item).map_err(|_| Mismatch::LogPages).transpose()).collect()
+    }
+}
+
+/// Each version's entry, and the root of its volume.
+fn kept(catalog: &Catalog) -> BTreeSet<(u64, Digest)> {
+    let volumes = catalog.archive().shelf(Shelf::Versions).iter();
+    volumes.flat_map(|volume| volume.versions.iter().map(|kept| (kept.entry, root(volume)))).collect()
+}
+
+fn root(volume: &Volume) -> Digest {
+    volume.coded.roots.first().copied().unwrap_or_default()
+}

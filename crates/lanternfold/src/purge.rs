@@ -1,0 +1,132 @@
+//! An admin's `purge`. It succeeds only once the library has let go of the document's bytes, its words and its details.
+//! docs/undoing.md is its guide.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternfold_client::{Catalog, Client, Name};
+use lanternfold_protocol::catalog::NameTag;
+use lanternfold_protocol::timing::RETENTION;
+use lanternfold_protocol::trust::Cell;
+use tokio::time::{Instant, sleep};
+
+use crate::exit::{Code, Failure};
+use crate::session::{Session, online};
+
+/// How long it waits for the librarian's next step, and then for the servers.
+const ERASING_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Purge {
+    name: String,
+}
+
+/// What a snapshot still has that may be the purged document's.
+struct Remains {
+    /// With its bytes.
+    volumes: usize,
+    /// Of earlier indexes of the text, with its words.
+    blocks: usize,
+    /// Whether manifests and checkpoints from before the purge are kept, which have its details.
+    has_history: bool,
+}
+
+impl Purge {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
+        online(async {
+            let tags = NameTag::purged_with(&name);
+            // Only for the message: a purge must not wait on anything that can fail.
+            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
+            let receipt = receipt?;
+            eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
+            let catalog = client.admin().catalog(None).await?;
+            if catalog.text_index().switched > 0 {
+                let why = "its words may still be in the index of the text; purge again when this is mended";
+                crate::index::drop_removed_words(session).await.context(why)?;
+                eprintln!("Its words are out of the index of the text.");
+            }
+            let erased = until_erased(&client, catalog, receipt.snapshot).await?;
+            report_on_servers(&client, erased).await?;
+
+            let was_never_there = before.is_ok_and(|(snapshot, archive)| {
+                let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
+                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| tags.contains(&version.tag))
+            });
+            let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
+            if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
+        })?
+    }
+}
+
+/// Returns a snapshot that needs nothing of what was purged at snapshot `purged`.
+async fn until_erased(client: &Client, mut catalog: Catalog, purged: u64) -> Result<u64> {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        catalog = client.admin().catalog(Some(catalog)).await?;
+        let index = catalog.text_index();
+        let left = Remains {
+            volumes: catalog.archive().volumes().filter(|volume| volume.holds_purged).count(),
+            blocks: catalog.blocks().filter(|&(generation, _)| index.has_overtaken(generation)).count(),
+            has_history: client.admin().history_begins_after(catalog.id()).await? < purged,
+        };
+        let count = left.volumes + left.blocks + usize::from(left.has_history);
+        // Checkpoints rest between one and the next, for a time that grows with the library.
+        let patience = ERASING_PATIENCE * (1 + catalog.listing().most_documents() as u32 / 100_000);
+        if count == 0 {
+            return Ok(catalog.snapshot());
+        } else if count < fewest {
+            (fewest, since) = (count, Instant::now());
+        } else if since.elapsed() > patience {
+            let why = format!("{left}. The librarian goes on trying; purge again to see that it has finished");
+            return Err(Failure(Code::Refused, why).into());
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+impl std::fmt::Display for Remains {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match *self {
+            Self { volumes: volumes @ 1.., .. } => write!(f, "{volumes} volumes still hold purged bytes"),
+            Self { blocks: blocks @ 1.., .. } => {
+                write!(f, "{blocks} blocks of an earlier index may still hold its words")
+            }
+            _ => write!(f, "the catalog's history still has its details, since no checkpoint could be made"),
+        }
+    }
+}
+
+/// Waits until each server that is up says that it has erased what came before snapshot `erased`, and names the others.
+async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
+    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + RETENTION + ERASING_PATIENCE);
+    sleep(RETENTION).await;
+    let (down, late) = loop {
+        let (mut down, mut late) = (Vec::new(), Vec::new());
+        for (address, reply) in client.admin().erased().await? {
+            match reply {
+                _ if done.contains(&address) => {}
+                Ok(up_to) if up_to >= erased => _ = done.insert(address),
+                Err(refusal) if refusal.is_passing() => down.push(address),
+                _ => late.push(address),
+            }
+        }
+        if late.is_empty() || Instant::now() > deadline {
+            break (down, late);
+        }
+        sleep(Duration::from_millis(500)).await;
+    };
+    eprintln!("{} servers have erased their pieces of it.", done.len());
+    down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
+    late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
+    let roster = &client.members().roster;
+    let is_mostly_down =
+        |cell: &Cell| cell.servers.iter().filter(|node| down.contains(&node.address)).count() > roster.scheme.silent;
+    if !late.is_empty() || roster.cells.iter().any(is_mostly_down) {
+        let why = "it is not erased yet: a server removes a piece once enough others hold what replaces it, and its disk \
+                   lets it; see `lanternfold status`, and purge again when that is mended";
+        return Err(Failure(Code::Refused, why.into()).into());
+    }
+    Ok(())
+}
