@@ -16,7 +16,6 @@ use lanternfold_node::genesis::{Founders, Genesis};
 use lanternfold_node::settings::{
     NodeKeys, NodeSettings, create_folder, read_secret_toml, read_toml, require_empty, write, write_binary, write_toml,
 };
-use lanternfold_protocol::trust::encoding::FORMAT;
 use lanternfold_protocol::trust::{Profile, PublicKey, Signed};
 
 use crate::{
@@ -69,7 +68,7 @@ pub async fn migrate(dir: &Path, progress: &ProgressBar) -> Result<Option<Carrie
 
 /// The library's key, its roster and the next version, if `dir` has a whole library of format 3.
 fn old_roster(dir: &Path) -> Option<(PublicKey, (old::Roster, u64))> {
-    read_toml::<toml::Table>(&dir.join(PLAN)).ok().filter(|plan| !plan.contains_key("format"))?;
+    dir.join(PLAN).exists().then_some(())?;
     let library = read_toml::<NodeKeys>(&dir.join("tenant.toml")).ok()?.signing.public();
     Some((library, roster::in_force(&library, folders_in(&dir.join("nodes")).map(|node| node.join("roster")))?))
 }
@@ -113,9 +112,7 @@ async fn build(
             write(&new.join(file.file_name()), Profile { roster: signed.clone(), ..profile }.to_toml().as_bytes())?;
         }
     }
-    let mut plan: toml::Table = read_toml(&dir.join(PLAN))?;
-    plan.insert("format".into(), FORMAT.into());
-    write_toml(&new.join(PLAN), &plan)?;
+    fs::copy(dir.join(PLAN), new.join(PLAN))?;
     Ok(Carried::of(&export))
 }
 

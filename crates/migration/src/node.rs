@@ -14,7 +14,7 @@ use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::settings::{NodeSettings, create_folder, read_binary, read_roster, write};
 use lanternfold_node::{bad_input, membership, require};
 use lanternfold_operations::operator;
-use lanternfold_protocol::trust::{PublicKey, Role, Roster};
+use lanternfold_protocol::trust::{EpochCause, PublicKey, Role, Roster};
 use lanternfold_server::Mark;
 use lanternfold_server::store::{File, parse_head};
 
@@ -90,7 +90,8 @@ fn check(settings: &NodeSettings, new: &Roster, old_roster: &Path, folders: Vec<
         own.version,
         old_roster.display()
     );
-    let Some(kept) = new.epochs.last().map(|epoch| epoch.kept) else { return Ok(()) };
+    let migration = new.epochs.iter().rfind(|epoch| epoch.cause == EpochCause::Migration);
+    let kept = migration.ok_or_else(|| bad_input!("this roster is not that of a migrated library"))?.kept;
     let registers = Vec::from_iter(folders.iter().filter_map(|folder| register_in(&folder.join("register"))));
     for seen in old::heads_in(&settings.library.0, &own, folders).into_iter().chain(registers).map(roster::snapshot) {
         require!(

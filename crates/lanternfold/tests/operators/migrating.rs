@@ -149,6 +149,60 @@ fn the_guide_migrates_a_library_across_operators_with_its_credentials_and_revoca
 }
 
 #[test]
+fn a_node_that_has_seen_more_than_the_migration_does_not_switch() {
+    let (mut shell, _) = operators();
+    let migrate = "migrate library copies/* --register register -o";
+    // Copies from before the last write, with a register to match.
+    shell.run(
+        r#"for node in server-*; do mkdir -p copies; cp -a $node/data copies/$node; done; cp -a server-0 untouched
+        last=$(cut -d' ' -f2 librarian/data/register); manifest=$(ls server-0/data | grep ^manifest-$((last - 1))-)
+        value="lanternfold-register-3 $(echo $manifest | cut -d- -f2,3 | tr - ' ')"
+        echo "$value $(printf %s "$value" | sha256sum | cut -c-16)" >register; rm copies/*/head-*
+        mv tenant/published/roster-1000005 tenant/roster ."#,
+    );
+    shell.run(&format!("cp roster-1000005 tenant/published; lanternfold {migrate} early"));
+    for node in ["server-0", "librarian"] {
+        shell.refuses(&format!("migrate node {node} early/tenant"), 2, "the migration lacks");
+    }
+    // A tenant's folder from before the last roster.
+    shell
+        .run(&format!("cp librarian/data/register .; rm tenant/published/roster-1000005; lanternfold {migrate} stale"));
+    shell.refuses("migrate node server-0 stale/tenant", 2, "which the tenant's folder lacked");
+    shell.run("diff -r server-0 untouched");
+
+    // One that had not seen the last write has switched meanwhile, and switches again.
+    shell.run(
+        "rm server-1/data/head-*; lanternfold migrate node server-1 early/tenant; cp roster-1000005 tenant/published",
+    );
+    shell.run(&format!("lanternfold {migrate} moved; for node in server-{{1,2,2}}; do lanternfold migrate node $node moved/tenant; done"));
+    shell.run("diff <(ls server-1/data | grep -v ^library) <(ls server-2/data | grep -v ^library)");
+    shell.run("diff -r -x 'head-*' -x roster copies/server-2 server-2/data/before-migration");
+}
+
+#[test]
+fn what_has_not_been_migrated_is_refused_untouched_with_the_way_to_move_it() {
+    let mut shell = shell_with("operators");
+    unpack("operators", &shell.path("../before"));
+    for (arguments, code) in [
+        ("serve server-0", 1),
+        ("serve librarian", 1),
+        ("node join server-0 server-0/roster", 2),
+        ("node discard server-0", 1),
+        ("recover-register librarian", 1),
+        ("tenant sign", 1),
+        ("tenant publish", 1),
+        ("tenant issue ben -o ben.toml", 1),
+        ("tenant revoke ada", 1),
+        ("tenant allow-long-documents", 1),
+        ("--profile ada.toml get last.txt", 2),
+    ] {
+        shell.refuses(arguments, code, "it is in format 3, and this version of Lanternfold reads only format");
+        shell.refuses(arguments, code, "docs/migrating.md");
+    }
+    shell.run("diff -r ../before .");
+}
+
+#[test]
 fn too_few_disks_or_ones_from_before_the_last_write_migrate_nothing() {
     let mut shell = shell_with("local");
     shell.run("cp -a library whole; rm library/data/server-{00..16}/piece-*; cp -a library before");

@@ -69,9 +69,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
         write_toml(&server.settings, &NodeSettings { scan: plan.scan, ..read_toml(&server.settings)? })?;
     }
     create_private_folder(&dir.join("logs"))?;
-    let mut saved = toml::Table::try_from(&plan)?;
-    saved.insert("format".into(), lanternfold_protocol::trust::encoding::FORMAT.into());
-    write_toml(&dir.join(PLAN), &saved)?;
+    write_toml(&dir.join(PLAN), &plan)?;
     if dir.join(UNFINISHED).exists() {
         fs::remove_file(dir.join(UNFINISHED))?;
     }
