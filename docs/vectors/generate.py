@@ -79,7 +79,7 @@ class World:
             + option(None)
             + listed([])  # No epochs.
         )
-        return (root or self.tenant).signed("lanternfold roster 3", roster)
+        return (root or self.tenant).signed("lanternfold roster 4", roster)
 
     def credential(self):
         return self.tenant.signed("lanternfold credential 2", listed([]) + string("Ada") + self.reader.public + uint(0, UNTIL, 20))

@@ -145,7 +145,7 @@ pub enum RosterError {
 
 impl Statement for Roster {
     /// Ends in the [`FORMAT`].
-    const PURPOSE: &'static str = "lanternfold roster 3";
+    const PURPOSE: &'static str = "lanternfold roster 4";
 
     fn signer(library: &PublicKey, encoded: &[u8]) -> Result<PublicKey, Forged> {
         decode_start::<Charters>(encoded).map_err(|_| Forged)?.verify(library)
