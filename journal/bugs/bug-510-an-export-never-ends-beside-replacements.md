@@ -1,6 +1,8 @@
 # Bug 510: an export never ends while documents are replaced faster than its line carries their stripes
 
-**Partly fixed.** It is open where a library keeps no earlier versions. Found by a tester of the operator's tools, in a review made within the project, apart from the code, on real processes. With 240 MB, a line of 50 Mbit/s and 4 replacements a second, an export had downloaded 1,249 MB after 200 s and was no nearer its end. Nothing is lost or wrong.
+**Fixed.** Servers now [hold an export's snapshot](../decisions/holding-a-snapshot.md), and the reading from the archive that is described below is gone.
+
+Found by a tester of the operator's tools, in a review made within the project, apart from the code, on real processes. With 240 MB, a line of 50 Mbit/s and 4 replacements a second, an export had downloaded 1,249 MB after 200 s and was no nearer its end. Nothing is lost or wrong.
 
 **Cause.** Servers keep no snapshot for an export, so it chased the newest. One replacement then costs it a whole stripe again. Keeping the documents that no write has named would not be enough, since each replaced one still takes its stripe.
 

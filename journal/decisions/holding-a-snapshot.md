@@ -1,0 +1,28 @@
+# An export's snapshot is held, and a purge takes all
+
+**The problem.** Servers drop a replaced stripe after about 10 s, so an export chased the newest snapshot ([bug 510](../bugs/bug-510-an-export-never-ends-beside-replacements.md)). The first fix took replaced documents from the archive. It failed with `restore_days = 0`,
+needed two more fixes for versions that were given up, and could not serve a whole export, whose volumes are merged and expire as it reads.
+
+| Option | Result |
+| --- | --- |
+| Read from the archive and the log | 180 lines, and the three faults above. Deleted. |
+| Keep only what no write has named | Each replacement still costs a stripe. |
+| **Servers keep the snapshot's pieces on disk, under a lease** | About 40 lines in the server. It costs at most a second copy of a server's data for each of 4 holds, and no memory. |
+
+A server already kept displaced pieces on disk until its peers had their successors, and served them. A hold only puts off their removal. With 5,000 documents, 500 writes and the export stopped for 12 s, it now ends as exactly the snapshot
+that it began with, whether or not versions are kept. Before, it began again.
+
+Two wrong guesses, both caught by that test. The export moved to the newest snapshot after any failed read, so the few reads that the pause had broken threw the held snapshot away; it now stays while a pass brings anything.
+And the rule for which pieces a snapshot needs used a lower bound on when a piece was displaced, where it takes an upper one.
+
+## A purge
+
+A purge said that it was done while the title lay in manifests for up to four checkpoints, which in a quiet library is for ever, and the words in the index until an indexer ran.
+
+- **Titles.** A librarian that has applied a purge makes a checkpoint at once, and its manifest keeps no history. That needs no new field, and a librarian that takes over finds the purge among the manifests that it replays.
+  Making four checkpoints would have spared nobody. The price is that every device that was closed downloads the catalog again.
+- **Words.** Waiting for a following indexer would be cheaper, since that has its cache, but a purge would then fail wherever none runs. So the command indexes by itself, and reads every document to do so.
+- **Holds.** A purge ends them, and the export moves on. So an export never keeps sealed bytes on the servers.
+
+A purge in a small library takes 12 to 14 s, of which 8 are the servers' retention. What is left: if the indexer is just then building from a catalog that had the document, and the index in use did not have it yet, its words can
+arrive after the purge. They are found by no search, and go within the hour.
