@@ -6,7 +6,7 @@ use std::process::Stdio;
 use crate::{Running, User, eventually};
 
 #[test]
-fn a_command_that_waits_for_a_folder_says_so_or_gives_up() {
+fn a_command_that_waits_for_a_folder_says_so_and_a_read_waits_for_none() {
     let user = User::with_library(1);
     let start = |arguments: &[&str]| {
         let said = File::create(user.path("said")).unwrap();
@@ -21,11 +21,9 @@ fn a_command_that_waits_for_a_folder_says_so_or_gives_up() {
 
     user.run(&["node", "wait", &user.library("nodes/server-00"), "--for", "500000000000years"]).succeeds();
 
-    // As a `get` that is suspended at the wrong moment does.
+    // A device's folder has no lock to wait for, so a suspended command holds up no other.
     user.run(&["--state", "device", "ls"]).succeeds();
     let state = File::open(fs::read_dir(user.path("device")).unwrap().next().unwrap().unwrap().path()).unwrap();
     state.lock().unwrap();
-    let mut getting = start(&["--state", "device", "get", "doc-000000"]);
-    eventually("it gives up", || getting.0.try_wait().unwrap().is_some());
-    assert!(has_said("another process is using it"));
+    user.run(&["--state", "device", "get", "doc-000000"]).succeeds();
 }
