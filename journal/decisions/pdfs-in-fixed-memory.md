@@ -25,9 +25,13 @@ We checked that first, with a module of 10 lines. It drew all 1,781 pages of 49 
 | Worst page of an opinion | 0.28%. The worst are all first pages, which have a font that is not embedded |
 | Worst scan | 0.75%, a JBIG2 that we made. Poppler draws streaks in it, and hayro does not |
 
+**That check missed a fault.** A screenshot of the page showed a small box where a line should end in a hyphen. hayro looks for WinAnsi's second hyphen under a name that subset fonts lack,
+and the corpus has 2,386 of those. The blur had hidden them. Such a box is now erased, and the page writes the hyphen. A sharper check then looked for any ink that has none within 2 pixels in the other picture,
+apart from those hyphens. Of 228 pages, with two manuals among them, 201 have none. The other 27 are title pages, and in those that we looked at the court's name is in a font that is not embedded.
+
 | One letter page, drawn at 144 dpi under Node | ms | Memory of the trial module, MiB |
 | --- | --- | --- |
-| Of an opinion | 3 in the trial, about 8 as shipped | 20 |
+| Of an opinion | 3 in the trial, about 10 as shipped | 20 |
 | Fax or JBIG2, 600 dpi | 40 to 75 | 38 |
 | Fax, 900 dpi | 50 to 115 | 76 |
 | JPEG 2000 in colour, 600 dpi | 180 to 250 | 59 |
@@ -35,6 +39,15 @@ We checked that first, with a module of 10 lines. It drew all 1,781 pages of 49 
 | Flate in colour, 600 dpi | 80 to 210 | 259, but it fits 256 when the memory is one block |
 
 So the memory is 256 MiB. The shipped module is built for size, as the reader's is. These times are single runs on a shared machine.
+
+In Chromium, 12 opinions were opened in turn, three times with each page and alternately, on 4 cores of a busy machine:
+
+| | PDF.js, at `4d0bcc67` | Now |
+| --- | --- | --- |
+| Verified bytes to the first page drawn, median | 304, 296, 297 ms | 65, 76, 69 ms |
+| The worst | 486, 380, 384 ms | 260, 272, 300 ms, each the visit's first |
+| The tab's process afterwards | 417, 380, 422 MB | 629, 623, 627 MB, with the reader as WebAssembly too |
+| The viewer and the page's script, compressed | 2.2 MB | 2.3 MB |
 
 hayro does not draw a form's field that has a value and no appearance, nor letters that no font of the PDF has. PDF.js drew both, and a filled form that looks empty is a wrong answer.
 The module now hands those to the page, which writes them in the browser's own fonts.

@@ -110,6 +110,10 @@ test("with too few left to decode from, an opening is refused even before the re
     await open(page, "lindqvist");
     await sees(page, ".notice", "The library cannot answer right now");
     assert.deepEqual(await texts(page, "#seal, .sheet"), []);
+    // The servers are not blamed while the browser knows that it has no network.
+    await page.evaluate(() => void Object.defineProperty(navigator, "onLine", { value: false }));
+    await click(page, "Try again");
+    await sees(page, ".notice", "This device is offline");
   } finally {
     library.signal("SIGCONT", servers(24, 25, 26));
   }

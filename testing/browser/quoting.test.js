@@ -117,14 +117,14 @@ test("a phone shows the year and labelled buttons, leaves most of its screen to 
   const page = await enter();
   await page.evaluate(() => void (window.print = () => (window.printed = true)));
   await page.setViewport({ width: 360, height: 740 });
-  await open(page, "reyes housing");
-  await sees(page, ".reflowed", "We reverse");
-  assert.ok(await page.$eval("#details", (facts) => facts.scrollWidth <= facts.clientWidth));
+  await open(page, "08-1.pdf");
+  await sees(page, ".reflowed", "competent counsel");
+  await sees(page, "#details", /^2010/);
   const sizes = (selector) => page.$$eval(selector, (all) => all.map((one) => Math.min(one.offsetWidth, one.offsetHeight)));
   assert.ok(Math.min(...(await sizes("#toolbar .button"))) >= 44 && Math.min(...(await sizes("#toolbar .button .wide"))) > 8);
   await click(page, "Print");
   await until(() => page.evaluate(() => window.printed));
-  assert.equal((await page.$$("#paper img")).length, 3);
+  assert.equal((await page.$$("#paper img")).length, 4);
   await page.setViewport({ width: 740, height: 360 });
   await until(() => page.$eval("#sheets", (desk) => desk.clientHeight > 0.65 * 360), () => page.$eval("#sheets", (desk) => `${desk.clientHeight}`));
 });

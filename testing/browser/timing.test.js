@@ -116,8 +116,12 @@ test("nothing of a link's document is laid out until its retrieval has been answ
 
 test("a PDF of nested patterns is given up, and the next document opens", async () => {
   const page = await enter();
-  await open(page, "patterns");
-  await sees(page, ".notice", "too complex to draw");
-  await open(page, "reyes");
-  await sees(page, ".textLayer", "We reverse");
+  await settled(page);
+  const sent = await proxy.during(async () => {
+    await open(page, "patterns");
+    await sees(page, ".notice", "too complex to draw");
+    await open(page, "reyes");
+    await sees(page, ".textLayer", "We reverse");
+  });
+  assert.deepEqual(sent.filter((exchange) => !isCall(exchange)).map(({ url }) => url), [], "the viewer's worker is replaced without the host");
 });

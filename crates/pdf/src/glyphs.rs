@@ -2,7 +2,7 @@
 //!
 //! The Supreme Court's opinions have a second running head, unseen, that names another opinion than the printed one.
 
-use hayro::hayro_interpret::font::{Glyph as Drawn, GlyphId, GlyphRun};
+use hayro::hayro_interpret::font::{Glyph as Drawn, GlyphId, GlyphRun, OutlineGlyph};
 use hayro::hayro_interpret::hayro_cmap::BfString;
 use hayro::hayro_interpret::pattern::Pattern;
 use hayro::hayro_interpret::{
@@ -50,6 +50,8 @@ pub struct Printed {
     glyphs: Vec<(Glyph, bool)>,
     last_run: Vec<Glyph>,
     pub undrawn: Vec<Lettering>,
+    /// Where a box is drawn for a letter that its font lacks.
+    pub stand_ins: Vec<Rect>,
     /// The area of its pictures.
     pub pictured: f64,
     /// Where the paper is no longer white.
@@ -111,6 +113,18 @@ impl Printed {
     }
 }
 
+/// The bounds of what is drawn in place of a letter that the font lacks, which may be nothing. hayro also looks for
+/// WinAnsi's second hyphen and space under names that few fonts have, and many opinions end their lines with that hyphen.
+fn stand_in(glyph: &OutlineGlyph, text: &str) -> Option<Rect> {
+    if text.is_ascii() || text.contains(char::REPLACEMENT_CHARACTER) {
+        return None;
+    }
+    let outline = glyph.outline();
+    let is_lacking =
+        glyph.glyph_id() == GlyphId::NOTDEF || (outline.is_empty() && text.contains(char::is_alphanumeric));
+    is_lacking.then(|| outline.bounding_box())
+}
+
 fn is_white(paint: &Paint<'_>) -> bool {
     matches!(paint, Paint::Color(colour) if colour.to_rgba().to_rgba8() == [255; 4])
 }
@@ -123,15 +137,17 @@ fn is_rectangle(path: &BezPath) -> bool {
 impl Device<'_> for Printed {
     fn draw_glyph_run(&mut self, run: &GlyphRun<'_, '_>, props: DrawProps<'_>, mode: &DrawMode) {
         let (mut glyphs, mut undrawn) = (Vec::new(), Vec::new());
+        let is_clear = matches!(&props.paint, Paint::Color(colour) if colour.to_rgba().to_rgba8()[3] == 0);
+        let (leaves_mark, is_white) = (!is_clear && !matches!(mode, DrawMode::Invisible), is_white(&props.paint));
         for glyph in run.glyphs() {
             let text: String = match glyph.as_unicode() {
                 Some(BfString::Char(character)) => character.into(),
                 Some(BfString::String(text)) => text,
                 None => char::REPLACEMENT_CHARACTER.into(),
             };
-            let (advance, is_lacking) = match &**glyph {
-                Drawn::Outline(glyph) => (glyph.advance_width(), glyph.glyph_id() == GlyphId::NOTDEF),
-                Drawn::Type3(glyph) => (glyph.advance_width(), false),
+            let (advance, stand_in) = match &**glyph {
+                Drawn::Outline(glyph) => (glyph.advance_width(), stand_in(glyph, &text)),
+                Drawn::Type3(glyph) => (glyph.advance_width(), None),
             };
             let to_page = props.transform * glyph.transform();
             let start = to_page * Point::ZERO;
@@ -139,8 +155,9 @@ impl Device<'_> for Printed {
             // Not from its start to its end, since an accent has no width.
             let angle = (to_page * Point::new(GLYPH_UNITS, 0.0) - start).atan2();
             let size = (to_page * Point::new(0.0, GLYPH_UNITS)).distance(start);
-            if is_lacking && !text.is_ascii() && !text.trim().is_empty() && !matches!(mode, DrawMode::Invisible) {
-                undrawn.push(Lettering { text: text.clone(), x: start.x, y: start.y, angle, size });
+            if let Some(bounds) = stand_in.filter(|_| leaves_mark && !is_white) {
+                undrawn.push(Lettering { text: text.replace('\u{ad}', "-"), x: start.x, y: start.y, angle, size });
+                self.stand_ins.extend((bounds.area() > 0.0).then(|| to_page.transform_rect_bbox(bounds)));
             }
             glyphs.push(Glyph { text, start, end, direction: Vec2::from_angle(angle), size });
         }
@@ -149,10 +166,8 @@ impl Device<'_> for Printed {
             one.text == other.text && one.start.distance(other.start) <= one.size * OVERPRINT
         };
         let is_again = glyphs.len() == self.last_run.len() && glyphs.iter().zip(&self.last_run).all(is_same);
-        let is_white = is_white(&props.paint);
         let is_seen = |glyph: &Glyph| {
-            !matches!(mode, DrawMode::Invisible)
-                && (!is_white || self.coloured.iter().any(|area| area.contains(glyph.middle())))
+            leaves_mark && (!is_white || self.coloured.iter().any(|area| area.contains(glyph.middle())))
         };
         // A line that runs off the page, or out of its cell, is read to its end.
         let is_within = glyphs.iter().any(|glyph| self.clip().0.overlaps(glyph.bounds()));

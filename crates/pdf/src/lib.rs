@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hayro::hayro_interpret::{InterpreterCache, InterpreterSettings};
 pub use hayro::hayro_syntax::Pdf;
+use hayro::kurbo::Rect;
 use hayro::vello_cpu::color::palette::css::WHITE;
 use hayro::{PixmapSettings, RenderCache};
 
@@ -87,15 +88,33 @@ impl<'pdf> Pages<'pdf> {
         let has_gap = Arc::new(AtomicBool::new(false));
         let noted = has_gap.clone();
         let warning_sink = Arc::new(move |_| noted.store(true, Ordering::Relaxed));
+        let page = self.pdf.pages().get(page)?;
         let drawn = hayro::render(
-            self.pdf.pages().get(page)?,
+            page,
             &self.for_drawing,
             &InterpreterSettings { warning_sink, ..Default::default() },
             &Default::default(),
             &PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE },
         );
         let pixels = drawn.data_as_u8_slice().to_vec();
-        Some(Picture { width: drawn.width(), pixels, has_gap: has_gap.load(Ordering::Relaxed) })
+        let mut picture = Picture { width: drawn.width(), pixels, has_gap: has_gap.load(Ordering::Relaxed) };
+        for bounds in glyphs::of(page, &self.for_text).stand_ins {
+            picture.erase(bounds.scale_from_origin(scale.into()));
+        }
+        Some(picture)
+    }
+}
+
+impl Picture {
+    /// Gives an area, in pixels, the colour that is just above it.
+    fn erase(&mut self, area: Rect) {
+        let (width, pixels) = (usize::from(self.width), self.pixels.as_chunks_mut::<4>().0);
+        // Hinting may have moved an edge up or down.
+        let area = area.inflate(0.0, 1.0).expand();
+        let columns = (area.x0 as usize).min(width)..(area.x1 as usize).min(width);
+        let mut rows = pixels.chunks_exact_mut(width.max(1)).take(area.y1 as usize).skip((area.y0 - 1.0) as usize);
+        let Some(&above) = rows.next().and_then(|row| row.get(columns.start)) else { return };
+        rows.for_each(|row| row[columns.clone()].fill(above));
     }
 }
 

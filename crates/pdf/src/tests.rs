@@ -162,3 +162,41 @@ fn a_page_is_drawn_on_white_and_says_when_a_picture_is_left_out() {
     let damaged = pdf("99 0 0 99 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G /F /DCT ID damaged EI", "");
     assert!(Pages::of(&damaged).draw(0, 0.5).unwrap().has_gap);
 }
+
+#[test]
+fn a_hyphen_that_is_not_found_in_its_font_is_left_to_the_viewer_and_not_drawn_as_a_box() {
+    // A TrueType font whose one glyph, which stands in for all others, is a square.
+    let tables: [(&str, Vec<u16>); 6] = [
+        ("glyf", vec![1, 100, 0, 600, 500, 3, 0, 0x0101, 0x0101, 100, 0, 500, 0, 0, 500, 0, -500i16 as u16]),
+        ("head", [&[1, 0, 0, 0, 0, 0, 0x5f0f, 0x3cf5, 0, 1000][..], &[0; 17]].concat()),
+        ("hhea", [&[1][..], &[0; 16], &[1]].concat()),
+        ("hmtx", vec![700, 100]),
+        ("loca", vec![0, 17]),
+        ("maxp", vec![0, 0x5000, 1]),
+    ];
+    let hex = |words: &[u16]| words.iter().map(|word| format!("{word:04x}")).collect::<String>();
+    let (mut font, mut data) = (hex(&[1, 0, 6, 0, 0, 0]), String::new());
+    for (tag, words) in &tables {
+        let tag = u32::from_be_bytes(tag.as_bytes().try_into().unwrap());
+        font += &format!("{tag:08x}{:08x}{:08x}{:08x}", 0, 108 + data.len() / 2, 2 * words.len());
+        data += &hex(words);
+    }
+    let page = |shown: &str| {
+        let (program, drawn) = (format!("{font}{data}>"), format!("BT /T 20 Tf 72 700 Td <{shown}> Tj ET"));
+        let file = format!(
+            "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj 2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj\n\
+             3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents 4 0 R/Resources<</Font<</T<</Subtype/TrueType\
+             /BaseFont/A/Encoding/WinAnsiEncoding/FirstChar 0/LastChar 0/Widths[0]\
+             /FontDescriptor<</Flags 32/FontFile2 5 0 R>>>>>>>>>> endobj\n\
+             4 0 obj <</Length {}>> stream\n{drawn}\nendstream endobj\n\
+             5 0 obj <</Length {}/Filter/ASCIIHexDecode>> stream\n{program}\nendstream endobj\ntrailer <</Root 1 0 R>>",
+            drawn.len(),
+            program.len()
+        );
+        let pdf = Pdf::new(file.into_bytes()).unwrap();
+        let pages = Pages::of(&pdf);
+        let is_inked = pages.draw(0, 1.5).unwrap().pixels.iter().any(|&value| value < 255);
+        (is_inked, pages.text(0).unwrap().undrawn.into_iter().map(|words| words.text).collect::<String>())
+    };
+    assert_eq!([page("41"), page("ad")], [(true, "".into()), (false, "-".into())]);
+}

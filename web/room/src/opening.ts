@@ -31,6 +31,9 @@ const UNSURE_TEXT = "The list of names is out of date, so this may be another up
 /** For so long a relay's status may not yet show the outage that it has refused a retrieval for. */
 const LEARNING_MS = 10_000;
 
+/** As in read.css. */
+const PHONE = "(max-width: 44rem), (max-height: 26rem)";
+
 /** So many documents stay open for Back and Forward. Each has at most 16 slots. */
 const MOST_OPEN = 12;
 
@@ -330,6 +333,9 @@ function showCaption({ name, details }: Choice) {
   showFacts([...facts, name]);
 }
 
-function showFacts(facts: string[]) {
+function showFacts(all: string[]) {
+  // A phone may have room only for the first few.
+  const isYear = (fact: string) => Number(/^\d{4}$/.test(fact));
+  const facts = matchMedia(PHONE).matches ? all.toSorted((one, other) => isYear(other) - isYear(one)) : all;
   setText("details", (byId("details").title = facts.join(" · ")));
 }

@@ -33,6 +33,7 @@ const NEAR_PAGES = 4;
 const MOST_HEAD_LINES = 4;
 /** Type that is at most this part of the body's size may be a footnote's. */
 const SMALL_TYPE = 0.92;
+const MOST_MARKS_A_PAGE = 200;
 const FEWEST_NUMBERED_LINES = 20;
 export const SENTENCE_END = /[.:?!][”"’')\]]*[\d⁰¹²³⁴-⁹]{0,2}$/;
 /** A short one parts the footnotes from the body. */
@@ -186,7 +187,10 @@ function marksIn(body: Line[], notes: Line[]): Span[] {
   for (const { mark } of [...raised, ...plain]) counts.set(mark, (counts.get(mark) ?? 0) + 1);
   const hasNote = ({ mark }: { mark: string }) => noted.has(mark) && counts.get(mark) === 1;
   const marks = [...raised.filter((one) => one.endsSentence || hasNote(one)), ...plain.filter(hasNote)];
-  return marks.map(({ span }) => span).sort(([one], [other]) => one - other);
+  return marks
+    .slice(0, MOST_MARKS_A_PAGE)
+    .map(({ span }) => span)
+    .sort(([one], [other]) => one - other);
 }
 
 export const quantile = (values: number[], part: number) =>

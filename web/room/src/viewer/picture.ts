@@ -28,12 +28,15 @@ export async function draw(
   const pen = canvas.getContext("2d")!;
   pen.putImageData(image, 0, 0);
   pen.font = "100px sans-serif";
+  // This is done on the page's own thread, so letters that would cover it several times over are left out.
+  let room = 4 * size[0] * size[1];
   for (const { text, x, y, angle, size } of undrawn) {
+    if ((room -= text.length * size ** 2) < 0) break;
     const [cos, sin] = [Math.cos(angle), Math.sin(angle)].map((part) => (part * scale * size) / 100);
     pen.setTransform(cos, sin, -sin, cos, x * scale, y * scale);
     pen.fillText(text, 0, 0);
   }
-  return { canvas, hasGap: drawn.hasGap };
+  return { canvas, hasGap: drawn.hasGap || room < 0 };
 }
 
 /** A browser frees a canvas's memory late, unless it has none. */
