@@ -235,6 +235,7 @@ components:
         | 413 | `too_large` | Larger than the library takes |
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
+        | 502 | `loss` | The tenant has declared lost a snapshot that this device has seen. Tell the person, who goes on with `lanternfold accept-loss` |
         | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
         | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as a search needs (see `/v1/refresh`). The room is fetching it |
         | 504 | `unknown_outcome` | A write may or may not have been applied |
@@ -295,7 +296,7 @@ components:
       properties:
         error:
           enum: [bad_input, forbidden, not_authorised, not_found, exists, long, too_large, internal,
-                 verification, refused, no_catalog, unknown_outcome]
+                 verification, loss, refused, no_catalog, unknown_outcome]
         message: { type: string }
     Status:
       type: object

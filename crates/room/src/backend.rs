@@ -99,7 +99,7 @@ impl Backend {
         }
     }
 
-    /// The index goes back when a thief's snapshots are disowned.
+    /// The index goes back when a loss is accepted.
     fn least_snapshot(&self) -> Option<u64> {
         let retrieved_at = *self.retrieved_at.lock();
         retrieved_at.min(self.library.snapshot()).max(*self.owed.lock())
@@ -156,7 +156,7 @@ impl Backend {
         let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
         *self.refresh_problem.lock() = outcome.clone().err();
         self.update().await;
-        // Even if the list is still older, for then that snapshot was a thief's.
+        // Even if the list is still older, for then the loss of that snapshot has been accepted.
         self.owed.lock().take_if(|now| outcome.is_ok() && Some(*now) == owed);
         outcome
     }

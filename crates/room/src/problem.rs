@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use lanternfold_client::Error;
+use lanternfold_client::{Error, Mismatch};
 use serde::Serialize;
 
 /// A code for programs and a sentence for people.
@@ -27,6 +27,7 @@ pub enum Kind {
     TooLarge,
     Internal,
     Verification,
+    Loss,
     Refused,
     NoCatalog,
     UnknownOutcome,
@@ -47,7 +48,7 @@ impl IntoResponse for Problem {
             Kind::Exists | Kind::Long => StatusCode::CONFLICT,
             Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Kind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Kind::Verification => StatusCode::BAD_GATEWAY,
+            Kind::Verification | Kind::Loss => StatusCode::BAD_GATEWAY,
             Kind::Refused | Kind::NoCatalog => StatusCode::SERVICE_UNAVAILABLE,
             Kind::UnknownOutcome => StatusCode::GATEWAY_TIMEOUT,
         };
@@ -60,6 +61,7 @@ impl From<Error> for Problem {
         match error {
             Error::Input(why) => Self::new(Kind::BadInput, why),
             Error::Refused(why) => Self::new(Kind::Refused, why),
+            Error::Verification(Mismatch::Loss(loss)) => Self::new(Kind::Loss, loss),
             Error::Verification(why) => Self::new(Kind::Verification, why),
             Error::NotAuthorised(why) => Self::new(Kind::NotAuthorised, why),
             Error::UnknownOutcome(_) => Self::new(Kind::UnknownOutcome, error),

@@ -60,8 +60,10 @@ export interface Overview {
   /** Whether the last opening was refused, with no status since. It changes what is shown, and never what is sent. */
   wasRefused?: boolean;
   hasExpired?: boolean;
+  /** What the tenant has declared lost of what this computer has seen. Nothing is read until the person accepts it. */
+  loss?: string;
   /** Of `lanternfold open`, if that serves the page: whether it has ended, and what it knows of the library's history. */
-  command?: { hasStopped: boolean; snapshot?: number; objection?: string };
+  command?: { hasStopped: boolean; objection?: string };
 }
 
 export class Library {
@@ -121,12 +123,11 @@ export class Library {
   }
 
   async retrieve(name: string, slots: Slots, orText: boolean): Promise<Retrieved | ReaderError> {
-    const { objection, snapshot = 0 } = this.overview.command ?? {};
+    const { objection } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
     const outcome = await this.#attempt(this.#reader.get(name, { slots, orText }));
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
-    if (outcome instanceof ReaderError || outcome.snapshot >= snapshot) return outcome;
-    return new ReaderError("verification", "the library shows an older snapshot than this computer has seen");
+    return outcome;
   }
 
   /** Those of the document that was retrieved at `at`, if they are known. It sends nothing, and waits for nothing. */
@@ -196,6 +197,11 @@ export class Library {
     return this.#attempt(this.#reader.delete(name, { seen }));
   }
 
+  /** Only once the person has been shown `overview.loss`. */
+  acceptLoss() {
+    return this.#attempt(this.#reader.acceptLoss());
+  }
+
   /** Asks for the status and the newest catalog. */
   async check() {
     const askStatus = async () => {
@@ -219,7 +225,7 @@ export class Library {
 
   #noteCheck(check: Check) {
     const problem = check.problem && new ReaderError(check.problem.kind, check.problem.message);
-    this.#noteExpiry(problem);
+    this.#noteProblem(problem);
     if (check.of === "status") return this.#noteStatus(problem ?? check.status!);
     this.#inTurn(async () => {
       const failed = (error: Error) => new ReaderError("unavailable", `the list of names cannot be read: ${error}`);
@@ -233,23 +239,20 @@ export class Library {
     else this.#note({ status: { ...status, asked: Date.now() }, statusProblem: undefined, wasRefused: false });
   }
 
-  #noteExpiry(problem: ReaderError | undefined) {
+  #noteProblem(problem: ReaderError | undefined) {
+    if (problem?.kind === "loss") this.#note({ loss: problem.message });
     if (problem?.kind === "sign-in-expired") this.#note({ hasExpired: true });
     else if (!problem && this.overview.hasExpired) this.#note({ hasExpired: false });
   }
 
-  /** The command knows more of the past than the one head that the page starts from. Asking it sends nothing further. */
+  /** The command may find a fork before the page does. Asking it sends nothing further. */
   async #askCommand(send: Fetch) {
     const overview = await send("v1/overview", { signal: AbortSignal.timeout(LOCAL_PATIENCE_MS) })
       .then((reply) => (reply.ok ? reply.json() : null))
       .catch(() => null);
     const problem = overview?.refresh_problem;
     const objection = problem?.error === "verification" ? problem.message : undefined;
-    // Only the first. A later one may not have settled, and a retrieval is then right to use the one before.
-    // But the command goes back when a thief's snapshots are disowned.
-    const [first, latest] = [this.overview.command?.snapshot, overview?.catalog?.snapshot];
-    const snapshot = first === undefined || latest < first ? latest : first;
-    const command = { hasStopped: !overview, snapshot, objection };
+    const command = { hasStopped: !overview, objection };
     if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
 
@@ -270,11 +273,11 @@ export class Library {
   async #attempt<T>(call: Promise<T>): Promise<T | ReaderError> {
     try {
       const value = await call;
-      this.#noteExpiry(undefined);
+      this.#noteProblem(undefined);
       return value;
     } catch (error) {
       if (!(error instanceof ReaderError)) throw error;
-      this.#noteExpiry(error);
+      this.#noteProblem(error);
       return error;
     }
   }

@@ -8,6 +8,7 @@ import { startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
 import { takeLink } from "./links.ts";
 import { type Programs, loadPrograms, loadViewerFiles, showDelay, tryAFewTimes } from "./loading.ts";
+import { startLoss } from "./loss.ts";
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
@@ -70,6 +71,7 @@ async function enter(config: Config, session: Session, programs: Programs) {
   startCiting(library, openings, viewer);
   await library.connected;
   startStatus(library);
+  startLoss(library);
   if (!config.via) startAccount(config, session, library);
   startWriter(library, session, viewer);
 

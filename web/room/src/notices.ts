@@ -68,6 +68,10 @@ export function failure(error: ReaderError, hasStopped: boolean, tryAgain: () =>
       "What came back does not match what the library signed, so none of it is shown. Tell whoever runs your library.";
     return { tone: "bad", title: "The answer failed verification", detail, cause };
   }
+  if (error.kind === "loss") {
+    const detail = "Read the notice at the top of the page, and accept it to go on.";
+    return { tone: "bad", title: "The library has lost something that this computer has seen", detail };
+  }
   if (error.kind === "sign-in-expired") {
     return {
       tone: "warn",
