@@ -156,6 +156,6 @@ proptest::proptest! {
     fn any_name_finds_itself(name in "a\\PC{0,80}|(v|No|U|S|d|cv|at|[0-9]{1,4}|2012|[-:.,() ]){1,14}") {
         let index = NameSearch::new(listing([(name.clone(), Fields::default())]));
         let page = index.search(&SearchRequest { text: name.clone(), ..SearchRequest::default() });
-        assert_eq!(names(&page), [name]);
+        assert_eq!(names(&page), [Name::new(&name).unwrap().as_str()]);
     }
 }

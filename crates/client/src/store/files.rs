@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -40,12 +41,18 @@ impl Store for FileStore {
     /// A listing is no snapshot: it can miss both a file that goes and the one that takes its place. Two that agree are.
     async fn get_all(&self, prefix: &str) -> io::Result<Vec<Bytes>> {
         let (folder, start) = self.split(prefix);
-        let mut paths = list(&folder, &start)?;
+        let (mut paths, mut values) = (list(&folder, &start)?, BTreeMap::new());
         for _ in 0..MOST_LISTINGS {
-            let values = unless_absent(paths.iter().map(|path| read(path)).collect())?;
+            // Each is read once, or a reader of thousands might never be done between two changes.
+            for path in &paths {
+                if !values.contains_key(path) {
+                    values.extend(unless_absent(read(path))?.map(|value| (path.clone(), value)));
+                }
+            }
             let earlier = std::mem::replace(&mut paths, list(&folder, &start)?);
-            if let Some(values) = values.filter(|_| earlier == paths) {
-                return Ok(values);
+            let found: Option<_> = paths.iter().map(|path| values.get(path).cloned()).collect();
+            if let Some(found) = found.filter(|_| earlier == paths) {
+                return Ok(found);
             }
         }
         Err(io::Error::new(ErrorKind::ResourceBusy, "other processes keep changing it"))
