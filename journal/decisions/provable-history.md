@@ -7,7 +7,7 @@ after 33 starts of the librarian, and after the librarian was replaced ([bug 493
 
 The device did not know whether one snapshot descends from another. It guessed, from a list of the last 32 *terms* in each manifest. A thief could forge that list, so each revocation made every device forget it.
 Around the guess grew seven files (`head`, `shown`, `replaced`, `contradicted`, `term`, `term-contradicted`, `catalog-since`), a lock on the folder, and five places that could each call a fork. A review sorted 31 of 264 bugs under this.
-Bug 493's own entry named the cure, a tree over all snapshots, and declined it as too much work. That was the wrong guess: the tree and its keeping are about 350 lines.
+Bug 493's own entry named the cure, a tree over all snapshots, and declined it as too much work. That was the wrong guess: the tree and its keeping are under 400 lines.
 
 ## What we built
 
@@ -58,7 +58,17 @@ A review made within the project attacked the design on paper, before it was bui
 
 ## What it costs
 
-A manifest is 32 bytes longer, and has no terms, which took 6 to 14 bytes each. A proof is 65 bytes, and 32 more for each doubling of the history: 865 at 30 million commits.
+A manifest is 32 bytes longer, and has no terms, which took 6 to 14 bytes each. `cargo run --example history` in `crates/protocol` gave these, in one run of an optimized debug build on a busy machine, with the tiles in memory:
+
+| Commits | For each commit | In a checkpoint | A proof, at most | To make it | To check it |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 1,000 | 2.5 µs | 32 KB | 385 bytes | 8 µs | 2.0 µs |
+| 100,000 | 3.5 µs | 25 KB | 609 bytes | 187 µs | 3.4 µs |
+| 3,000,000 | 4.3 µs | 116 KB | 769 bytes | 169 µs | 4.0 µs |
+
+A `get` takes the 4 round trips that it took, from any distance, as the simulation counts them. A listing takes one more when the library has moved on and the index has not passed that way, and so does a write after others have written.
+A device syncs a file and its folder for each new mark, where it synced its head and also each new term. We did not time that on a quiet disk.
+Its catalog's changes are now a file for each update, up to 4,096, in place of one that grew.
 
 ## What is left
 
