@@ -1,5 +1,7 @@
 # Bug 491: a write is left in doubt after more than 5 s, if an outage begins just after its receipt
 
+**Closed.** A proof that is refused for want of servers now counts as an undecided write, so the writer gives one other librarian a try and looks for no third. Its test passes. What follows is from before that.
+
 **Open.** The answer is true, and half a second late.
 
 **How it showed.** The developers' search of fresh seeds at `91614a8` found it in seed 701836. All ten servers failed in various ways within a millisecond of a receipt, and the write ended in doubt after 5.46 s.

@@ -1,5 +1,7 @@
 # Bug 55: a page is refused while every relay is out
 
+**Closed.** [A librarian relays as a last resort](../decisions/retries-without-a-deadline.md#a-librarian-as-the-last-relay). What follows is from before that.
+
 **Open.** No fix exists short of a new feature. It gives no wrong answer, and loses nothing.
 
 **How it showed.** With at most 6 servers down and no relay up, the TypeScript reader was refused 64 times in 5 runs of the check of the promises

@@ -47,6 +47,12 @@ Overload is as it was, since its rules are the same.
 A read that lasts 2 s asks three relays for their status. When most servers are silent the refusal takes up to 4.6 s, where it took 2. Without a relay a long read takes five rounds, where it took two.
 The code is no shorter: the driver lost its rules, but the roll call and the table are new.
 
+## A librarian as the last relay
+
+A page cannot call servers, so with every relay out it read nothing ([bug 55](../bugs/bug-55-page-needs-a-relay.md)). A front on each server would be a second transport on 40 machines. But librarians have fronts already.
+[`last_resort.rs`](../../crates/node/src/last_resort.rs) gives each request to the librarian or to a `Relay` in the same process, so neither role knows of the other. Servers now take queries from a librarian's key, which could already read every piece.
+In the state machine the librarians stand where the servers do for other readers. So two witnesses of overload keep readers from them.
+
 ## What an attack on the design found
 
 A review made within the project attacked it on paper.
@@ -57,6 +63,8 @@ A review made within the project attacked it on paper.
 - **The cap refuses sound reads that share a line.** The bytes due are the device's, so no queue of reads is needed. Uploads are not counted, since a browser cannot see them. A slow upload makes one hedge, and no refusal.
   Making queries counts against no relay. `time_left_ms` is read before aiming, in steps of 200 ms. **Open:** servers keep a replaced snapshot for 8 s, so 16 slots at 1 Mbit/s start afresh whenever a write lands in their first half. That needs a lease on the snapshot.
 - **A quick relay with rubbish wins every race.** The first relay is taken in turn whatever its speed, as before, and no event comes from the secret half. Such a relay costs its turn an error, and the turns of relays whose pins are late.
+- **A librarian that relays starves its commits.** It runs the whole relay, with its probes, behind a queue of 8 places, and only from a first request until five idle minutes. We did not measure its commits under such load.
+  The review wanted no reader to go there for "full" alone. One may, if it has only one relay and the servers sign that they are idle, since that relay could otherwise shut it out.
 
 ## Wrong guesses
 
@@ -64,6 +72,8 @@ A review made within the project attacked it on paper.
 - **That a report before any pin could end the read at 4 s.** The second of two mistaken relays reported at 4.4 s, and left the sound one no time at all. Only the servers' own word, which no relay can time, is held to that.
 - **That a relay which is cut off has nothing to report.** When most servers are down every honest relay takes itself to be cut off. A seed then tried three relays and the servers in turn, and was refused after 5.04 s.
 - **That a relay which had served since the attempt began was working off a queue.** It had served that very attempt, whose pin then failed, and so kept the reader from the servers for 3 s.
+- **That a third relay may be tried when two are full and the servers are idle.** It would find a sound relay behind two that feign overload, but adds half again to the load when the relays are the bottleneck, and an older test forbids it.
+  Such a read is refused as overload. The next begins with another relay, and after 10 s of that the two are passed over.
 
 ## What is left
 

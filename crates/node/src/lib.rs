@@ -5,6 +5,7 @@
 
 pub mod genesis;
 mod input;
+mod last_resort;
 pub mod monitor;
 pub mod scan;
 pub mod settings;
@@ -35,6 +36,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 pub use crate::input::BadInput;
+use crate::last_resort::RelayingLibrarian;
 use crate::monitor::{Gauges, Monitor};
 use crate::settings::{NodeKeys, NodeSettings, read_binary};
 
@@ -175,11 +177,12 @@ async fn start(
             if let Ok(Err(error @ RegisterError::Format(_))) = timeout(REGISTER_LOOK_LIMIT, register.read()).await {
                 return Err(error.into());
             }
-            let (librarian, work) = Librarian::new(key, membership, register, rand::random(), Box::new(unix_seconds));
+            let (librarian, work) =
+                Librarian::new(key.clone(), membership.clone(), register, rand::random(), Box::new(unix_seconds));
             if let Some(kib) = monitor::memory_kib() {
                 librarian.limit_memory(kib);
             }
-            (librarian, tokio::spawn(work), None)
+            (RelayingLibrarian::new(librarian, key.public(), membership), tokio::spawn(work), None)
         }
         Role::Relay => {
             let relay = Relay::new(key.public(), membership, rand::random());

@@ -105,10 +105,9 @@ fn a_librarian_that_has_just_woken_does_not_put_off_the_refusal_of_a_write() {
 }
 
 /// The proof of its receipt waits for another writer's round of attestations, and then for its own. Only then does the
-/// writer try the next librarian, and look for a third.
+/// writer try the next librarian.
 #[test]
-#[should_panic(expected = "the write was left in doubt after")]
-fn known_bug_491_an_outage_just_after_a_receipt_does_not_put_off_the_doubt() {
+fn an_outage_just_after_a_receipt_does_not_put_off_the_doubt() {
     // While the write settles the other librarian publishes it too, and so has no work under way to show it the outage.
     holds(Shape::small().followed(), async |load| {
         let (library, writer, outage) = (&load.library, load.person(Role::Writer).client, Arc::new(OnceLock::new()));

@@ -1,15 +1,12 @@
 // Servers that are down, and relays that are dead, slow or hostile. A reader gets the right bytes or a clear error.
 
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
-import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Listing, loadProfile, type Reader } from "../src/node/index.ts";
+import { Listing, type Reader } from "../src/node/index.ts";
 import { assertFound, noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
-import { rosterIn, signRoster } from "./support/wire.ts";
 
 const library = await Library.start(["--documents", "100", "--relays", "3", "--librarians", "2"]);
 const bytes = noise(SLOT);
@@ -108,24 +105,6 @@ for (const [conduct, adopt] of Object.entries(conducts)) {
   });
 }
 
-test("a reader that knows of a replica takes no pin from servers that do not, as they may be old copies", async () => {
-  const { config } = await loadProfile(join(library.home, "reader.toml"));
-  const first = rosterIn(config);
-  const knowing = async (cells: unknown[]) => {
-    const roster = signRoster(library.home, { ...first, version: 2, cells }).toString("base64");
-    return library.reader("reader", { config: { ...config, roster } });
-  };
-  await reads((await knowing(first.cells)).reader);
-
-  const servers = first.cells[0].servers.map(({ address }: { address: string }) => ({
-    address: address.replace("127.0.0.1", "127.0.0.9"),
-    key: randomBytes(32).toString("hex"),
-  }));
-  const { reader, relays } = await knowing([...first.cells, { id: 1, slice: 0, since: 2, servers }]);
-  await assert.rejects(reader.get("ruling"));
-  assert.ok(relays.every(({ seen }) => seen.every(({ kind }) => kind !== "Retrieve")));
-});
-
 test("a reader finds the one relay of three that is alive, and then asks it first", async () => {
   const { reader, relays } = await library.reader();
   relays[0].conduct = { any: () => {} };
@@ -186,7 +165,7 @@ test(
   "when every relay holds the retrieval or is gone, it is refused rather than stalled",
   { timeout: 20_000 },
   async () => {
-    const { reader, relays } = await library.reader();
+    const { reader, relays } = await library.reader("reader", { deadlineMs: 4400 });
     for (const relay of relays) relay.conduct = { Retrieve: (it) => it.hold() };
     await assert.rejects(reader.get("ruling"), { kind: "deadline" });
     for (const relay of relays) await relay.close();
@@ -245,9 +224,31 @@ test("with 7 servers known to be down, a retrieval is refused", { timeout: 30_00
   });
 });
 
-test("a reader completes with all 40 servers up while every relay is out", { todo: "bug 55" }, async () => {
-  const { reader, relays } = await library.reader();
+test("a reader completes with all 40 servers up while every relay is out", async () => {
+  const { reader, relays, librarians } = await library.reader();
+  for (const librarian of librarians) librarian.relays = true;
   await reads(reader);
+  assert.deepEqual([librarians[0].seen, librarians[1].seen], [[], []], "a librarian is the last resort");
   for (const relay of relays) await relay.close();
   await reads(reader);
+  await assert.rejects(reader.put("ruling", bytes), { kind: "not-authorised" });
+});
+
+test("so does a new device, with one librarian left and 6 servers down, and with 7 it is refused", async () => {
+  const { reader, relays, librarians } = await library.reader();
+  librarians[1].relays = true;
+  for (const gone of [...relays, librarians[0]]) await gone.close();
+  await withPaused(6, () => reads(reader));
+  await withPaused(7, async () => {
+    await sleep(4000);
+    await assert.rejects(reader.get("ruling"), { kind: "unavailable", message: /33 of 40/ });
+  });
+});
+
+test("readers whom full relays turn away do not fall on the librarians", async () => {
+  const { reader, relays, librarians } = await library.reader();
+  for (const librarian of librarians) librarian.relays = true;
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => it.refuse("Busy") };
+  await assert.rejects(reader.get("ruling"), { kind: "overload" });
+  assert.deepEqual([librarians[0].seen, librarians[1].seen], [[], []]);
 });

@@ -100,15 +100,17 @@ test("someone without a role keeps no refresh token", async () => {
   await assert.rejects(provider.renew(provider.issued.at(-1).refresh_token), /invalid_grant/);
 });
 
-test("a librarian is not shown a mere reader's token, even when no relay will pin", async () => {
+test("a librarian is shown a mere reader's token only when no relay will serve it", async () => {
   provider.tokenSeconds = 600;
   const { reader, relays, librarians } = await signIn("ada");
-  for (const relay of relays) relay.conduct = { Pin: (it) => it.refuse("Busy") };
-  await assert.rejects(reader.get("x"), { name: "ReaderError" });
-  assert.deepEqual(
-    librarians.flatMap(({ seen }) => seen.map(({ kind }) => kind)),
-    [],
-  );
+  for (const librarian of librarians) librarian.relays = true;
+  const shown = () => librarians.flatMap(({ seen }) => seen.map(({ kind }) => kind));
+  await reader.get("x");
+  await reader.status();
+  assert.deepEqual(shown(), []);
+  for (const relay of relays) await relay.close();
+  assert.equal((await reader.get("x")).outcome, "missing");
+  assert.ok(shown().includes("Retrieve"));
 });
 
 test("after signing out, a reader shows no pass, and the provider renews no more", async () => {

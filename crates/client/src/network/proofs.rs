@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use lanternfold_protocol::Recent;
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::{Recent, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -13,7 +13,7 @@ const PROOFS_KEPT: usize = 16;
 /// A librarian, a snapshot that it says the servers hold, and whether they must have settled it.
 pub type Claim = (PublicKey, u64, bool);
 /// That snapshot's manifest, and the head that leads to it.
-pub type Proven = Arc<OnceCell<Option<(Arc<Manifest>, Head)>>>;
+pub type Proven = Arc<OnceCell<Result<(Arc<Manifest>, Head), Refusal>>>;
 
 /// The latest proofs and those under way, so that the writes of one commit share one.
 pub struct Proofs(Mutex<Recent<Claim, Proven>>);

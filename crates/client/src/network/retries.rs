@@ -2,7 +2,7 @@
 //!
 //! - **It hedges on silence.** An attempt ages, and each byte that is due makes it younger again, by the time that a slow
 //!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
-//! - **It has a budget:** five relays and then the servers, each with so many fresh starts. No one party's word is final,
+//! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
 //!   or the loads that the servers sign in a pin.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
@@ -18,8 +18,6 @@ use lanternfold_protocol::timing::{
     ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE, ROLL_CALL_LIMIT,
     USUAL_CALL,
 };
-
-use super::relays::IN_TURN;
 
 /// Bytes put off the cap by no more than this, however many are due.
 pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
@@ -51,6 +49,7 @@ pub struct Retries {
     reported: Option<Duration>,
     /// A route that has refuted it, and has yet to be tried.
     has_a_proven_route: bool,
+    /// Whether a route that failed has been given another attempt.
     has_forgiven: bool,
 }
 
@@ -89,7 +88,8 @@ pub struct Situation {
     /// For each attempt.
     pub relays: Vec<Relay>,
     pub has_untried_relay: bool,
-    pub reaches_servers: bool,
+    /// The servers themselves or, for a page, a librarian.
+    pub has_untried_last_resort: bool,
     pub servers_are_busy: bool,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
@@ -110,7 +110,7 @@ pub struct Relay {
 #[derive(Debug, PartialEq)]
 pub enum Next {
     TryRelay,
-    TryServers,
+    TryLastResort,
     /// The one that has refuted the report of an outage.
     TryProvenRoute,
     /// No relay will pin, and they may no longer be on the roster.
@@ -227,15 +227,15 @@ impl Retries {
 
     /// A route has shown enough servers. `attempt` is the last by that route. One that failed before it pinned may have
     /// met a moment's silence, and one such route gets another.
-    pub fn note_refuted(&mut self, attempt: Option<usize>, is_direct: bool) {
+    pub fn note_refuted(&mut self, attempt: Option<usize>, is_last_resort: bool) {
         if let Some(attempt) = attempt.map(|number| &mut self.attempts[number])
             && !(attempt.is_running() || attempt.has_pinned || self.has_forgiven)
         {
             (attempt.phase, self.has_forgiven) = (Phase::Withdrawn, true);
         }
         self.reported = None;
-        // The servers stay the last route.
-        self.has_a_proven_route = !is_direct && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
+        self.has_a_proven_route =
+            !is_last_resort && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
     }
 
     /// The attempt's relay has left the roster, or its roster was a thief's.
@@ -259,11 +259,11 @@ impl Retries {
             is_waiting && relay.serves_others && attempt.age < 2 * ATTEMPT_LATE
         };
 
-        // A relay's queue is its own, so while the servers have room a third may still take what two have turned away.
-        let are_only_relays_full = !is_any_running && !situation.servers_are_busy && by_relays().count() < IN_TURN;
-        let may_try_relay = by_relays().count() < MOST_RELAYS && (overloaded < WITNESSES || are_only_relays_full);
-        // Readers whom an overloaded relay turns away must not fall on the servers.
-        let may_try_servers = overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
+        let may_try_relay = by_relays().count() < MOST_RELAYS && overloaded < WITNESSES;
+        // Readers whom an overloaded relay turns away must not fall on the servers, or on a librarian.
+        let may_try_last_resort = overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
+        let were_all_reset = self.now < OUTAGE_REFUSAL_DUE
+            && standings.iter().all(|(it, _)| matches!(it.refusal(), Some(Refusal::Broken | Refusal::Unreachable)));
         let check_left = self.reported.and_then(|at| (at + 2 * OUTAGE_CHECK_LIMIT).checked_sub(self.now));
 
         if left.is_zero() {
@@ -281,8 +281,8 @@ impl Retries {
             Next::CheckRoster
         } else if overloaded > 0 && self.attempts.iter().zip(&situation.relays).any(is_queued) {
             wait(Duration::MAX)
-        } else if direct.is_none() && situation.reaches_servers && may_try_servers {
-            Next::TryServers
+        } else if situation.has_untried_last_resort && may_try_last_resort {
+            Next::TryLastResort
         } else if is_any_hopeful || self.reported.is_some() {
             wait(Duration::MAX)
         } else if matches!(direct, Some(Phase::Refused(why)) if !matches!(why, Refusal::Unavailable(_))) {
@@ -290,6 +290,11 @@ impl Retries {
             Next::GiveUp
         } else if is_any_running {
             wait(Duration::MAX)
+        } else if direct.is_none() && were_all_reset && !self.has_forgiven {
+            // They may have been restarted in turn, and a page has no other way.
+            self.has_forgiven = true;
+            self.attempts.iter_mut().for_each(|attempt| attempt.phase = Phase::Withdrawn);
+            wait(Duration::ZERO)
         } else {
             Next::GiveUp
         }
@@ -328,7 +333,7 @@ impl Retries {
         self.attempts[..number].iter().any(|other| other.phase == Phase::Working && other.age < REFUSAL_DUE)
     }
 
-    /// The kind of refusal that the caller is given. One relay's word counts only if it is that it was full.
+    /// The kind of refusal that the caller is given. One relay's word counts only if it was full, or if no route is left.
     pub fn reason(&self) -> Refusal {
         let refusals = || self.attempts.iter().filter_map(Attempt::refusal);
         let agreed = |is_of_the_kind: fn(&&Refusal) -> bool| refusals().filter(is_of_the_kind).nth(1);
@@ -340,7 +345,16 @@ impl Retries {
             .or(self.reported.map(|_| refusals().find(is_outage).unwrap_or(&unrefuted)))
             .or(agreed(is_outage))
             .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
-        reason.cloned().unwrap_or(Refusal::TimedOut)
+        let last_word = || {
+            use Refusal::*;
+            let is_telling =
+                |why: &&Refusal| matches!(why, Denied(_) | Malformed | Fork(_) | Incompatible(_) | Behind | TimedOut);
+            match refusals().find(is_telling) {
+                _ if self.attempts.iter().any(Attempt::is_running) => TimedOut,
+                telling => telling.cloned().unwrap_or(Unavailable("no relay could be used".into())),
+            }
+        };
+        reason.cloned().unwrap_or_else(last_word)
     }
 
     /// Of the attempts that count.

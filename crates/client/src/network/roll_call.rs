@@ -4,7 +4,6 @@
 //! A relay shows it by a pin that knows no key, since each server then signs its offer for our nonce. That costs no scan.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout, timeou
 use lanternfold_protocol::timing::{
     BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, ROLL_CALL_LIMIT, WATCH_PAUSE,
 };
-use lanternfold_protocol::trust::{KeyOffer, SealingKeys};
+use lanternfold_protocol::trust::{KeyOffer, Role, SealingKeys};
 use lanternfold_protocol::{Members, Peer, Refusal};
 
 use super::NetworkHalf;
@@ -36,40 +35,35 @@ impl NetworkHalf {
     /// speaks of an outage, and servers that are only slow look the same there. So that is never confirmed early.
     /// An outage `is_seen` if we ourselves have heard from most servers, and found too few.
     pub(super) async fn call_the_roll(&self, accusers: Vec<Route>, is_seen: bool, began: Instant) -> Verdict {
-        let (members, looks) = (self.members(), self.network.reaches_servers() && !is_seen);
+        let members = self.members();
         // A status that is older than the operation may speak of an outage that has ended.
         let status_counts_from = (!accusers.is_empty()).then(|| began + CONNECT_LIMIT);
-        let relays = self.relays.in_order(&members, 0).into_iter().filter(|_| !self.options.direct);
-        let ask = async |relay: Arc<Peer>| (ask_relay(&members, &relay, status_counts_from).await, relay);
-        let others = relays.filter(|relay| !accusers.contains(&Route::Relay(relay.clone())));
-        let mut replies: FuturesUnordered<_> = others.map(ask).collect();
-        let by_relays = async {
-            let mut any_agrees = false;
-            while let Some((seen, relay)) = replies.next().await {
+        let ask_all = async |routes: Vec<Route>| {
+            let ask = async |route: Route| match &route {
+                Route::Relay(_) if accusers.contains(&route) => (Seen::Nothing, route),
+                Route::Relay(relay) => (ask_relay(&members, relay, status_counts_from).await, route),
+                Route::Direct if is_seen => (Seen::TooFew, route),
+                Route::Direct => (ask_servers(&members, accusers.is_empty()).await, route),
+            };
+            let (mut replies, mut any_agrees) = (FuturesUnordered::from_iter(routes.into_iter().map(ask)), false);
+            while let Some((seen, route)) = replies.next().await {
                 match seen {
-                    Seen::Enough => return Err(Route::Relay(relay)),
+                    Seen::Enough => return Err(route),
                     seen => any_agrees |= seen == Seen::TooFew,
                 }
             }
             Ok(any_agrees)
         };
+        let relays = self.relays.in_order(&members, 0).into_iter().filter(|_| !self.options.direct);
+        let by_relays = ask_all(relays.map(Route::Relay).collect()).shared();
 
-        // The servers see the reader only if the relays do not settle it at once.
-        let mut by_relays = pin!(by_relays.shared());
-        match timeout(OUTAGE_CHECK_LIMIT, &mut by_relays.clone()).await {
+        // The servers or librarians see the reader only if the relays do not settle it at once.
+        match timeout(OUTAGE_CHECK_LIMIT, by_relays.clone()).await {
             Ok(Err(route)) => return Verdict::Refuted(route),
-            Ok(Ok(any_agrees)) if any_agrees || !looks => return Verdict::Confirmed,
+            Ok(Ok(true)) => return Verdict::Confirmed,
             _ => {}
         }
-        let by_ourselves = async {
-            let limit = if accusers.is_empty() { ROLL_CALL_LIMIT } else { OUTAGE_CHECK_LIMIT };
-            let mut seen = if looks { look(&members, limit).await } else { Seen::TooFew };
-            while seen == Seen::Nothing {
-                seen = look(&members, ROLL_CALL_LIMIT).await;
-            }
-            if seen == Seen::Enough { Err(Route::Direct) } else { Ok(()) }
-        };
-        match tokio::try_join!(biased; &mut by_relays, by_ourselves) {
+        match tokio::try_join!(biased; by_relays, ask_all(self.last_resorts())) {
             Err(route) => Verdict::Refuted(route),
             Ok(_) if accusers.is_empty() => pending().await,
             Ok(_) => Verdict::Confirmed,
@@ -103,9 +97,13 @@ enum Seen {
     TooFew,
 }
 
-/// A relay that is cut off finds too few servers whatever the truth is.
-fn finds_too_few(status: &Status) -> bool {
-    status.reaches_servers && status.state == State::Blocked
+/// What a node says of the servers. A relay that is cut off finds too few whatever the truth is.
+fn claim(status: &Status, is_librarian: bool) -> Seen {
+    match (is_librarian, status.state == State::Blocked, status.reaches_servers) {
+        (true, _, true) | (false, false, _) => Seen::Enough,
+        (true, _, false) | (false, true, true) => Seen::TooFew,
+        (false, true, false) => Seen::Nothing,
+    }
 }
 
 /// Asks until the relay shows enough servers, admits that it cannot, or fails. An offer does not say whether its server is
@@ -114,12 +112,11 @@ async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<I
     loop {
         let admission = async {
             let Some(from) = status_counts_from else { return Ok(()) };
-            match relay.call(GetStatus).await {
-                Ok(status) if status.state != State::Blocked => Ok(()),
+            let is_librarian = members.role_of(&relay.node.key) == Some(Role::Librarian);
+            match relay.call(GetStatus).await.map(|status| claim(&status, is_librarian)) {
+                Ok(Seen::Enough) => Ok(()),
                 Ok(_) if Instant::now() < from => Err(None),
-                status => {
-                    Err(Some(if status.is_ok_and(|it| finds_too_few(&it)) { Seen::TooFew } else { Seen::Nothing }))
-                }
+                claimed => Err(Some(claimed.unwrap_or(Seen::Nothing))),
             }
         };
         // A near relay's status comes first, which in a real outage spares the servers the signing.
@@ -143,6 +140,15 @@ async fn shows_enough(members: &Members, relay: &Peer) -> bool {
         |&(share, offer): &(usize, KeyOffer)| SealingKeys::default().take(members, share, offer, nonce).is_ok();
     let shares = round.keys.into_iter().take(scheme.servers).filter(is_signed).map(|(share, _)| share);
     BTreeSet::from_iter(shares).len() >= scheme.write_quorum()
+}
+
+/// Asks until most have answered.
+async fn ask_servers(members: &Members, is_patient: bool) -> Seen {
+    let mut seen = look(members, if is_patient { ROLL_CALL_LIMIT } else { OUTAGE_CHECK_LIMIT }).await;
+    while seen == Seen::Nothing {
+        seen = look(members, ROLL_CALL_LIMIT).await;
+    }
+    seen
 }
 
 /// What the servers of the worst slice show, when we ask them ourselves.

@@ -34,9 +34,12 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetErased.into(), &[Admin]),
         (Hold { id: 1, snapshot: None }.into(), &[Admin]),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
-        (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
-        (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay]),
-        (OfferHead(head).into(), &[Reader, Writer, Admin, Relay]),
+        (
+            Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(),
+            &[Reader, Writer, Admin, Relay, Librarian],
+        ),
+        (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (OfferHead(head).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
             Retrieve {

@@ -95,6 +95,7 @@ export class Library {
     const tapsOf = (role: Process["role"]) =>
       Promise.all(this.nodes(role).map(({ front }) => Tap.before(`http://${front}`)));
     const [relays, librarians] = await Promise.all([tapsOf("relay"), tapsOf("librarian")]);
+    for (const librarian of librarians) librarian.relays = false;
     const detours = [...relays, ...librarians].map(({ front, url }) => [front, url]);
     const profile = await loadProfile(join(this.home, `${role}.toml`));
     const reader: Reader = await openReader({

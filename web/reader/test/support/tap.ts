@@ -90,14 +90,19 @@ export class Exchange {
   }
 }
 
+const READING = ["Pin", "GetNews", "GetCatchUp", "GetSurvey"];
+
 export class Tap {
   readonly front: string;
   readonly seen: Exchange[] = [];
   /** What to do instead of passing a request on: by its kind, or for `any`. */
   conduct: Record<string, (exchange: Exchange) => unknown> = {};
+  /** Whether a read can be begun here. Most stories are of the relays alone, so a librarian's tap turns reads away. */
+  relays = true;
   readonly #server = createServer(async (incoming, response) => {
     try {
       const exchange = new Exchange(this.front, incoming, new Uint8Array(await buffer(incoming)), response);
+      if (!this.relays && READING.includes(exchange.kind)) return void response.writeHead(502).end();
       this.seen.push(exchange);
       await (this.conduct[exchange.kind] ?? this.conduct.any ?? (() => exchange.pass()))(exchange);
     } catch {

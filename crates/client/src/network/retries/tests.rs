@@ -69,12 +69,14 @@ fn story(world: &World) -> String {
                 _ => {}
             }
         }
-        let attempt_by = |attempts: &[(_, _, _)], relay| attempts.iter().position(|it| it.0 == Some(relay));
+        let attempt_by = |attempts: &[(_, _, _)], relay| attempts.iter().rposition(|it| it.0 == Some(relay));
         if let Some((_, relay)) = world.refuted.filter(|&(after, _)| reported.is_some_and(|at| at + after == now)) {
             retries.note_refuted(attempt_by(&attempts, relay), false);
         }
         loop {
-            let untried = (0..world.relays.len()).find(|&relay| attempt_by(&attempts, relay).is_none());
+            let is_untried =
+                |&relay: &usize| attempt_by(&attempts, relay).is_none_or(|at| *retries.phase(at) == Phase::Withdrawn);
+            let untried = (0..world.relays.len()).find(is_untried);
             let known = |&(_, began, conduct): &(_, u64, &Conduct)| Relay {
                 silence: ms(if let Silent = conduct { now - began } else { 0 }),
                 ..Relay::default()
@@ -82,14 +84,14 @@ fn story(world: &World) -> String {
             let mut situation = Situation {
                 relays: attempts.iter().map(known).collect(),
                 has_untried_relay: untried.is_some(),
-                reaches_servers: world.servers.is_some(),
+                has_untried_last_resort: world.servers.is_some() && attempts.iter().all(|it| it.0.is_some()),
                 servers_are_busy: world.are_busy,
                 pin_patience: ms(50),
             };
             let relay = match retries.next(&situation) {
                 Next::TryRelay => untried,
                 Next::TryProvenRoute => world.refuted.map(|(_, relay)| relay),
-                Next::TryServers => None,
+                Next::TryLastResort => None,
                 Next::CheckRoster => {
                     retries.note_roster_checked();
                     continue;
@@ -158,8 +160,7 @@ fn two_witnesses_of_overload_end_the_hedging() {
         (busy(world(&[full()], Some(sound()))), "0@0 Busy@10"),
         (busy(world(&[broken()], Some(sound()))), "0@0 S@10 ok@110"),
         (world(&[full()], Some(sound())), "0@0 S@10 ok@110"),
-        (world(&[full(), full(), sound()], None), "0@0 1@10 2@20 ok@120"),
-        (world(&[full(), full(), full(), sound()], Some(sound())), "0@0 1@10 2@20 Busy@30"),
+        (world(&[full(), full(), sound()], Some(sound())), "0@0 1@10 Busy@20"),
         (world(&vec![broken(); 9], Some(sound())), "0@0 1@10 2@20 3@30 4@40 S@50 ok@150"),
     ]);
 }
@@ -173,6 +174,16 @@ fn word_of_an_outage_stands_unless_a_route_shows_enough_servers() {
         (world(&[accuser()], None), r#"0@0 Unavailable("7 are down")@3900"#),
         (refuted(100, 2, world(&[accuser(), accuser(), Answers(6000)], None)), "0@0 2@1500 1@3000 ok@7500"),
         (refuted(1600, 1, world(&[accuser(), Sends(50, 256)], None)), "0@0 1@2200 ok@7320"),
+    ]);
+}
+
+#[test]
+fn a_page_tries_relays_that_were_all_reset_once_more_and_reports_what_the_last_routes_said() {
+    let (reset, unusable) = (|after| Refuses(after, Refusal::Broken), r#"Unavailable("no relay could be used")"#);
+    check([
+        (world(&[reset(10), reset(10)], None), &format!("0@0 1@10 0@30 1@40 {unusable}@50")),
+        (world(&[reset(2000)], None), &format!("0@0 {unusable}@2000")),
+        (world(&[reset(10), Refuses(10, Refusal::Malformed)], None), "0@0 1@10 Malformed@20"),
     ]);
 }
 
