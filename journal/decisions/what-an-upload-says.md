@@ -36,9 +36,10 @@ exceptions lacked: a district, a county in the other column, a judge, an address
 | The review's 26 headings and encodings | 0 | Seen before the rules were written |
 | 27 new headings in the layouts of some 25 states' courts, first try | 2, and one stray period | A judge as a party, and a hearing's date. 4 more had no title, and 3 no details at all |
 | The same, after mending | 0 | No longer a fair test. One has no details |
+| 25 more, written to be awkward, many with their columns run together, first try | 3 | A county and the word "Judges" as parties, and the day of a second argument. All are mended |
 | 144 texts of real Supreme Court opinions | 1 | `REGAL-` over `BELOIT` is joined as one word. One has no title. Initials in capitals come out as `Ims` |
 
-So expect about one wrong detail in a dozen unseen layouts, which is why every guess is marked. The review's 47 state opinions were not at hand.
+So expect about one wrong detail in ten unseen layouts, which is why every guess is marked. The review's 47 state opinions were not at hand.
 The first version lost 11 of the Supreme Court's own docket numbers, since they follow "Certiorari to". That court prints no other, so it is exempt.
 Of all 193 real opinions, PDFs included, 192 get a title, 192 a date, and all a court and a docket number. A heading takes 1 to 4 ms, and the first about 60 ms, to compile the patterns.
 

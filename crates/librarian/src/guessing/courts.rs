@@ -131,7 +131,8 @@ fn named_at(head: &[Line], at: usize) -> Court {
     for (number, &next) in column.iter().enumerate() {
         let (line, after) = (&head[next], column.get(number + 1).map(|&after| &*head[after].text));
         let is_party = after.is_some_and(super::parties::follows_a_party);
-        if is_seat(&line.text) || pattern!(r"(?i) (?:of|the|for)$").is_match(&name) {
+        let is_place = pattern!(r"(?i)^(?:(?:state|commonwealth) of|\w+ county, ", STATE, ")$").is_match(&line.text);
+        if is_seat(&line.text) || is_place && !is_party || pattern!(r"(?i) (?:of|the|for)$").is_match(&name) {
             name = name + " " + &line.text;
         } else if state.is_none() && !is_party && state_in(line).is_some() {
             state = state_in(line);

@@ -101,10 +101,15 @@ pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date
     let is_passed_over = |at: usize| is_prose(&head[at].text) || is_of_court_below(at) || is_of_hearing(at);
     let headings: Vec<_> = (0..head.len()).map(|at| if is_passed_over(at) { "…" } else { &head[at].text }).collect();
     let text = headings.join("\n");
-    let in_table = pattern!(r"(?i:argued|submitted|heard):?\s+(?i:decided|filed):?\s+", DATE, r"\s+(", DATE, ")");
-    let in_table_first = pattern!(r"(?i:decided|filed):?\s+(?i:argued|submitted|heard):?\s+(", DATE, r")\s+", DATE);
-    // A label that stands beside another may be a table's, whose dates follow in the same order.
-    let labelled = pattern!(r"(?i:(?:argued|submitted|heard):?\s+(?:decided|filed))").replace_all(&text, "…");
+    // Labels that stand side by side are a table's, whose dates follow in the same order.
+    let table = pattern!(r"((?:(?i:(?:re)?(?:argued|submitted)|heard|decided|filed):?\s+){2,})((?:", DATE, r"\s*)*)");
+    let in_table = table.captures_iter(&text).find_map(|table| {
+        let labels: Vec<_> = table.get(1)?.as_str().split_whitespace().collect();
+        let dates: Vec<_> = pattern!(DATE).find_iter(table.get(2)?.as_str()).collect();
+        let at = labels.iter().position(|label| pattern!("(?i)decided|filed").is_match(label))?;
+        (labels.len() == dates.len()).then(|| dates[at].as_str())
+    });
+    let labelled = table.replace_all(&text, "…\n");
     let decided =
         pattern!(r"(?i:decided|decision date|date of decision)(?i: on| and \w+)?:?\s*(?:\w+day, )?(", DATE, ")");
     let filed = pattern!(
@@ -119,11 +124,8 @@ pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date
         let mut dates = lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line));
         dates.next().filter(|first| dates.all(|other| other[1] == first[1]))
     };
-    let found = in_table.captures(&text).or_else(|| in_table_first.captures(&text));
-    day(
-        &found.or_else(|| decided.captures(&labelled)).or_else(|| filed.captures(&labelled)).or_else(alone)?[1],
-        this_year,
-    )
+    let elsewhere = || decided.captures(&labelled).or_else(|| filed.captures(&labelled)).or_else(alone);
+    day(in_table.or_else(|| Some(elsewhere()?.get(1)?.as_str()))?, this_year)
 }
 
 /// As American courts write it. None has ruled in the future.

@@ -63,7 +63,7 @@ pub fn is_aside(line: &str) -> bool {
         r"(?:appeal(?:ed)?|petition|writ|application|motion)s? (?:from|for|of|to)\b|",
         r"d\.c\. |(?:\w+ ){1,2}(?:term|session)\b|cite as)|\b(?i:nos?)\. ?\S*\d\S\S|, (?:C\. ?|P\. ?)?JJ?\.(?:,|$)|",
         r"(?i:(?:circuit|district|chief|presiding|associate|,) (?:judge|justice|chancellor)s?\W*$)|\b[A-Z]{2} \d{5}\b|",
-        r"^\PL*$|^\S*\d{3}\S*$|^\(?\d\S*$|^[(\[].*[)\]]$|(?i:county, nos?\. \d)|",
+        r"^\PL*$|^\S*\d{3}\S*$|^\(?\d\S*$|^[(\[](?:.*[)\]]|[^)\]]*)$|(?i:county, nos?\. \d)|",
         DATE,
     );
     let is_of_court = courts::is_court(line) || courts::is_seat(line) || courts::is_branch(line);
@@ -174,7 +174,8 @@ fn is_cut(party: &str) -> bool {
 
 /// A party's own name. `None` if anything else has got into it.
 fn shortened(party: &str) -> Option<String> {
-    let name = pattern!(ROLE, "|", END).split(party).next()?.trim_matches([' ', ',', '-', ':', '—', '(']);
+    let name = pattern!(ROLE, "|", END).split(party).next()?.trim_start_matches([' ', ',', '-', ':']);
+    let name = name.trim_end_matches([' ', ',', '-', '—', '(']);
     let name = match name.len() {
         ..=MOST_PARTY_BYTES => name,
         _ => name[..name.floor_char_boundary(MOST_PARTY_BYTES)].rsplit_once(',')?.0,
@@ -185,7 +186,7 @@ fn shortened(party: &str) -> Option<String> {
     );
     let name = if is_shortened.is_match(name) { name } else { name.trim_end_matches('.') };
     let is_spoilt = pattern!(
-        r"[<>{}\[\]\\|=_\x{fffd}]|&(?:#\w+|\p{Ll}{2,})$|(?i:\b(?:of|and|the|for|re)$)|\d\d-\d{3}|\d{5}|",
+        r"[<>{}\[\]\\|=_\x{fffd}]|^\(|:$|(?i:\bjudges?:)|&(?:#\w+|\p{Ll}{2,})$|(?i:\b(?:of|and|the|for|re)$)|\d\d-\d{3}|\d{5}|",
         DATE,
         "|",
         VERSUS
