@@ -24,5 +24,5 @@ A purge said that it was done while the title lay in manifests for up to four ch
 - **Words.** Waiting for a following indexer would be cheaper, since that has its cache, but a purge would then fail wherever none runs. So the command indexes by itself, and reads every document to do so.
 - **Holds.** A purge ends them, and the export moves on. So an export never keeps sealed bytes on the servers.
 
-A purge in a small library takes 12 to 14 s, of which 8 are the servers' retention. What is left: if the indexer is just then building from a catalog that had the document, and the index in use did not have it yet, its words can
-arrive after the purge. They are found by no search, and go within the hour.
+A purge in a small library takes 12 to 14 s, of which 8 are the servers' retention. An indexer that was building from a catalog with the document could have brought its words in afterwards,
+so the command first switches to the index that is in use, which makes that one's switch fail. What is left is the same race with a library's very first index. Those words are found by no search, and go within the hour.

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Catalog, Client, Name};
-use lanternfold_protocol::catalog::NameTag;
+use lanternfold_client::{Catalog, Client, Error, Name, TextIndex};
+use lanternfold_protocol::catalog::{NameTag, WriteId};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Cell;
 use tokio::time::{Instant, sleep};
@@ -44,6 +44,7 @@ impl Purge {
             let catalog = client.admin().catalog(None).await?;
             if catalog.text_index().switched > 0 {
                 let why = "its words may still be in the index of the text; purge again when this is mended";
+                overtake_indexers(&client, catalog.text_index()).await.context(why)?;
                 crate::index::drop_removed_words(session).await.context(why)?;
                 eprintln!("Its words are out of the index of the text.");
             }
@@ -57,6 +58,17 @@ impl Purge {
             let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
             if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
         })?
+    }
+}
+
+/// An indexer may be building from a catalog that had the document. Switching to the index that is in use makes its own
+/// switch fail, so those words cannot arrive later.
+async fn overtake_indexers(client: &Client, index: &TextIndex) -> Result<(), Error> {
+    let (header, generations) = (index.header.clone(), index.generations.clone());
+    match client.admin().switch_text_index(WriteId::random(), index, header, generations).await {
+        // Another switch since the purge does as well.
+        Err(Error::Superseded) => Ok(()),
+        outcome => outcome.map(drop),
     }
 }
 
