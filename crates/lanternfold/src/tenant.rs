@@ -98,6 +98,8 @@ enum Action {
         #[arg(long, requires = "gone")]
         accept_losses: bool,
     },
+    /// Go on from the snapshot that most servers hold, and give up whatever newer disks held. Devices that saw more are told
+    DeclareLoss,
     /// Give a person a credential
     Issue(Issue),
     /// Shut out a holder's credentials, or one key, at once
@@ -230,6 +232,11 @@ impl TenantArgs {
                 require!(!tenant.has_set_a_draft_aside()?, "{SET_ASIDE}");
                 Ok(())
             }
+            Action::DeclareLoss => {
+                let tenant = tenant()?;
+                tenant.declare_loss()?;
+                publish_alone(&tenant)
+            }
             Action::Issue(issue) => issue.run(&tenant()?),
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
@@ -341,6 +348,11 @@ fn publish(tenant: &Tenant, gone: bool) -> Result<()> {
         );
     }
     println!("Roster {version} is in force on {reached} of {} nodes.", reached + unreached.len());
+    if let Some(kept) = tenant.kept_after_a_loss()? {
+        println!(
+            "The library goes on from snapshot {kept}. Next, with a librarian's folder: `lanternfold recover-register`."
+        );
+    }
     eprintln!("Back up the tenant's folder now: recovering from an older backup would undo this.");
     Ok(())
 }

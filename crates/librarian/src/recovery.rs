@@ -1,7 +1,8 @@
 //! Setting a register that was lost, damaged or restored from an old copy, from what the library itself remembers.
 //!
 //! An acknowledged head is on a write quorum of every cell, and any two such quorums share most of their servers. So
-//! the newest head that a write quorum reports is never older than an acknowledged write.
+//! the newest head that a write quorum reports is never older than an acknowledged write, unless they have all started
+//! at once. Then they may be old copies, and only the tenant can say that nothing newer is left.
 
 use std::sync::Arc;
 
@@ -50,6 +51,12 @@ pub enum RecoveryError {
          were restored, bring back newer ones, and if a librarian's key was stolen, first `lanternfold tenant revoke` it"
     )]
     NotHeld(u64),
+    /// The servers have all started at once, and the tenant has not said that theirs is the newest snapshot.
+    #[error(
+        "nothing was changed: the servers have started all at once, and may be old copies; start a librarian with \
+         the newest disks and register, or if none is newer, first run `lanternfold tenant declare-loss`"
+    )]
+    NotShownCurrent,
     /// The nodes hold two snapshots with one number.
     #[error("nothing was changed: {0}")]
     Fork(#[from] Fork),
@@ -66,15 +73,20 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
     // Under an old roster we might ask cells that commits no longer wait for.
     let old = membership.members();
     join_all(old.servers().map(|peer| membership.learn_from(peer))).await;
-    let (newest, unheard) = survey(&membership.members()).await?;
+    let members = membership.members();
+    let Surveyed { newest, is_current, unheard } = survey(&members).await?;
 
     // The servers first: whatever head they have was in a sound register before they had it.
     let was = register.read().await?;
+    let is_declared = members.roster.kept_after_a_loss() == Some(newest);
+    if !is_current && !is_declared && (was != Some(newest) || !is_held(&members, newest).await) {
+        return Err(RecoveryError::NotShownCurrent);
+    }
     let is = match was.filter(|was| was.number > newest.number) {
-        Some(ahead) if !was_led_astray(&membership.members(), newest, ahead).await => ahead,
+        Some(ahead) if !is_given_up(&members, newest, ahead).await => ahead,
         _ => newest,
     };
-    if was != Some(is) && !is_held(&membership.members(), is).await {
+    if was != Some(is) && !is_held(&members, is).await {
         return Err(RecoveryError::NotHeld(is.number));
     }
     if was != Some(is) && !register.swap(was, is).await? {
@@ -83,12 +95,12 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
     Ok(Recovered { was, is, unheard })
 }
 
-/// Whether a thief of the root key had the librarians commit `ahead`, beyond the `newest` snapshot that the servers hold.
-/// This is the one case in which a register is lowered. It lasts only until the first commit under the new key.
-async fn was_led_astray(members: &Members, newest: SnapshotId, ahead: SnapshotId) -> bool {
-    let Roster { charters, endorsement, .. } = &members.roster;
-    let is_endorsed = endorsement.is_some_and(|it| it.head.id == newest) && !members.roster.has_a_new_root();
-    if charters.era() == 0 || !is_endorsed {
+/// Whether `ahead`, which is beyond the `newest` snapshot that the servers hold, was declared lost, or a thief of the root
+/// key had the librarians commit it. Only then is a register lowered. That lasts until the next commit.
+async fn is_given_up(members: &Members, newest: SnapshotId, ahead: SnapshotId) -> bool {
+    let roster @ Roster { charters, endorsement, .. } = &members.roster;
+    let is_endorsed = endorsement.is_some_and(|it| it.head.id == newest) && !roster.has_a_new_root();
+    if !is_endorsed || charters.era() == 0 && roster.kept_after_a_loss().is_none() {
         return false;
     }
     // An honest commit is on a write quorum, so only those that missed it and the liars would deny it.
@@ -97,7 +109,7 @@ async fn was_led_astray(members: &Members, newest: SnapshotId, ahead: SnapshotId
         Ok(Page(page)) => page
             .first()
             .and_then(|it| Manifest::parse_as(ahead, it.clone()).ok())
-            .is_none_or(|it| charters.disown(it.roster)),
+            .is_none_or(|it| charters.disown(it.roster) || roster.has_lost(ahead, it.roster)),
         Err(refusal) => refusal == Refusal::Missing,
     };
     let eldest = &members.cells[(0..members.cells.len()).min_by_key(|&at| members.roster.cells[at].since).unwrap_or(0)];
@@ -106,9 +118,18 @@ async fn was_led_astray(members: &Members, newest: SnapshotId, ahead: SnapshotId
     replies.into_iter().filter(|reply| *reply == Ok(true)).count() > scheme.silent + scheme.colluders
 }
 
-/// The newest snapshot that anyone has a head for, and who did not say.
-async fn survey(members: &Members) -> Result<(SnapshotId, Vec<String>), RecoveryError> {
-    let heads = join_all(members.servers().chain(&members.librarians).map(|peer| head_of(members, peer))).await;
+struct Surveyed {
+    /// The newest snapshot that anyone has a head for.
+    newest: SnapshotId,
+    /// Whether more shares than can lie have made sure that they are current.
+    is_current: bool,
+    /// Who gave no head.
+    unheard: Vec<String>,
+}
+
+async fn survey(members: &Members) -> Result<Surveyed, RecoveryError> {
+    let replies = join_all(members.servers().chain(&members.librarians).map(|peer| head_of(members, peer))).await;
+    let heads = Vec::from_iter(replies.iter().map(|reply| reply.map(|(id, _)| id)));
     let (of_servers, of_librarians) = heads.split_at(members.servers().count());
     let silent = |role: Role, peers: Vec<&Peer>, heads: &[Option<SnapshotId>]| {
         let silent = peers.iter().zip(heads).enumerate().filter(|(_, (_, head))| head.is_none());
@@ -130,7 +151,9 @@ async fn survey(members: &Members) -> Result<(SnapshotId, Vec<String>), Recovery
     // A librarian may have signed one more, which is staged and may yet arrive somewhere. Its number must not be reused.
     let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
     unheard.extend(silent(Role::Librarian, members.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
-    Ok((signed.unwrap_or(on_servers), unheard))
+    let running = |cell: &[Option<(_, State)>]| cell.iter().flatten().filter(|(_, it)| *it != State::Starting).count();
+    let is_current = replies[..of_servers.len()].chunks(scheme.servers).any(|cell| running(cell) > scheme.colluders);
+    Ok(Surveyed { newest: signed.unwrap_or(on_servers), is_current, unheard })
 }
 
 /// Whether honest servers have this snapshot's manifest, and have applied the one before, as after every commit.
@@ -147,11 +170,12 @@ async fn is_held(members: &Members, snapshot: SnapshotId) -> bool {
     join_all(members.cells.iter().map(of_cell)).await.contains(&true)
 }
 
-async fn head_of(members: &Members, peer: &Peer) -> Option<SnapshotId> {
+async fn head_of(members: &Members, peer: &Peer) -> Option<(SnapshotId, State)> {
     let Status { state, head, roster, applied, .. } =
         timeout(2 * LINK_PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
     // A later roster, which it would not give us, may have retired it.
     let head = head.filter(|_| roster <= members.roster.version);
-    // Until a server has heard from its peers, its head may be that of an old disk.
-    head.filter(|head| (state != State::Starting || applied > 0) && members.verify(head).is_ok()).map(|head| head.id)
+    // Until a server has heard from its peers, it applies nothing, and its head may be far behind theirs.
+    head.filter(|head| (state != State::Starting || applied > 0) && members.verify(head).is_ok())
+        .map(|head| (head.id, state))
 }

@@ -12,6 +12,7 @@ use lanternfold_server::store::File;
 use tokio::time::sleep;
 
 use crate::attacks::real_code;
+use crate::declared_losses::{declare_loss, recover};
 use crate::disk::Files;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
@@ -173,10 +174,10 @@ fn a_commit_that_too_few_disks_hold_is_not_published() {
         let trouble = peer.call(GetStatus).await.unwrap().trouble.unwrap();
         assert!(trouble.contains("recover-register"), "{trouble}");
 
-        // So many have started at once that they cannot tell whether it was acknowledged. This is what that command does.
-        let first = status(&servers[0]).head.unwrap().id;
-        load.library.register.lock().value = Some(first);
+        declare_loss(&load.library).await;
+        recover(&load.library).await.unwrap();
         assert_readable(load).await;
+        load.person(Role::Writer).client.put(load.name(2), vec![1]).await.expect("writes go on");
     });
 }
 

@@ -65,6 +65,12 @@ impl Truth {
         self.committed.truncate(to.number as usize);
     }
 
+    /// The same on the tenant's word. A write that is given up may be tried again.
+    pub fn note_lost(&mut self, kept: SnapshotId) {
+        self.note_lowered(kept);
+        self.applied.retain(|_, receipt| receipt.snapshot <= kept.number);
+    }
+
     pub fn note_refused(&mut self, write: WriteId) {
         self.refused.insert(write.listed());
     }

@@ -179,7 +179,7 @@ fn newest_of(marks: &[Mark], roster: &Roster) -> Option<Head> {
 /// Whether its number says nothing about today's snapshots.
 fn is_given_up(mark: &Head, roster: &Roster) -> bool {
     let has_moved = |epoch: &Epoch| epoch.cause == EpochCause::Migration && epoch.since > mark.roster;
-    roster.epochs.iter().any(|epoch| epoch.drops(mark) || has_moved(epoch))
+    roster.epoch_that_drops(mark).is_some() || roster.epochs.iter().any(has_moved)
 }
 
 impl From<Error> for Objection {

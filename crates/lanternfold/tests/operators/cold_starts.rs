@@ -1,9 +1,9 @@
 //! Every server starts at once: from its own disk, from an old copy, or on a disk that is full.
 
 use crate::guide::Shell;
-use crate::mistakes::small_library;
+use crate::mistakes::{patient, small_library};
 
-pub const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
+const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
     for node in server-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done
     for node in server-*; do start $node; done";
 
@@ -15,7 +15,7 @@ pub fn until_they_say(nodes: &str, words: &str) -> String {
 }
 
 /// Each server has a copy of its disk from before a correction.
-pub fn with_old_copies() -> Shell {
+fn with_old_copies() -> Shell {
     let mut shell = small_library(&[]);
     shell.run("for node in server-*; do stop $node; cp -a $node/data $node/copy; start $node; lanternfold node wait $node; done");
     shell.run("echo Corrected. >iqbal.txt; lanternfold --profile clerk.toml --state writer put iqbal.txt");
@@ -35,6 +35,29 @@ fn old_copies_answer_nobody_with_the_librarian_off_or_restarted_and_the_true_dis
 
     shell.run(&format!("{SWAP_DISKS}; for node in server-* relay; do lanternfold node wait $node; done"));
     shell.prints("lanternfold --profile ada.toml --state new get iqbal.txt", "Corrected.");
+}
+
+#[test]
+fn old_copies_serve_only_on_the_tenants_word_and_a_device_that_saw_more_is_told() {
+    let mut shell = with_old_copies();
+    shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.refuses("recover-register librarian", 4, "declare-loss");
+    shell.run("cp librarian/data/register kept; rm librarian/data/*");
+    shell.refuses("recover-register librarian", 4, "declare-loss");
+    shell.run("cp kept librarian/data/register");
+
+    let printed = shell.run(&patient("If the library goes back to a backup"));
+    assert!(printed.contains("The library goes on from snapshot") && printed.contains("Dismissed."), "{printed}");
+    shell.refuses("--profile clerk.toml --state writer get iqbal.txt", 5, "its newest changes were lost");
+    shell.run("lanternfold --profile clerk.toml --state writer accept-loss");
+    shell.prints("lanternfold --profile clerk.toml --state writer get iqbal.txt", "Dismissed.");
+}
+
+#[test]
+fn declaring_a_loss_where_there_is_none_loses_nothing() {
+    let mut shell = with_old_copies();
+    shell.run(&patient("If the library goes back to a backup").replace("put cases", "put iqbal.txt"));
+    shell.prints("lanternfold --profile clerk.toml --state writer get iqbal.txt", "Corrected.");
 }
 
 /// A limit on the size of files stands in for full disks.

@@ -90,10 +90,10 @@ fn an_export_from_copies_saves_what_a_stripe_held_two_commits_ago() {
         for node in librarian relay server-{0..7}; do stop $node; done
         for node in server-{1..8}; do rm -r $node/data; mv $node/copy $node/data; done
         for node in server-*; do start $node; done
-        rm librarian/data/*
-        until lanternfold recover-register librarian; do sleep 0.2; done
-        start librarian
         # Until the newest head has spread.
+        newest=$(ls -v server-0/data | grep ^manifest- | tail -1)
+        for node in server-*; do until [ -e $node/data/$newest ]; do sleep 0.1; done; done
+        lanternfold tenant declare-loss; lanternfold recover-register librarian; start librarian
         for _ in $(seq 60); do
           rm -rf saved new-state; lanternfold --profile registrar.toml --state new-state export saved || true
           [ -e saved/index.partial.jsonl ] && break; sleep 1

@@ -39,7 +39,11 @@ fn servers_and_devices_that_stored_a_forged_head_recover_once_its_key_is_revoked
     shell.run(r#"lanternfold tenant revoke $(grep ^key librarian/card.toml | cut -d'"' -f2)"#);
     // They have all been restarted, and so serve again only once there is a librarian.
     // Revoking it a second time changes nothing, and the register is lost with the machine.
-    shell.follow("Replace a librarian");
+    let replace = Shell::commands("Replace a librarian");
+    shell.run(
+        &replace
+            .replace("lanternfold recover-register", "lanternfold tenant declare-loss; lanternfold recover-register"),
+    );
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
     shell.run("echo new >new; lanternfold --profile clerk.toml put new; lanternfold --profile ada.toml get new");
 }

@@ -31,8 +31,8 @@ impl Committer {
         let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(of_slices))).await {
             Ok(pieces) => delivery::stage(&self.librarian, members, manifest, &pieces).await,
             Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
-                "writes are stopped: too few servers hold the pieces of snapshot {}, which was never acknowledged; if \
-                 none can be brought back, stop the librarians, empty the register and run `lanternfold recover-register`",
+                "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \
+                 none can be brought back, run `lanternfold tenant declare-loss` and then `lanternfold recover-register`",
                 manifest.number
             ))),
             Err(refusal) => Err(refusal),

@@ -153,6 +153,19 @@ impl Tenant {
         Ok((roster, changes))
     }
 
+    /// Signs the first of the two rosters by which the library goes on from whatever most servers hold. [`Self::publish`]
+    /// puts both in force.
+    pub fn declare_loss(&self) -> Result<()> {
+        let mut roster = self.in_force()?.1.declaring_a_loss(self.next_version()?);
+        roster.revoked.extend(self.pending_revocations());
+        self.draft(&roster)
+    }
+
+    /// The snapshot that the library goes on from, if the roster in force declares a loss.
+    pub fn kept_after_a_loss(&self) -> Result<Option<u64>> {
+        Ok(self.in_force()?.1.kept_after_a_loss().map(|kept| kept.number))
+    }
+
     /// Whether what [`Self::sign`] made last was never published, and a revocation or a new root key took its place.
     pub fn has_set_a_draft_aside(&self) -> Result<bool> {
         let Ok(intended) = std::fs::read(self.dir.join(INTENDED)) else { return Ok(false) };

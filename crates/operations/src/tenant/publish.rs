@@ -58,20 +58,24 @@ impl Tenant {
         self.publish_through(network, gone).await
     }
 
-    /// Signs the second roster of a revocation or a change of root key. The servers have shut the old keys out by now, so
-    /// no write of theirs can be acknowledged beyond the snapshot that it endorses.
+    /// Signs the second roster of a revocation, a change of root key or a loss. The servers have the first by now, so no
+    /// write that it shuts out can be acknowledged beyond the snapshot that it endorses.
     async fn endorse(&self, network: Arc<dyn Network>) -> Result<()> {
         let (signed, roster) = self.in_force()?;
         let members = Membership::new(self.library(), signed, network, |_| Ok(()))?.members();
         let held =
             if self.accepts_losses { newest_held_by_any_cell(&members).await } else { newest_held(&members).await };
         let held = held.ok_or_else(|| {
-            crate::unavailable(
-                "the old key is shut out, but readers still accept what it signed, because too few servers say \
+            let meanwhile = match roster.is_declaring_a_loss() {
+                true => "writes are stopped, but nothing is given up yet",
+                false => "the old key is shut out, but readers still accept what it signed",
+            };
+            crate::unavailable(format!(
+                "{meanwhile}, because too few servers say \
                  which snapshot they hold; run `lanternfold tenant publish` when more are up. A cell that waits for \
                  another, or is behind it, does not count, since it may be from old copies. Only if the other cannot be \
                  brought back, add --gone --accept-losses, which drops every write that only it holds",
-            )
+            ))
         })?;
         let head = Head::sign_for(&self.library(), held.id, held.committed_under, self.key());
         self.draft(&roster.endorsing(head, self.next_version()?))

@@ -50,7 +50,7 @@ impl Head {
         let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) >= endorsed_era;
         let is_disowned = !is_recent && roster.charters.disown(self.roster);
         let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);
-        if (!has_standing || is_disowned) && !self.is_endorsed(roster) {
+        if (!has_standing || is_disowned) && !self.is_endorsed(roster) || roster.has_lost(self.id, self.roster) {
             return Err(Forged);
         }
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
@@ -75,11 +75,12 @@ impl Head {
         roster.revoked.contains(&self.signer) || is_usurper || roster.charters.disown(self.roster)
     }
 
-    /// Whether it once verified and never will again. It may be forged, so whoever stored it must let it go.
+    /// Whether it once verified and never will again. It may be forged or lost, so whoever stored it must let it go.
     pub fn is_void(&self, roster: &Roster) -> bool {
         // Until a new root key has endorsed a snapshot, there is nothing to fall back to.
         let is_out = roster.charters.disown(self.roster) || !self.signer_is_listed(roster);
-        self.signer_is_revoked(roster) && is_out && !roster.has_a_new_root() && !self.is_endorsed(roster)
+        let is_shut_out = self.signer_is_revoked(roster) && is_out && !roster.has_a_new_root();
+        is_shut_out && !self.is_endorsed(roster) || roster.has_lost(self.id, self.roster)
     }
 
     /// The snapshot's number.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, SnapshotId};
+use crate::trust::Digest;
 
 /// One break in a library's history. Every roster lists all that there have been.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,13 +23,22 @@ pub enum EpochCause {
     Migration,
     /// The disks that held later snapshots are gone.
     Loss,
-    /// Later snapshots may have been made by a thief of the root key.
+    /// The root key was replaced, and later snapshots may have been made by a thief of the old one.
     StolenRoot,
+    /// A librarian was revoked, and later snapshots may have been made by a thief of its key.
+    RevokedLibrarian,
 }
 
 impl Epoch {
+    /// What a loss keeps in the first of its two rosters, which only stops writes: everything.
+    pub const UNDECIDED: SnapshotId = SnapshotId { number: u64::MAX, manifest: Digest([0; 32]) };
+
     /// Whether it gives up `head`: one from before it that goes beyond the snapshot that is kept, or takes its place.
     pub fn drops(&self, head: &Head) -> bool {
-        head.roster < self.since && head.number() >= self.kept.number && head.id != self.kept
+        self.drops_snapshot(head.id, head.roster)
+    }
+
+    pub(super) fn drops_snapshot(&self, id: SnapshotId, committed_under: u64) -> bool {
+        committed_under < self.since && id.number >= self.kept.number && id != self.kept
     }
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Head, Keeping};
+use crate::catalog::{Head, Keeping, SnapshotId};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
-use crate::trust::{Charters, Credential, Digest, Epoch, Forged, PublicKey, Role, Signed, Statement, Web};
+use crate::trust::{Charters, Credential, Digest, Epoch, EpochCause, Forged, PublicKey, Role, Signed, Statement, Web};
 
 /// The longest name of a host, and a port.
 const LONGEST_ADDRESS: usize = 260;
@@ -44,7 +44,7 @@ pub struct Roster {
     pub librarians: Vec<Node>,
     /// The keys of credentials that no longer count.
     pub revoked: BTreeSet<PublicKey>,
-    /// Where the library stood when a librarian was last revoked, or the root key replaced.
+    /// Where the library stood when a librarian was last revoked, the root key replaced, or a loss declared.
     pub endorsement: Option<Endorsement>,
     /// The [digests](Credential::digest) of the credentials that still count although an earlier root key signed them.
     pub kept_credentials: BTreeSet<Digest>,
@@ -206,9 +206,35 @@ impl Roster {
         credential.charters.follow(&self.charters) || self.kept_credentials.contains(&credential.digest())
     }
 
-    /// The first epoch that gave `head` up, if any did.
+    /// The first epoch that gave `head` up, if any did. Honest librarians go on committing while a key is shut out, so of
+    /// the heads that follow such an epoch's snapshot only the void are given up.
     pub fn epoch_that_drops(&self, head: &Head) -> Option<&Epoch> {
-        self.epochs.iter().find(|epoch| epoch.drops(head))
+        let is_for_all = |epoch: &Epoch| matches!(epoch.cause, EpochCause::Migration | EpochCause::Loss);
+        self.epochs.iter().find(|epoch| epoch.drops(head) && (is_for_all(epoch) || head.is_void(self)))
+    }
+
+    /// Whether a snapshot that was committed under this version of the roster has been declared lost.
+    pub fn has_lost(&self, id: SnapshotId, committed_under: u64) -> bool {
+        self.epochs.iter().any(|epoch| epoch.cause == EpochCause::Loss && epoch.drops_snapshot(id, committed_under))
+    }
+
+    /// The first of the two rosters that declare a loss. No write is acknowledged under it, so the second keeps them all.
+    pub fn declaring_a_loss(mut self, version: u64) -> Self {
+        if !self.is_declaring_a_loss() {
+            self.epochs.push(Epoch { since: version, kept: Epoch::UNDECIDED, cause: EpochCause::Loss });
+        }
+        Self { version, ..self }
+    }
+
+    /// Whether it is [such a roster](Self::declaring_a_loss).
+    pub fn is_declaring_a_loss(&self) -> bool {
+        self.epochs.last().is_some_and(|epoch| epoch.kept == Epoch::UNDECIDED)
+    }
+
+    /// The snapshot that is kept, if this very roster is the second. Later ones only list the epoch, and so do their copies.
+    pub fn kept_after_a_loss(&self) -> Option<SnapshotId> {
+        let last = self.epochs.last().filter(|epoch| epoch.cause == EpochCause::Loss && epoch.since == self.version);
+        last.map(|epoch| epoch.kept).filter(|&kept| kept != Epoch::UNDECIDED)
     }
 
     /// Whether the root key has been replaced since the last endorsement.
@@ -216,13 +242,21 @@ impl Roster {
         self.endorsement.map_or(0, |it| Charters::era_of(it.since)) < self.charters.era()
     }
 
-    /// Whether it is the first of the two rosters that it takes to revoke a librarian or to replace the root key.
+    /// Whether it is the first of the two rosters that it takes to revoke a librarian, replace the root key or declare a loss.
     pub fn awaits_endorsement(&self) -> bool {
-        self.has_a_new_root() || self.librarians.iter().any(|librarian| self.revoked.contains(&librarian.key))
+        let is_revoked = |librarian: &Node| self.revoked.contains(&librarian.key);
+        self.has_a_new_root() || self.is_declaring_a_loss() || self.librarians.iter().any(is_revoked)
     }
 
     /// The second of those rosters, in which the tenant's `head` stands in for all that the keys which were shut out signed.
+    /// It begins an epoch, so a device that has seen more is told.
     pub fn endorsing(mut self, head: Head, version: u64) -> Self {
+        let cause = match self.epochs.pop_if(|epoch| epoch.kept == Epoch::UNDECIDED) {
+            Some(loss) => loss.cause,
+            None if self.has_a_new_root() => EpochCause::StolenRoot,
+            None => EpochCause::RevokedLibrarian,
+        };
+        self.epochs.push(Epoch { since: version, kept: head.id, cause });
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }

@@ -1,0 +1,132 @@
+//! The tenant declares that the newest snapshots are lost, and the library goes on from an earlier one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::{Error, Mismatch};
+use lanternfold_librarian::{RecoveryError, recover_register};
+use lanternfold_net::gather::newest_held;
+use lanternfold_protocol::Membership;
+use lanternfold_protocol::messages::State;
+use lanternfold_protocol::trust::{Role, Roster, Signed};
+use tokio::time::{Instant, sleep};
+
+use crate::dice;
+use crate::faults::{MachineFault, inject, publish, restore};
+use crate::late_heads::{status, tell};
+use crate::library::Library;
+use crate::load::Load;
+use crate::register::Remote;
+use crate::run::run;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn shape() -> Shape {
+    Shape { replicas: 1, librarians: 1, ..Shape::small() }
+}
+
+fn tenant(library: &Arc<Library>) -> Arc<Membership> {
+    let (roster, network) = (Signed::new(&*library.roster(), &library.root()), library.network_of(Role::Admin).1);
+    Membership::new(library.key(), roster, network, |_| Ok(())).unwrap()
+}
+
+/// As `tenant declare-loss` does it.
+pub async fn declare_loss(library: &Arc<Library>) {
+    let version = library.roster().version;
+    let first = Roster::clone(&library.roster()).declaring_a_loss(version + 1);
+    publish(library, first.clone()).await;
+    let held = newest_held(&tenant(library).members()).await.expect("enough servers are up");
+    publish(library, first.endorsing(library.endorse(held), version + 2)).await;
+}
+
+/// What `recover-register` does. Returns the snapshot that the register then holds.
+pub async fn recover(library: &Arc<Library>) -> Result<u64, RecoveryError> {
+    let process = library.machines_of(&library.roster().librarians).iter().find_map(|it| it.process()).unwrap();
+    let recovered = recover_register(&tenant(library), &Remote { library: library.clone(), process }).await?;
+    if recovered.was.is_some_and(|was| was.number > recovered.is.number) {
+        library.truth.lock().note_lost(recovered.is);
+    }
+    Ok(recovered.is.number)
+}
+
+/// These stories lose acknowledged writes, so only their own assertions count.
+fn with_a_loss(story: impl AsyncFn(&Load)) {
+    for seed in 0..3 {
+        let mut violations = run(seed, shape, &story).violations;
+        violations.retain(|violation| violation.starts_with("Panic"));
+        assert!(violations.is_empty(), "seed {seed}: {violations:#?}");
+    }
+}
+
+async fn read(load: &Load) -> Result<Vec<u8>, Error> {
+    Ok(load.person(Role::Reader).client.get(&load.name(0)).await?.bytes.unwrap().to_vec())
+}
+
+/// The librarian runs on throughout, and two servers that hold what is lost come back only afterwards.
+#[test]
+fn what_is_declared_lost_stays_so_and_only_a_device_that_saw_it_is_told() {
+    with_a_loss(async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let [unharmed, harmed] = [(); 2].map(|()| load.person(Role::Writer).client);
+        sleep(SECOND).await;
+        let kept = unharmed.put(load.name(0), vec![7]).await.unwrap().snapshot;
+        let copies = Vec::from_iter(servers[2..].iter().map(|server| server.drive.files()));
+        for byte in 8..12 {
+            harmed.put(load.name(0), vec![byte]).await.unwrap();
+        }
+        let go_back = async || {
+            servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+            for (server, copy) in servers[2..].iter().zip(&copies) {
+                server.drive.replace(copy.clone());
+                restore(library, server);
+            }
+            sleep(10 * SECOND).await;
+            assert!(matches!(recover(library).await, Err(RecoveryError::NotShownCurrent)));
+            assert!(read(load).await.is_err());
+        };
+        go_back().await;
+        declare_loss(library).await;
+        assert!(read(load).await.is_err(), "an epoch alone shows nothing, since later copies have it too");
+        assert_eq!(recover(library).await.unwrap(), kept);
+        sleep(5 * SECOND).await;
+        assert_eq!(read(load).await.unwrap(), [7]);
+
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(20 * SECOND).await;
+        let written = unharmed.put(load.name(0), vec![20]).await.unwrap().snapshot;
+        sleep(5 * SECOND).await;
+        assert!(servers.iter().map(|it| status(it)).all(|it| (it.state, it.applied) == (State::Ready, written)));
+        assert_eq!(recover(library).await.unwrap(), written, "recovering again lowers nothing");
+        let told = harmed.get(&load.name(0)).await;
+        assert!(matches!(told, Err(Error::Verification(Mismatch::Loss(_)))), "{told:?}");
+        assert_eq!(read(load).await.unwrap(), [20]);
+    });
+}
+
+#[test]
+fn a_loss_that_is_declared_while_all_is_well_drops_no_acknowledged_write() {
+    tell(12, shape(), async |load| {
+        let (library, end) = (&load.library, Instant::now() + 3 * SECOND);
+        let keep_writing = async |index| {
+            let (writer, mut last) = (load.person(Role::Writer).client, None);
+            for byte in (0..=u8::MAX).take_while(|_| Instant::now() < end) {
+                last = writer.put(load.name(index), vec![byte]).await.ok().map(|_| byte).or(last);
+                sleep(SECOND / 50).await;
+            }
+            (index, writer, last.unwrap())
+        };
+        let declare = async {
+            sleep(dice::millis(500..=1500)).await;
+            declare_loss(library).await;
+            // A commit that was under way is given up.
+            while recover(library).await.is_err() {}
+        };
+        let (writers, ()) = tokio::join!(biased; join_all((0..4).map(keep_writing)), declare);
+        for (index, writer, last) in writers {
+            assert!(writer.get(&load.name(index)).await.unwrap().bytes.unwrap()[0] >= last);
+            writer.put(load.name(index), vec![1]).await.expect("writes go on");
+        }
+    });
+}
