@@ -44,7 +44,7 @@ and the tenant's forewarning with drafts, with its second credential and its che
 ## What it costs
 
 - After a blackout, or a restart of 20 or more of a cell's servers at once, reads need a librarian and its register once.
-- If the register is lost as well, or too few disks have its last commit, the tenant must say that the disks are all there is.
+- If the register is lost as well, or too few disks have its last commit, [the tenant must say](epochs.md) that the disks are all there is.
 - An export from copies of the disks takes those steps too. It used to need only the servers.
 - A start among running peers makes one more call to each of them, for the roster, and one or two to each librarian.
 

@@ -68,6 +68,7 @@ impl Truth {
     /// The same on the tenant's word. A write that is given up may be tried again.
     pub fn note_lost(&mut self, kept: SnapshotId) {
         self.note_lowered(kept);
+        self.acknowledged.retain(|&number| number <= kept.number);
         self.applied.retain(|_, receipt| receipt.snapshot <= kept.number);
     }
 

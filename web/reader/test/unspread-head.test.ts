@@ -1,4 +1,4 @@
-// A site with the librarian and 6 servers has published a head that the other 34 never got, and has then gone down.
+// A device has listed at a head. Then 34 servers come back with its commit only staged, and the other 6 stay down.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -37,7 +37,7 @@ for (const who of ["this reader", "the command", "the command without a relay"])
     await library.pause();
 
     for (const { path, bytes } of heads) bytes ? writeFileSync(path, bytes) : rmSync(path, { force: true });
-    for (const { command } of [...others, ...library.nodes("relay")]) {
+    for (const { command } of [...others, ...library.nodes("librarian"), ...library.nodes("relay")]) {
       const node = spawn(command[0], command.slice(1), { stdio: "ignore" });
       const exited = once(node, "exit");
       ends.push(() => (node.kill(), exited));
