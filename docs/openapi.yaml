@@ -47,6 +47,7 @@ paths:
                   total: { type: integer, description: How many results there are on all pages }
                   found: { type: integer, description: "How many of those match. They come first, and the rest are near misses." }
                   next: { type: [string, "null"], description: "Where the next page starts, if there is one" }
+                  not_understood: { type: array, items: { type: string }, description: "Typed citations whose reporter is not known, if any" }
                   documents:
                     type: array
                     items:

@@ -122,6 +122,7 @@ class Library:
         self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
         self.manifests, self.changed, self.vacated = [], [], []
         self.text_index = NO_TEXT_INDEX
+        self.serials, self.last_serial = {}, 0
 
     def delete(self, name):
         self.vacated.append(self.rows.pop(name).slot)
@@ -157,13 +158,26 @@ class Library:
     def sorted_rows(self):
         return sorted((name.encode(), row) for name, row in self.rows.items())
 
+    def give_serials(self, names):
+        """A document keeps its serial while it keeps its length. Blocks and further parts have 0."""
+        for name in names:
+            length, serial = self.serials.pop(name, (None, 0))
+            if name in self.rows:
+                if length != self.rows[name].length and name >= " " and "\x01" not in name:
+                    serial = self.last_serial = self.last_serial + 1
+                self.serials[name] = self.rows[name].length, serial
+
     def listing(self):
         rows = self.sorted_rows()
         lengths, cells = planes([row.length | row.is_text << 31 for _, row in rows]), columns(rows)
-        return self.header(len(rows), *map(len, cells)) + lengths + b"".join(cells)
+        serials = [self.serials[name.decode()][1] for name, _ in rows]
+        steps = [2 * (new - old) if new >= old else 2 * (old - new) - 1 for old, new in zip([0] + serials, serials)]
+        steps = planes([step % 2**32 for step in steps]) + planes([step >> 32 for step in steps])
+        return self.header(len(rows), *map(len, cells)) + lengths + self.last_serial.to_bytes(8, "little") + steps + b"".join(cells)
 
     def found(self):
         """Ends snapshot 0."""
+        self.give_serials(sorted(self.rows))
         count = max(row.slot for row in self.rows.values()) // self.scheme.seats + 1
         self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
         summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
@@ -187,6 +201,7 @@ class Library:
     def commit(self, roster, writes, text_index=None):
         """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""
         number, names = len(self.manifests) + 1, sorted(set(self.changed))
+        self.give_serials(names)
         self.text_index = text_index or self.text_index
         attempt = uint(0x0123456789ABCDEF, number)
         slots = self.vacated + [self.rows[name].slot for name in names if name in self.rows]

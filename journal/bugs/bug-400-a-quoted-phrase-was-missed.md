@@ -1,5 +1,7 @@
 # Bug 400: a search of the text missed documents that had the quoted phrase
 
+**Fixed** by [one graph of readings, and near misses for the rest](../decisions/readings-and-serials.md). What follows is the story until then.
+
 **Partly fixed.** Several causes each hid a document, with no warning. What is left is at the end.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. `"rational-basis"` missed an opinion that has `rational-` at a line's end and `basis` on the next, as did 5 more of 174 such

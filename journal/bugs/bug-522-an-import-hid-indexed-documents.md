@@ -1,5 +1,7 @@
 # Bug 522: an import made a search of the text miss older documents
 
+**Fixed** by [serials in the listing](../decisions/readings-and-serials.md#serials), and the roll is gone. What follows is the story until then.
+
 **Partly fixed.** New names now hide far fewer documents, and in a small library none. Deletions still hide some until the next update, and the search says how many.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. Of 12,000 indexed documents 600 had a phrase. After 6,000 others were put, the search found 558, and said nothing. That breaks P84.

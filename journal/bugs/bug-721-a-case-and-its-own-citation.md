@@ -1,5 +1,7 @@
 # Bug 721: a case is not found by its own citation, or is confirmed by another
 
+**Fixed** by [one parser of citations](../decisions/one-parser-of-citations.md). What follows is the story until then.
+
 **Fixed in part,** in both readers. Found by a tester, in a review made within the project, apart from the code.
 
 **How it showed.** `19 I&N Dec. 211` and `2014 NY Slip Op 51234(U)` found nothing, though a case had them among its details. `5 U.S. (1 Cranch) 137` was found by `5 U.S. 1`, and not by `5 U.S. 137`.

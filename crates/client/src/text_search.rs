@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanternfold_protocol::catalog::{BlockNumber, Listed, Listing, Name, TextIndex};
 use lanternfold_text::{BLOCKS_PER_SEARCH, Header, Numbering, Question, SearchPlan};
 
-use crate::search::{self, SearchRequest, TextPage};
+use crate::search::{self, Page, SearchRequest, TextPage};
 use crate::{Client, Delivery, Error, FixedDelay, Outage, Wanted};
 
 const _: () = assert!(BLOCKS_PER_SEARCH == TextIndex::BLOCKS_IN_A_SEARCH);
@@ -165,14 +165,20 @@ impl TextSearch {
     ) -> TextPage {
         let Self { header, plan } = self;
         let documents: Vec<Listed> = listing.iter().collect();
-        let numbering = Numbering::new(header, blocks, documents.iter().map(|document| document.name));
+        let numbering = Numbering::new(header, documents.iter().map(|document| document.serial));
         let mut found = plan.rank(header, blocks, &numbering);
         found.retain(|found| is_wanted(&documents[found.position as usize]));
         TextPage {
-            page: search::page_of(found, &documents, listing, query),
+            page: Page {
+                not_understood: plan.not_understood.clone(),
+                ..search::page_of(found, &documents, listing, query)
+            },
             indexed: Some(header.snapshot),
             without_text: header.without_text,
-            unsearched: numbering.unnumbered(),
+            unsearched: documents
+                .iter()
+                .filter(|document| !document.is_text && header.is_before(document.serial))
+                .count(),
             left_out: plan.left_out.clone(),
         }
     }

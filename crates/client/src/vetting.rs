@@ -6,8 +6,6 @@ use crate::{Heading, Listing, Name};
 
 /// Readers of PDF look this far from either end of a file for its marks.
 const MARK_WITHIN_BYTES: usize = 1024;
-/// A page that is a picture may have so many words in its stamps alone.
-const WORDS_IN_STAMPS: usize = 30;
 
 /// Why a file may not serve readers as its writer expects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, thiserror::Error)]
@@ -46,8 +44,8 @@ pub struct FirstPages {
     pub title: Option<String>,
     /// The text of each.
     pub pages: Vec<String>,
-    /// For each, whether pictures cover so much of it that it may be a scan.
-    pub are_pictures: Vec<bool>,
+    /// For each, whether it is a picture whose words have not been read.
+    pub are_scans: Vec<bool>,
 }
 
 /// What a look at a file shows.
@@ -100,9 +98,7 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
 
 impl FirstPages {
     fn is_scan(&self) -> bool {
-        let words = |page: &String| page.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count();
-        let is_picture = |(page, &is_picture)| is_picture && words(page) < WORDS_IN_STAMPS;
-        self.pages.iter().all(|page| words(page) == 0) || self.pages.iter().zip(&self.are_pictures).any(is_picture)
+        self.are_scans.contains(&true) || !self.pages.iter().any(|page| page.contains(char::is_alphabetic))
     }
 }
 
@@ -138,12 +134,8 @@ mod tests {
 
     #[test]
     fn a_file_that_will_not_serve_readers_gets_a_caution_and_a_sound_one_gets_none() {
-        let read = |page: &str, is_picture| {
-            Some(FirstPages {
-                title: None,
-                pages: vec!["Order".into(), page.into()],
-                are_pictures: vec![false, is_picture],
-            })
+        let read = |page: &str, is_scan| {
+            Some(FirstPages { title: None, pages: vec!["Order".into(), page.into()], are_scans: vec![false, is_scan] })
         };
         let whole = b"%PDF-1.7 body %%EOF\r\n\0\0";
         for (name, file, pdf, caution) in [

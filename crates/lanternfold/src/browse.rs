@@ -47,7 +47,7 @@ pub struct Search {
     /// Only this year, or years such as 2010-2014, 2010- or -2014
     #[arg(long, allow_hyphen_values = true)]
     year: Option<Years>,
-    /// List near misses after the matches [default: only if nothing matches]
+    /// List near misses after the matches [default: only if no name matches]
     #[arg(long)]
     near: bool,
     /// The most names to show [default: all]
@@ -80,7 +80,7 @@ impl Search {
         let query =
             SearchRequest { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
         if text || citing.is_some() {
-            return search_text(session, citing.map_or(About::Words, About::Citing), query, json);
+            return search_text(session, citing.map_or(About::Words, About::Citing), query, near, json);
         }
         let (catalog, refreshed) = catalog(session)?;
         let index = NameSearch::new(catalog);
@@ -94,7 +94,14 @@ impl Search {
     }
 }
 
+fn warn_of_unknown_citations(page: &Page) {
+    for citation in &page.not_understood {
+        remark!("Not recognised: {citation} is not a known form of citation, so this search may miss it.");
+    }
+}
+
 fn print_page(page: &Page, offset: usize, near: bool, json: bool) -> Result<()> {
+    warn_of_unknown_citations(page);
     if json {
         return print([serde_json::to_string(page)?.as_str()].into_iter());
     }
@@ -105,7 +112,7 @@ fn print_page(page: &Page, offset: usize, near: bool, json: bool) -> Result<()> 
     Ok(())
 }
 
-fn search_text(session: &Session, about: About, query: SearchRequest, json: bool) -> Result<()> {
+fn search_text(session: &Session, about: About, query: SearchRequest, near: bool, json: bool) -> Result<()> {
     let (client, offset) = (session.reader(false)?, query.offset);
     online(with_catalog_bar(&client, async { futures::try_join!(client.refresh(), client.refresh_listing()) }))??;
     let traffic = || (client.steps().traffic().sent_bytes(), client.steps().traffic().received_bytes());
@@ -117,7 +124,8 @@ fn search_text(session: &Session, about: About, query: SearchRequest, json: bool
 
     // A script's next command would show when this one ended, so that is settled now.
     let delay = delivery.delay();
-    let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
+    let opened = delivery.open().inspect(|found| warn_of_unknown_citations(&found.page));
+    let shown = opened.map_err(Into::into).and_then(|found| match about {
         About::Citing(name) if client.listing().is_some_and(|all| all.get(name.as_str()).is_none()) => {
             Err(Failure::not_found())
         }
@@ -126,18 +134,24 @@ fn search_text(session: &Session, about: About, query: SearchRequest, json: bool
             (line["sent_bytes"], line["received_bytes"]) = (sent_bytes.into(), received_bytes.into());
             print([line.to_string().as_str()].into_iter())
         }
-        _ => print_found(&found, offset),
+        _ => print_found(&found, offset, near),
     });
     std::thread::sleep(delay.rest());
     shown
 }
 
-fn print_found(found: &TextPage, offset: usize) -> Result<()> {
+fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
     if found.indexed.is_none() {
         remark!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
         return Ok(());
     }
-    print_names(&found.page, offset, false)?;
+    print_names(&found.page, offset, near)?;
+    if !near && found.page.total > found.page.found {
+        let doubtful = found.page.total - found.page.found;
+        remark!(
+            "Near misses, with a phrase's words apart or citing a name that several cases have: {doubtful}. --near lists them."
+        );
+    }
     for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
         remark!("Inferred: {} is the case that other documents cite in that way.", hit.name);
     }
@@ -145,11 +159,7 @@ fn print_found(found: &TextPage, offset: usize) -> Result<()> {
         remark!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
     if found.unsearched > 0 {
-        remark!(
-            "Not searched: up to {} older documents, since the library has changed much since it was indexed. \
-             Search again once the index has been updated.",
-            found.unsearched
-        );
+        remark!("Not searched: {} documents that were written since the index was last updated.", found.unsearched);
     }
     if found.without_text > 0 {
         remark!(

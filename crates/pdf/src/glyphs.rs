@@ -108,6 +108,10 @@ impl Printed {
         self.glyphs.into_iter().filter_map(move |(glyph, is_seen)| (is_seen || counts(&glyph)).then_some(glyph))
     }
 
+    pub fn has_unseen(&self) -> bool {
+        self.glyphs.iter().any(|(glyph, is_seen)| !is_seen && !glyph.is_blank())
+    }
+
     fn clip(&self) -> (Rect, bool) {
         *self.clips.last().expect("the page's own is never removed")
     }

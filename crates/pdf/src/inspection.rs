@@ -15,8 +15,8 @@ pub struct Inspection {
     pub title: Option<String>,
     /// The text of each page that was asked for, with a line break after every line.
     pub pages: Vec<String>,
-    /// For each of those, whether pictures cover so much of it that it may be a scan.
-    pub are_pictures: Vec<bool>,
+    /// For each of those, whether it is a picture whose words have not been read.
+    pub are_scans: Vec<bool>,
 }
 
 impl Inspection {
@@ -24,9 +24,9 @@ impl Inspection {
     pub fn of(pdf: &Pdf, most_pages: usize) -> Self {
         let all = Pages::of(pdf);
         let texts = (0..most_pages).map_while(|page| all.text(page));
-        let (pages, are_pictures) = texts.map(|text| (text.plain(), text.is_picture)).unzip();
+        let (pages, are_scans) = texts.map(|text| (text.plain(), text.is_scan)).unzip();
         let title = pdf.metadata().title.as_deref().and_then(decode_text);
-        Self { title: title.map(|title| title.chars().take(TITLE_CHARACTERS).collect()), pages, are_pictures }
+        Self { title: title.map(|title| title.chars().take(TITLE_CHARACTERS).collect()), pages, are_scans }
     }
 
     /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.

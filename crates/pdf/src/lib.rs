@@ -11,6 +11,7 @@ mod inspection;
 mod lines;
 mod order;
 mod rows;
+mod scans;
 #[cfg(test)]
 mod tests;
 
@@ -28,9 +29,6 @@ pub use self::inspection::Inspection;
 use self::lines::Line;
 pub use self::rows::Row;
 
-/// The part of a page that a scan covers at least. A seal or a signature covers less.
-const SCANNED_PART: f64 = 0.25;
-
 /// A PDF's pages, counted from 0, with the fonts that they share.
 pub struct Pages<'pdf> {
     pdf: &'pdf Pdf,
@@ -44,8 +42,8 @@ pub struct PageText {
     /// What belongs on the page but is not in its [`Picture`], for want of a font: the values of fields that have no
     /// appearance, and letters that no font at hand has.
     pub undrawn: Vec<Lettering>,
-    /// Whether pictures cover so much of it that it may be a scan.
-    pub is_picture: bool,
+    /// Whether it is a picture whose words have not been read, whatever courts have stamped on it.
+    pub is_scan: bool,
 }
 
 /// A drawn page.
@@ -74,13 +72,14 @@ impl<'pdf> Pages<'pdf> {
         let page = self.pdf.pages().get(page)?;
         let (width, height) = page.render_dimensions();
         let printed = glyphs::of(page, &self.for_text);
-        let is_picture = printed.pictured >= SCANNED_PART * f64::from(width * height);
+        let (pictured, has_unseen) = (printed.pictured / f64::from(width * height), printed.has_unseen());
         let (mut undrawn, fields) = (printed.undrawn.clone(), fields::of(page));
-        let mut lines = lines::of(printed.legible(is_picture));
+        let mut lines = lines::of(printed.legible(pictured >= scans::SCANNED_PART));
         order::for_reading(&mut lines, height.into());
         lines.extend(lines::of(fields.iter().flat_map(Lettering::glyphs)));
         undrawn.extend(fields);
-        Some(PageText { lines, undrawn, is_picture })
+        let is_scan = scans::is_scan(&lines, height.into(), pictured, has_unseen);
+        Some(PageText { lines, undrawn, is_scan })
     }
 
     /// At `scale` pixels to the point, on white. `None` if there is no such page.

@@ -200,3 +200,21 @@ fn a_hyphen_that_is_not_found_in_its_font_is_left_to_the_viewer_and_not_drawn_as
     };
     assert_eq!([page("41"), page("ad")], [(true, "".into()), (false, "-".into())]);
 }
+
+#[test]
+fn a_scan_is_one_however_wordy_its_stamps_are_and_wherever_they_stand() {
+    let picture =
+        |width, height| format!("q {width} 0 0 {height} 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G ID {} EI Q ", "x".repeat(64));
+    let words =
+        |top: u32, lines| (0..lines).map(|at| line(40, top - 12 * at, &"filed ".repeat(15))).collect::<String>();
+    for (drawn, is_scan) in [
+        (picture(612, 792) + &words(780, 5) + &words(60, 4), true),
+        (picture(612, 792) + &words(400, 4), true),
+        (picture(400, 500) + &words(780, 4), true),
+        (picture(612, 792) + "3 Tr " + &words(600, 4), false),
+        (picture(612, 792) + &words(600, 20), false),
+        (picture(400, 400) + &words(600, 4), false),
+    ] {
+        assert_eq!(Pages::of(&pdf(&drawn, "")).text(0).unwrap().is_scan, is_scan, "{drawn}");
+    }
+}

@@ -119,6 +119,25 @@ proptest! {
 }
 
 #[test]
+fn a_serial_is_kept_through_a_move_and_a_checkpoint_and_is_never_given_again() {
+    let mut catalog = empty();
+    let mut commit = |changes: &[(&str, Option<(u32, u32)>)]| {
+        let entry = |(slot, length)| Entry { slot: Slot(slot), length, is_text: false };
+        let names = changes.iter().map(|(text, new)| (name(text), new.map(entry))).collect();
+        catalog.apply(&after(&catalog, Commit { names, ..Commit::default() })).unwrap();
+        // What has been given must be remembered by a device that starts here too.
+        let checkpoint = catalog.to_checkpoint();
+        let sections = Vec::from_iter(Catalog::SECTIONS.iter().map(|&section| checkpoint.section(section).clone()));
+        catalog = Catalog::parse(&sections).unwrap();
+        Vec::from_iter(catalog.listing().iter().map(|listed| listed.serial))
+    };
+    assert_eq!(commit(&[("b", Some((0, 5))), ("c", Some((1, 5)))]), [1, 2]);
+    assert_eq!(commit(&[("a", Some((2, 5))), ("b", Some((3, 5)))]), [3, 1, 2]);
+    assert_eq!(commit(&[("a", None)]), [1, 2]);
+    assert_eq!(commit(&[("a", Some((2, 5))), ("c", Some((1, 6)))]), [4, 1, 5]);
+}
+
+#[test]
 fn a_manifest_of_another_history_is_a_fork_and_changes_nothing() {
     let (mut catalog, mut other) = (empty(), empty());
     catalog.apply(&after(&catalog, Commit::default())).unwrap();
@@ -287,6 +306,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "04 0100000000000000", &id, "01000000",                   // format, snapshot, names
         "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
         "01 00 00 00",                                            // lengths
+        "0100000000000000", "02 00 00 00 00 00 00 00",            // the last serial, and a step forward to it
         "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
     ]));
     assert_eq!(checkpoint.section(Section::Summary), &bytes(&[

@@ -120,8 +120,9 @@ fn main() {
     }
 
     let names = (0..count).map(|number| format!("Some-Party-v-Another-Party_2012_No-{number:07}")).collect_vec();
-    let documents = names.iter().zip(&extents);
-    let documents = documents.map(|(name, extent)| Document {
+    let documents = names.iter().zip(&extents).zip(1..);
+    let documents = documents.map(|((name, extent), serial)| Document {
+        serial,
         case: Case { name, ..Case::default() },
         version: 0,
         extent: Some(extent),
@@ -139,7 +140,7 @@ fn main() {
         let plan = SearchPlan::new(&header, &Question::typed(question));
         let choosing = began.elapsed();
         let fetched = plan.blocks.iter().map(|address| &blocks[address.block as usize]).collect_vec();
-        let numbering = Numbering::new(&header, &fetched, names.iter().map(String::as_str));
+        let numbering = Numbering::new(&header, 1..=count as u64);
         let found = plan.rank(&header, &fetched, &numbering);
         let first = first_ten(found.iter().map(|found| (found.position as usize, found.score)));
         (first, fetched, [choosing, began.elapsed() - choosing].map(|time| time.as_secs_f64() * 1e3))

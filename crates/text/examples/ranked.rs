@@ -24,7 +24,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let extents: Vec<_> = files.values().map(|text| Text::new(text).extent().clone()).collect();
-    let documents = files.keys().zip(&extents).map(|(name, extent)| Document {
+    let documents = files.keys().zip(&extents).zip(1..).map(|((name, extent), serial)| Document {
+        serial,
         case: Case { name, ..Case::default() },
         version: 0,
         extent: Some(extent),
@@ -43,8 +44,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for typed in std::io::stdin().lines() {
         let plan = SearchPlan::new(&index.header, &Question::typed(&typed?));
         let blocks: Vec<_> = plan.blocks.iter().map(|address| &index.blocks[address.block as usize]).collect();
-        let numbering = Numbering::new(&index.header, &blocks, names.iter().copied());
+        let numbering = Numbering::new(&index.header, 1..=names.len() as u64);
         let mut found = plan.rank(&index.header, &blocks, &numbering);
+        found.retain(|found| found.doubt.is_none());
         found.sort_by(|one, other| other.score.total_cmp(&one.score));
         println!("{}", json!(found.iter().map(|found| names[found.position as usize]).collect::<Vec<_>>()));
     }

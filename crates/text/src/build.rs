@@ -73,12 +73,12 @@ impl Layout {
     }
 }
 
-/// Takes a part's documents in the order of their numbers.
+/// Takes a part's documents in the order of their serials.
 pub struct Builder<'a> {
     layout: Layout,
     cases: &'a Cases<'a>,
     mean_words: f64,
-    numbers: HashMap<&'a str, u32>,
+    serials: HashMap<&'a str, u64>,
     /// The lists, by ranges of terms.
     shards: Vec<HashMap<Term, Growing>>,
     pair_blocks: Vec<Vec<u8>>,
@@ -94,7 +94,7 @@ type Vote<'a> = (&'a str, Citation);
 #[derive(Default)]
 struct Growing {
     bytes: Vec<u8>,
-    next: u32,
+    next: u64,
 }
 
 impl<'a> Builder<'a> {
@@ -105,26 +105,25 @@ impl<'a> Builder<'a> {
             layout,
             cases,
             mean_words: library.words.max(1) as f64 / f64::from(library.with_words.max(1)),
-            numbers: HashMap::default(),
+            serials: HashMap::default(),
             shards: (0..SHARDS).map(|_| HashMap::default()).collect(),
             pair_blocks: vec![vec![0; layout.block_bytes]; pair_blocks as usize],
             votes: BTreeMap::new(),
         }
     }
 
-    /// Gives documents the next numbers. One without a text can be found only by the citations among its details.
-    pub fn add(&mut self, batch: &[(&'a str, Option<Text>)]) {
-        let first = self.numbers.len() as u32;
-        self.numbers.extend(batch.iter().map(|(name, _)| *name).zip(first..));
+    /// Each comes with its serial. One without a text can be found only by the citations among its details.
+    pub fn add(&mut self, batch: &[(&'a str, u64, Option<Text>)]) {
+        self.serials.extend(batch.iter().map(|&(name, serial, _)| (name, serial)));
         let (entries, votes): (Vec<_>, Vec<_>) =
-            batch.par_iter().map(|(name, text)| self.entries(name, text.as_ref())).unzip();
+            batch.par_iter().map(|(name, _, text)| self.entries(name, text.as_ref())).unzip();
         for vote in votes.into_iter().flatten() {
             *self.votes.entry(vote).or_default() += 1;
         }
 
         // A document's terms and pairs ascend, so each thread finds its own share of them quickly.
         self.shards.par_iter_mut().enumerate().for_each(|(shard, lists)| {
-            for (document, entries) in (first..).zip(&entries) {
+            for (&(_, document, _), entries) in batch.iter().zip(&entries) {
                 let from = entries.partition_point(|(term, _)| shard_of(*term) < shard);
                 for &(term, score) in entries[from..].iter().take_while(|(term, _)| shard_of(*term) == shard) {
                     lists.entry(term).or_default().push(Posting { document, score });
@@ -135,7 +134,7 @@ impl<'a> Builder<'a> {
         let each = count.div_ceil(SHARDS);
         self.pair_blocks.par_chunks_mut(each).enumerate().for_each(|(shard, blocks)| {
             let block_of = |pair| pairs::block(pair, count as u32) as usize;
-            for (document, (_, text)) in (first..).zip(batch) {
+            for &(_, document, ref text) in batch {
                 for pair in text.iter().flat_map(|text| text.pairs_from(|pair| block_of(pair) < shard * each)) {
                     let Some(block) = blocks.get_mut(block_of(pair) - shard * each) else { break };
                     pairs::insert(block, pair, document);
@@ -150,11 +149,12 @@ impl<'a> Builder<'a> {
         let (mut cited, mut votes) = (Vec::new(), BTreeSet::new());
         if let Some(text) = text {
             for mention in &text.mentions {
-                let copies = self.cases.meant_by(mention, name);
+                let meant = self.cases.meant_by(mention, name);
+                let is_sure = self.cases.are_copies(&meant);
                 cited.extend(mention.citation.iter().filter_map(Citation::key).map(|key| Term::citation(&key)));
-                cited.extend(copies.iter().map(|copy| Term::citing(copy)));
-                let vote = mention.citation.as_ref().filter(|it| it.page.is_some() && !mention.is_guess);
-                votes.extend(copies.into_iter().filter_map(|copy| Some((copy, vote?.clone()))));
+                cited.extend(meant.iter().copied().map(if is_sure { Term::citing } else { Term::perhaps_citing }));
+                let vote = mention.citation.as_ref().filter(|it| is_sure && it.page.is_some() && !mention.is_guess);
+                votes.extend(meant.into_iter().filter_map(|copy| Some((copy, vote?.clone()))));
             }
             let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));
             let lacking = text.extent().lacks_text.then(|| (Term::without_text(), 1));
@@ -169,8 +169,8 @@ impl<'a> Builder<'a> {
     /// What the header must say of the part, and its blocks.
     pub fn finish(mut self) -> (Part, Vec<Vec<u8>>) {
         self.infer_citations();
-        let Self { layout, shards, pair_blocks, numbers, .. } = self;
-        let documents = numbers.len() as u32;
+        let Self { layout, shards, pair_blocks, serials, .. } = self;
+        let (documents, last_serial) = (serials.len() as u32, serials.into_values().max().unwrap_or(0));
         let encode_shard = |lists: HashMap<Term, Growing>| {
             let in_order = lists.into_iter().sorted_unstable_by_key(|(term, _)| *term);
             let cells = in_order.chunk_by(|(term, _)| term.cell());
@@ -186,7 +186,7 @@ impl<'a> Builder<'a> {
             }
             blocks[steps.len()].extend(bytes);
         }
-        let part = Part { documents, steps, pair_blocks: pair_blocks.len() as u32 };
+        let part = Part { last_serial, steps, pair_blocks: pair_blocks.len() as u32 };
         blocks.extend(pair_blocks);
         (part, blocks)
     }
@@ -204,7 +204,7 @@ impl<'a> Builder<'a> {
         // What a writer gave comes first, and a citation that two cases claim is left to neither.
         for (key, names) in inferred.into_iter().filter(|(_, names)| self.cases.are_copies(names)) {
             let (term, mut list) = (Term::case(&key), Growing::default());
-            let documents = names.iter().filter_map(|name| self.numbers.get(name)).sorted();
+            let documents = names.iter().filter_map(|name| self.serials.get(name)).sorted();
             documents.for_each(|&document| list.push(Posting { document, score: INFERRED }));
             if !list.bytes.is_empty() {
                 self.shards[shard_of(term)].entry(term).or_insert(list);
@@ -242,7 +242,7 @@ impl Growing {
 
     fn postings(&self) -> Vec<Posting> {
         let (mut postings, mut bytes, mut next) = (Vec::new(), &self.bytes[..], 0);
-        while let Ok(((gap, score), rest)) = postcard::take_from_bytes::<(u32, u8)>(bytes) {
+        while let Ok(((gap, score), rest)) = postcard::take_from_bytes::<(u64, u8)>(bytes) {
             postings.push(Posting { document: next + gap, score });
             next += gap + 1;
             bytes = rest;

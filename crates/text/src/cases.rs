@@ -10,7 +10,7 @@ use itertools::Itertools;
 use crate::citations::{Citation, Cited, find_typed_citations};
 use crate::mentions::{Caption, Mention};
 use crate::text::Extent;
-use crate::words;
+use crate::{hashes, words};
 
 /// A name that more documents of one year have is taken to mean none of them, which bounds the work for a citation.
 const MOST_NAMESAKES: usize = 32;
@@ -43,7 +43,13 @@ pub struct Cases<'a> {
 }
 
 struct Known<'a> {
-    case: Case<'a>,
+    name: &'a str,
+    year: Option<u16>,
+    day: Option<(u8, u8)>,
+    /// Hashes of their words.
+    title: Option<u32>,
+    court: Option<u32>,
+    docket: Option<u32>,
     is_of_supreme_court: bool,
     /// Those of its details, and the volume that it says it will appear in.
     citations: Vec<Citation>,
@@ -66,14 +72,16 @@ impl<'a> FromIterator<(Case<'a>, Option<&'a Extent>)> for Cases<'a> {
                 || citations.iter().any(Citation::is_of_supreme_court);
             let print = extent.filter(|extent| !extent.lacks_text).map(|extent| extent.print);
             cases.by_name.insert(case.name, at);
-            cases.cases.push(Known { case, is_of_supreme_court, citations, print });
+            let Case { name, year, day, .. } = case;
+            let [title, court, docket] = [case.title, case.court, case.docket].map(|detail| detail.map(plain));
+            cases.cases.push(Known { name, year, day, title, court, docket, is_of_supreme_court, citations, print });
         }
         cases
     }
 }
 
 impl<'a> Cases<'a> {
-    /// The copies of the one ruling that the document called `by` can mean, if that is not itself.
+    /// The documents that the one called `by` can mean, unless that may be itself.
     pub(crate) fn meant_by(&self, mention: &Mention, by: &str) -> Vec<&'a str> {
         let (Some(caption), Some(citing)) = (&mention.caption, self.get(by)) else { return Vec::new() };
         let of_year = |year| self.by_caption.get(&(caption.clone(), year)).filter(|all| all.len() <= MOST_NAMESAKES);
@@ -81,13 +89,13 @@ impl<'a> Cases<'a> {
         let meant = match &mention.citation {
             Some(cited) => named(mention.year.into_iter().collect()).filter(|case| case.may_be(cited)).collect_vec(),
             None => {
-                let years = citing.case.year.into_iter().flat_map(|year| year.saturating_sub(1)..=year + 1);
+                let years = citing.year.into_iter().flat_map(|year| year.saturating_sub(1)..=year + 1);
                 named(years.collect()).filter(|case| case.shares_volume_with(citing)).collect_vec()
             }
         };
-        let names = meant.iter().map(|it| it.case.name).collect_vec();
+        let names = meant.iter().map(|it| it.name).collect_vec();
         // A running head can come between a case's name and its citation, and names the document itself.
-        if self.are_copies(&names) && !names.contains(&by) { names } else { Vec::new() }
+        if names.contains(&by) { Vec::new() } else { names }
     }
 
     /// Whether they are all one ruling.
@@ -116,22 +124,21 @@ impl Known<'_> {
     fn shares_volume_with(&self, other: &Self) -> bool {
         let pairs = self.citations.iter().cartesian_product(&other.citations);
         match pairs.filter(|(own, its)| own.volume.reporter == its.volume.reporter).collect_vec()[..] {
-            [] => self.case.year == other.case.year && same(self.case.court, other.case.court) == Some(true),
+            [] => self.year == other.year && same(self.court, other.court) == Some(true),
             ref comparable => comparable.iter().any(|(own, its)| own.volume == its.volume),
         }
     }
 
     /// Of two that are cited by one name. Nothing may differ, and something must be the same that two rulings seldom share.
     fn is_copy_of(&self, other: &Self) -> bool {
-        let (own, its) = (&self.case, &other.case);
-        let (docket, day) = (same(own.docket, its.docket), own.day.zip(its.day).map(|(own, its)| own == its));
+        let (docket, day) = (same(self.docket, other.docket), same(self.day, other.day));
         let mut citations = self.citations.iter().cartesian_product(&other.citations);
         let differs = docket == Some(false)
             || day == Some(false)
-            || own.year != its.year
+            || self.year != other.year
             || !citations.clone().all(|(own, its)| agree(own, its));
         let is_alike = docket == Some(true)
-            || day == Some(true) && same(own.title, its.title) == Some(true)
+            || day == Some(true) && same(self.title, other.title) == Some(true)
             || self.print.is_some() && self.print == other.print
             || citations.any(|(own, its)| own.page.is_some() && own == its);
         is_alike && !differs
@@ -144,8 +151,12 @@ fn agree(one: &Citation, other: &Citation) -> bool {
         || one.volume == other.volume && one.page.zip(other.page).is_none_or(|(one, other)| one == other)
 }
 
-/// Whether two details have the same words, if both are known.
-fn same(one: Option<&str>, other: Option<&str>) -> Option<bool> {
-    let plain = |text| words::split(text).into_iter().map(|word| word.text).filter(|word| word != "no");
-    Some(plain(one?).eq(plain(other?)))
+/// Whether two details are equal, if both are known.
+fn same<T: PartialEq>(one: Option<T>, other: Option<T>) -> Option<bool> {
+    Some(one? == other?)
+}
+
+fn plain(detail: &str) -> u32 {
+    let mut words = words::split(detail).into_iter().map(|word| word.text).filter(|word| word != "no");
+    hashes::print(words.join(" ").as_bytes())
 }

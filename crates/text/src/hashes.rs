@@ -1,5 +1,4 @@
-//! The index holds hashes in place of words and names. They only spread things evenly, and hide nothing. They are
-//! built from 32-bit steps, which a browser does quickly.
+//! The index holds hashes in place of words and names. They only spread things evenly, and hide nothing.
 
 /// The 48-bit hash of something that has a list of documents.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +27,11 @@ impl Term {
         Self::of(">", name)
     }
 
+    /// Those that cite a case by parties and a year that this one shares with another.
+    pub fn perhaps_citing(name: &str) -> Self {
+        Self::of("?", name)
+    }
+
     /// The documents in which no text was found.
     pub fn without_text() -> Self {
         Self::of("!", "")
@@ -45,15 +49,6 @@ impl Term {
 }
 
 const FNV_BASIS: u32 = 0x811c_9dc5;
-
-/// The bits of a name's key after its first 32. A browser's numbers have room for no more.
-pub const TAG_BITS: u32 = 20;
-
-/// What stands for a document's name in the [`crate::Roll`] and the header.
-pub fn name_key(name: &str) -> u64 {
-    let tag = hash(!FNV_BASIS, name.bytes().rev()) >> (32 - TAG_BITS);
-    u64::from(hash(FNV_BASIS, name.bytes())) << TAG_BITS | u64::from(tag)
-}
 
 /// The stems of two uncommon words and of any common ones between them, while they are hashed.
 #[derive(Clone, Copy)]

@@ -16,21 +16,17 @@ pub struct Header {
     pub with_words: u32,
     /// How many of them lack text.
     pub without_text: u32,
-    /// The number of buckets in the roll, which is the last two blocks of the main part.
-    pub buckets: u32,
     /// The main part, and then perhaps the recent one.
     pub parts: Vec<Part>,
-    /// The name keys of the main part's documents that have since been replaced or deleted, ascending.
+    /// The serials of the main part's documents that have since been changed or deleted, ascending.
     pub outdated: Vec<u64>,
-    /// The keys of the recent part's documents, ascending, which is how it numbers them.
-    pub recent: Vec<u64>,
 }
 
 /// A run of blocks: first those with lists, and then those with pairs.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Part {
-    /// Its documents are numbered from 0 up to this.
-    pub(crate) documents: u32,
+    /// None of its documents has a higher one.
+    pub(crate) last_serial: u64,
     /// For each block of lists but the first, how many cells after the start of the block before it begins.
     pub(crate) steps: Vec<u32>,
     pub(crate) pair_blocks: u32,
@@ -49,21 +45,22 @@ impl Header {
         postcard::to_extend(self, vec![FORMAT]).expect("a vector grows")
     }
 
+    /// Whether the document with this serial was written after the index was made, and so is not searched.
+    pub fn is_before(&self, serial: u64) -> bool {
+        self.parts.iter().all(|part| part.last_serial < serial)
+    }
+
     /// Reads what [`Self::to_bytes`] wrote.
     pub fn parse(bytes: &[u8]) -> Result<Self, UnknownFormat> {
         let header: Self =
             postcard::from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(UnknownFormat)?).map_err(|_| UnknownFormat)?;
-        // What is allocated and worked through must follow from the library's size, whatever an indexer claims.
-        let is_sound = (1..=2).contains(&header.parts.len())
-            && (1..=crate::roll::MOST_BUCKETS).contains(&header.buckets)
-            && header.parts.iter().all(|part| part.pair_blocks > 0)
-            && header.parts.get(1).map_or(0, |recent| recent.documents as usize) == header.recent.len();
+        let is_sound = (1..=2).contains(&header.parts.len()) && header.parts.iter().all(|part| part.pair_blocks > 0);
         is_sound.then_some(header).ok_or(UnknownFormat)
     }
 }
 
 impl Part {
-    /// How many blocks it has, not counting a roll.
+    /// How many blocks it has.
     pub fn blocks(&self) -> u32 {
         self.list_blocks().saturating_add(self.pair_blocks)
     }

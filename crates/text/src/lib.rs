@@ -13,18 +13,19 @@ mod build;
 mod cases;
 mod citations;
 mod decoding;
+mod garbled;
 mod hashes;
 mod header;
 mod library;
 mod lists;
 mod mentions;
+mod numbering;
 mod pages;
 mod pairs;
 mod phrase;
 mod question;
 mod rank;
 mod readings;
-mod roll;
 mod statutes;
 mod text;
 mod words;
@@ -37,17 +38,14 @@ pub use citations::{
 pub use decoding::decode;
 pub use header::{Header, Part, UnknownFormat};
 pub use library::{Built, Document, Library, Main};
+pub use numbering::Numbering;
 pub use phrase::find_phrase;
 pub use question::Question;
-pub use rank::{Address, Found, Identity, SearchPlan};
-pub use roll::Numbering;
+pub use rank::{Address, Doubt, Found, Identity, SearchPlan};
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 4;
-
-/// The roll takes the last of a main part's blocks, and the first of every search's.
-pub const ROLL_BLOCKS: usize = 2;
+pub const FORMAT: u8 = 5;
 
 /// Every search fetches this many blocks, whatever was typed.
 pub const BLOCKS_PER_SEARCH: usize = 16;

@@ -1,20 +1,18 @@
 //! Makes a whole index, or the recent part that brings an older one up to date.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::build::{Builder, Layout, Totals};
 use crate::cases::{Case, Cases};
-use crate::hashes::name_key;
 use crate::header::{Header, Part};
-use crate::roll::Roll;
 use crate::text::{Extent, Text};
 
 /// Documents whose texts are in memory together.
 const BATCH: usize = 4096;
-/// Bounds the recent part, and the header's lists of keys.
+/// Bounds the recent part, and the header's list of serials.
 const MOST_CHANGES: usize = 1000;
 
 /// One snapshot, as an indexer knows it.
@@ -24,12 +22,14 @@ pub struct Library<'a> {
     cases: Cases<'a>,
 }
 
-/// Everything that the listing names must be here, with a text or without, since devices number their listings.
+/// One that the listing names, with a text or without.
 #[derive(Clone)]
 pub struct Document<'a> {
     /// Its name and details.
     pub case: Case<'a>,
-    /// A hash of its name, bytes and details.
+    /// The listing's number for it.
+    pub serial: u64,
+    /// A hash of its name, serial, bytes and details.
     pub version: u64,
     /// `None` if it is not to be read, such as the copy of a long PDF's text.
     pub extent: Option<&'a Extent>,
@@ -46,16 +46,14 @@ pub struct Built {
 /// What an indexer remembers of a main part, to tell what has changed since.
 pub struct Main {
     part: Part,
-    buckets: u32,
-    versions: Versions,
+    /// By serial.
+    versions: BTreeMap<u64, u64>,
 }
-
-/// By name key. The header knows documents by key alone, so the few that share one change together.
-type Versions = BTreeMap<u64, BTreeSet<u64>>;
 
 impl<'a> Library<'a> {
     /// The documents may be in any order.
-    pub fn new(snapshot: u64, documents: Vec<Document<'a>>) -> Self {
+    pub fn new(snapshot: u64, mut documents: Vec<Document<'a>>) -> Self {
+        documents.sort_unstable_by_key(|document| document.serial);
         let cases = documents.iter().map(|document| (document.case.clone(), document.extent)).collect();
         Self { snapshot, documents, cases }
     }
@@ -76,11 +74,8 @@ impl<'a> Library<'a> {
         layout: Layout,
         load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<(Built, Main), E> {
-        let (roll, mut documents) = (Roll::new(layout.block_bytes), self.documents.iter().collect_vec());
-        let roll_blocks = roll.call(&mut documents, |document| document.case.name);
-        let (part, mut blocks) = self.part(layout, &documents, load)?;
-        blocks.extend(roll_blocks);
-        let main = Main { part, buckets: roll.buckets(), versions: self.versions() };
+        let (part, blocks) = self.part(layout, &self.documents.iter().collect_vec(), load)?;
+        let main = Main { part, versions: self.versions() };
         Ok((Built { header: self.header(&main), blocks }, main))
     }
 
@@ -92,16 +87,17 @@ impl<'a> Library<'a> {
         load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<Option<Built>, E> {
         let (now, then) = (self.versions(), &main.versions);
-        let outdated = then.iter().filter(|(key, versions)| now.get(key) != Some(versions));
-        let outdated = outdated.flat_map(|(key, versions)| versions.iter().map(|_| *key)).collect_vec();
-        let keyed = self.documents.iter().map(|document| (name_key(document.case.name), document));
-        let recent = keyed.filter(|(key, _)| then.get(key) != now.get(key));
-        let (recent, documents): (Vec<_>, Vec<_>) = recent.sorted_by_key(|(key, it)| (*key, it.case.name)).unzip();
-        if main.part.blocks() <= layout.small_blocks || outdated.len() + recent.len() > MOST_CHANGES {
+        let outdated = then.iter().filter(|(serial, version)| now.get(serial) != Some(version));
+        let outdated = outdated.map(|(&serial, _)| serial).collect_vec();
+        let documents = self.documents.iter().filter(|it| then.get(&it.serial) != Some(&it.version)).collect_vec();
+        // Readers take a serial that is not outdated, and not beyond the main part's, to be the main part's.
+        let is_misplaced = |it: &&Document| it.serial <= main.part.last_serial && !then.contains_key(&it.serial);
+        let is_much = outdated.len() + documents.len() > MOST_CHANGES || documents.iter().any(is_misplaced);
+        if main.part.blocks() <= layout.small_blocks || is_much {
             return Ok(None);
         }
         let (part, blocks) = self.part(layout, &documents, load)?;
-        let header = Header { parts: vec![main.part.clone(), part], outdated, recent, ..self.header(main) };
+        let header = Header { parts: vec![main.part.clone(), part], outdated, ..self.header(main) };
         Ok(Some(Built { header, blocks }))
     }
 
@@ -112,8 +108,8 @@ impl<'a> Library<'a> {
         load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<(Part, Vec<Vec<u8>>), E> {
         let mut builder = Builder::new(layout, &self.cases, totals(&self.documents), totals(documents.iter().copied()));
-        let load = |&&Document { ref case, extent, .. }: &&Document<'a>| {
-            Ok((case.name, extent.map(|_| load(case.name)).transpose()?))
+        let load = |&&Document { ref case, serial, extent, .. }: &&Document<'a>| {
+            Ok((case.name, serial, extent.map(|_| load(case.name)).transpose()?))
         };
         for batch in documents.chunks(BATCH) {
             builder.add(&batch.par_iter().map(load).collect::<Result<Vec<_>, E>>()?);
@@ -123,20 +119,16 @@ impl<'a> Library<'a> {
 
     fn header(&self, main: &Main) -> Header {
         let Totals { with_words, without_text, .. } = totals(&self.documents);
-        let (snapshot, buckets, parts) = (self.snapshot, main.buckets, vec![main.part.clone()]);
-        Header { snapshot, contents: self.contents(), with_words, without_text, buckets, parts, ..Header::default() }
+        let (snapshot, parts) = (self.snapshot, vec![main.part.clone()]);
+        Header { snapshot, contents: self.contents(), with_words, without_text, parts, outdated: Vec::new() }
     }
 
     fn contents(&self) -> [u8; 8] {
         self.documents.iter().fold(0_u64, |sum, document| sum.wrapping_add(document.version)).to_le_bytes()
     }
 
-    fn versions(&self) -> Versions {
-        let mut versions = Versions::new();
-        for document in &self.documents {
-            versions.entry(name_key(document.case.name)).or_default().insert(document.version);
-        }
-        versions
+    fn versions(&self) -> BTreeMap<u64, u64> {
+        self.documents.iter().map(|document| (document.serial, document.version)).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! A term's list of documents, as it lies in a block.
 //!
 //! A list is its term, a [`Heading`] in postcard, and then bits, lowest first. For each document those are the gap since
-//! the one before in Rice's code, and the top bits of its score. A block is lists end to end, and then zeros.
+//! the serial before in Rice's code, and the top bits of its score. A block is lists end to end, and then zeros.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,8 @@ const HEADING_BYTES: usize = Term::BYTES + 16;
 /// A document, and BM25's factor for how often it has the term, in 256ths.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Posting {
-    pub document: u32,
+    /// Its serial.
+    pub document: u64,
     pub score: u8,
 }
 
@@ -62,14 +63,14 @@ pub fn encode(term: Term, postings: &[Posting], all_documents: u32, score_bits: 
 }
 
 fn write(term: Term, all: &[Posting], listed: &[Posting], all_documents: u32, score_bits: u8) -> Vec<u8> {
-    let mean_gap = (all_documents as usize - listed.len()) / listed.len().max(1);
-    let rice = mean_gap.max(1).ilog2();
+    let mean_gap = listed.last().map_or(0, |last| last.document / listed.len() as u64).saturating_sub(1);
+    let rice = mean_gap.max(1).ilog2().min(31);
     let (mut bits, mut next) = (BitWriter::default(), 0);
     for posting in listed {
         let gap = posting.document - next;
         (0..gap >> rice).for_each(|_| bits.push(0, 1));
         bits.push(1, 1);
-        bits.push(gap & ((1 << rice) - 1), rice);
+        bits.push(gap as u32 & ((1 << rice) - 1), rice);
         bits.push(u32::from(posting.score >> (8 - score_bits)), score_bits.into());
         next = posting.document + 1;
     }
@@ -104,7 +105,7 @@ pub fn find(mut block: &[u8], wanted: Term) -> Option<List<'_>> {
 impl List<'_> {
     /// Each listed document and its score from 0 to 1. They ascend, and the work is bounded by the list's bytes, whatever
     /// its heading claims.
-    pub fn postings(&self) -> impl Iterator<Item = (usize, f64)> {
+    pub fn postings(&self) -> impl Iterator<Item = (u64, f64)> {
         let (rice, score_bits) = (u32::from(self.heading.widths & 31), u32::from(self.heading.widths >> 5) + 1);
         let (mut bits, mut next) = (BitReader { bytes: self.bits, held: 0, count: 0 }, 0);
         std::iter::from_fn(move || {
@@ -115,7 +116,7 @@ impl List<'_> {
             let document = next + (high << rice | bits.take(rice)?);
             next = document + 1;
             let score = (bits.take(score_bits)? as f64 + 0.5) / f64::from(1 << score_bits);
-            Some((usize::try_from(document).ok()?, score))
+            Some((document, score))
         })
     }
 }
@@ -172,7 +173,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_list_fits_its_room_and_keeps_the_documents_that_score_best(
-            scores in prop::collection::btree_map(0..5000_u32, any::<u8>(), 1..800),
+            scores in prop::collection::btree_map(0..5000_u64, any::<u8>(), 1..800),
             score_bits in 3..=8_u8,
             room in 30..2000_usize,
         ) {
@@ -184,7 +185,7 @@ mod tests {
             let mut rest = scores.clone();
             let mut lowest = u8::MAX;
             for (document, score) in list.postings() {
-                let exact = rest.remove(&(document as u32)).unwrap();
+                let exact = rest.remove(&document).unwrap();
                 prop_assert!((score * 256.0 - f64::from(exact)).abs() <= 16.0);
                 lowest = lowest.min(exact);
             }

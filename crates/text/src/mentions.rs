@@ -9,6 +9,7 @@ use crate::words::{self, Word};
 
 /// On each side of a page's end, to hold a case's name, its citations and its year.
 const SEAM_WORDS: usize = 30;
+const LEAST_SEAMS: usize = 500;
 /// A year ends no further after the pages that a citation points at.
 const MOST_BYTES_TO_YEAR: usize = 40;
 /// They end many parties' names, and tell none from another.
@@ -52,7 +53,10 @@ pub fn read(text: &str, words: &[Word], seams: &[(usize, usize)]) -> (Option<Vol
     let forms =
         |it: &Mention| [None, it.caption.clone().map(|name| (name, it.year))].map(|named| (it.citation.clone(), named));
     let mut known: HashSet<_> = mentions.iter().flat_map(forms).collect();
-    for cited in seams.iter().flat_map(|&(end, start)| across(text, words, end, start)) {
+    // A real page has far more words than seams, so only a text that was made to be slow loses any.
+    for cited in
+        seams.iter().take(LEAST_SEAMS + words.len() / 4).flat_map(|&(end, start)| across(text, words, end, start))
+    {
         for guess in of(&cited, true) {
             let before = known.len();
             known.extend(forms(&guess));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 
-use crate::citations::{Citation, find_typed_citations};
+use crate::citations::{Citation, Cited, find_typed_citations};
 use crate::hashes::{Pair, Term};
 use crate::readings::Readings;
 use crate::words;
@@ -21,6 +21,7 @@ const WITHOUT_TEXT: &str = "is:scan";
 pub struct Question {
     /// Those that matter most come first, since a search may not have blocks for all.
     pub(crate) needs: Vec<Need>,
+    pub(crate) not_understood: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -40,7 +41,9 @@ pub(crate) enum Kind {
     Word(Term),
     /// Adds to the score, and documents without it are left out.
     Quoted(Term),
-    /// Documents without it are left out.
+    /// Documents that are in no other list are near misses.
+    Perhaps(Term),
+    /// Documents without it are near misses.
     Pair(u32),
 }
 
@@ -55,15 +58,27 @@ impl Question {
         for (at, run) in text.split(['"', '“', '”']).enumerate() {
             add_run(&mut needs, run, at % 2 == 1);
         }
-        Self::of(needs)
+        let is_unknown = |cited: &Cited| !cited.citations().all(Citation::is_known);
+        let not_understood = find_typed_citations(&text).into_iter().filter(is_unknown).map(|cited| cited.written);
+        Self { not_understood: not_understood.collect(), ..Self::of(needs) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
     pub fn citing<'a>(name: &str, citations: impl Iterator<Item = &'a str>) -> Self {
-        let cited = citations.flat_map(find_typed_citations).collect_vec();
-        let keys = cited.iter().flat_map(|cited| cited.citations()).filter_map(Citation::key);
-        let by_citation = keys.map(|key| (1, Kind::Word(Term::citation(&key)), key));
-        Self::of([(0, Kind::Word(Term::citing(name)), name.into())].into_iter().chain(by_citation).collect())
+        let mut needs = vec![
+            (0, Kind::Word(Term::citing(name)), name.into()),
+            (2, Kind::Perhaps(Term::perhaps_citing(name)), name.into()),
+        ];
+        let mut not_understood = Vec::new();
+        for citation in citations {
+            let found = find_typed_citations(citation);
+            let halves = found.iter().flat_map(Cited::citations);
+            needs
+                .extend(halves.clone().filter_map(Citation::key).map(|key| (1, Kind::Word(Term::citation(&key)), key)));
+            not_understood
+                .extend((found.is_empty() || !halves.clone().all(Citation::is_known)).then(|| citation.into()));
+        }
+        Self { not_understood, ..Self::of(needs) }
     }
 
     /// Within an order of importance the longer words come first, as they tend to be the rarer.
@@ -76,7 +91,7 @@ impl Question {
                 None => needs.push(Need { kind, label, weight: 1 }),
             }
         }
-        Self { needs }
+        Self { needs, not_understood: Vec::new() }
     }
 }
 

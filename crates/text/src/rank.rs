@@ -9,8 +9,7 @@ use crate::header::Header;
 use crate::lists::{self, List};
 use crate::pairs;
 use crate::question::{Kind, MOST_NEEDS, Need, Question};
-use crate::roll::Numbering;
-use crate::{BLOCKS_PER_SEARCH, ROLL_BLOCKS};
+use crate::{BLOCKS_PER_SEARCH, Numbering};
 
 /// Where a block lies.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,10 +22,12 @@ pub struct Address {
 
 /// The blocks of one search. Which they are is as secret as the words.
 pub struct SearchPlan {
-    /// No more than [`BLOCKS_PER_SEARCH`]. The first two are the roll.
+    /// No more than [`BLOCKS_PER_SEARCH`].
     pub blocks: Vec<Address>,
     /// The typed words for which no block was left, apart from common ones such as `the`.
     pub left_out: Vec<String>,
+    /// The citations whose reporter or form is not known.
+    pub not_understood: Vec<String>,
     /// Each need that is met, and for each part which of the blocks meets it.
     needs: Vec<(Need, Vec<usize>)>,
 }
@@ -40,6 +41,18 @@ pub struct Found {
     pub score: f64,
     /// If it is itself the case that a typed citation stands for, how that is known.
     pub identity: Option<Identity>,
+    /// Why it is only a near miss.
+    pub doubt: Option<Doubt>,
+}
+
+/// Why a document may not be what was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It cites a name and a year that fit this case and another.
+    Namesake,
+    /// It has the words of a phrase, but no reading of it has them in a row. A mark or a footnote may still be all that
+    /// parts them.
+    Apart,
 }
 
 /// How it is known that a citation is a document's own.
@@ -57,6 +70,7 @@ struct Tally {
     /// How many of the required lists it is in.
     required: u8,
     is_listed: bool,
+    is_perhaps: bool,
     identity: Option<Identity>,
 }
 
@@ -66,7 +80,7 @@ impl SearchPlan {
         let addresses_of = |kind: Kind| {
             let parts = header.parts.iter().enumerate();
             let address = |(at, part): (usize, &crate::Part)| match kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) => {
+                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) => {
                     Address { part: at, block: part.block_of_term(term) }
                 }
                 Kind::Pair(pair) => {
@@ -79,9 +93,8 @@ impl SearchPlan {
         let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
         let mut addresses = black_box(kinds.take(MOST_NEEDS).map(addresses_of).collect_vec()).into_iter();
 
-        let roll =
-            (0..ROLL_BLOCKS as u32).map(|at| Address { part: 0, block: header.parts[0].blocks().saturating_add(at) });
-        let mut plan = Self { blocks: roll.collect(), left_out: Vec::new(), needs: Vec::new() };
+        let not_understood = question.not_understood.clone();
+        let mut plan = Self { blocks: Vec::new(), left_out: Vec::new(), not_understood, needs: Vec::new() };
         for need in &question.needs {
             match addresses.next().and_then(|addresses| plan.make_room(&addresses)) {
                 Some(blocks) => plan.needs.push((need.clone(), blocks)),
@@ -106,11 +119,11 @@ impl SearchPlan {
     /// [`Self::blocks`]. The work depends on the words, but is bounded by the blocks' bytes and the listing's length.
     pub fn rank(&self, header: &Header, blocks: &[impl AsRef<[u8]>], numbering: &Numbering) -> Vec<Found> {
         let block = |at: usize| blocks.get(at).map_or(&[][..], AsRef::as_ref);
-        let mut tallies = numbering.0.each_ref().map(|numbers| vec![Tally::default(); numbers.len()]);
-        let (mut required, mut pairs) = ([0; 2], Vec::new());
+        let mut tallies = vec![Tally::default(); numbering.places.len()];
+        let (mut required, mut rests, mut pairs) = ([0; 2], [0.0; 2], Vec::new());
         for (need, places) in &self.needs {
             let term = match need.kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) => term,
+                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) => term,
                 Kind::Pair(pair) => {
                     pairs.push((pair, places));
                     continue;
@@ -124,21 +137,31 @@ impl SearchPlan {
                     matches!(need.kind, Kind::Quoted(_)) && list.as_ref().is_none_or(|it| it.heading.unlisted == 0);
                 required[part] += u8::from(is_required);
                 if let Some(list) = list {
-                    add(&mut tallies[part], list, need.kind, weight, is_required);
+                    let rest = f64::from(list.heading.score_of_rest) / 256.0;
+                    rests[part] += weight * rest;
+                    for (number, score) in numbering.numbers(part, list.postings()) {
+                        tallies[number].add(need.kind, score, weight * (score - rest), is_required);
+                    }
                 }
             }
         }
 
         let mut found = Vec::new();
-        for (part, (tallies, numbers)) in tallies.iter().zip(&numbering.0).enumerate() {
-            for ((document, tally), &position) in (0..).zip(tallies).zip(numbers) {
-                let has_pair =
-                    |(pair, places): &(u32, &Vec<usize>)| pairs::may_hold(block(places[part]), *pair, document);
-                let answers = tally.is_listed && tally.required == required[part] && pairs.iter().all(has_pair);
-                if let Some(position) = position.filter(|_| answers || tally.identity.is_some()) {
-                    found.push(Found { position, score: tally.score, identity: tally.identity });
-                }
-            }
+        for (number, (tally, &(position, part))) in tallies.iter().zip(&numbering.places).enumerate() {
+            let part = usize::from(part);
+            let has_pair = |(pair, places): &(u32, &Vec<usize>)| {
+                pairs::may_hold(block(places[part]), *pair, numbering.serial(number))
+            };
+            let doubt = if tally.identity.is_some() {
+                None
+            } else if tally.is_listed && tally.required == required[part] {
+                (!pairs.iter().all(has_pair)).then_some(Doubt::Apart)
+            } else if tally.is_perhaps {
+                Some(Doubt::Namesake)
+            } else {
+                continue;
+            };
+            found.push(Found { position, score: tally.score + rests[part], identity: tally.identity, doubt });
         }
         found
     }
@@ -151,19 +174,19 @@ fn rarity(header: &Header, lists: &[Option<List>]) -> f64 {
     (1.0 + (all - with_term + 0.5) / (with_term + 0.5)).ln()
 }
 
-fn add(tallies: &mut [Tally], list: &List, kind: Kind, weight: f64, is_required: bool) {
-    let rest = f64::from(list.heading.score_of_rest) / 256.0;
-    if rest > 0.0 {
-        tallies.iter_mut().for_each(|tally| tally.score += weight * rest);
-    }
-    for (document, score) in list.postings() {
-        let Some(tally) = tallies.get_mut(document) else { return };
-        if let Kind::Case(_) = kind {
-            tally.identity = tally.identity.max(Some(if score > 0.5 { Identity::Given } else { Identity::Inferred }));
-        } else {
-            tally.score += weight * (score - rest);
-            tally.required += u8::from(is_required);
-            tally.is_listed = true;
+impl Tally {
+    /// For being in a list with this `score`, which is worth `gain`.
+    fn add(&mut self, kind: Kind, score: f64, gain: f64, is_required: bool) {
+        match kind {
+            Kind::Case(_) => {
+                self.identity = self.identity.max(Some(if score > 0.5 { Identity::Given } else { Identity::Inferred }));
+            }
+            Kind::Perhaps(_) => self.is_perhaps = true,
+            _ => {
+                self.score += gain;
+                self.required += u8::from(is_required);
+                self.is_listed = true;
+            }
         }
     }
 }

@@ -19,6 +19,8 @@ const MOST_INITIALS: usize = 8;
 pub struct Readings<'a> {
     words: &'a [Word<'a>],
     joins: Vec<Join>,
+    /// For each word, the place of the last piece that is likely to be its rest.
+    ends: Vec<usize>,
     asides: Vec<u8>,
     seams: Vec<(usize, usize)>,
 }
@@ -39,7 +41,9 @@ struct Join {
 
 impl<'a> Readings<'a> {
     pub fn new(words: &'a [Word<'a>]) -> Self {
-        Self { words, joins: joins(words), asides: asides::lengths(words), seams: pages::seams(words) }
+        let (joins, mut ends) = (joins(words), Vec::from_iter(0..words.len()));
+        (0..words.len()).rev().filter(|&at| joins[at].is_likely).for_each(|at| ends[at] = ends[at + 1]);
+        Self { words, joins, ends, asides: asides::lengths(words), seams: pages::seams(words) }
     }
 
     pub fn seams(&self) -> &[(usize, usize)] {
@@ -57,13 +61,7 @@ impl<'a> Readings<'a> {
 
     fn likeliest_at(&self, at: usize) -> Reading<'a> {
         let code = statutes::code_at(self.words, at).map(|(code, last)| Reading { text: code.into(), last });
-        code.or_else(|| self.initials(at)).unwrap_or_else(|| self.mended(at))
-    }
-
-    /// With all the pieces that are likely to be its rest.
-    fn mended(&self, at: usize) -> Reading<'a> {
-        let last = at + self.joins[at..].iter().take_while(|join| join.is_likely).count();
-        self.joined(at, last)
+        code.or_else(|| self.initials(at)).unwrap_or_else(|| self.joined(at, self.ends[at]))
     }
 
     fn joined(&self, first: usize, last: usize) -> Reading<'a> {

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::citations::Volume;
+use crate::garbled::is_garbled;
 use crate::hashes::{self, Pair, Term};
 use crate::mentions::{self, Mention};
 use crate::readings::{Reading, Readings};
@@ -41,7 +42,7 @@ pub struct Extent {
     pub words: u32,
     /// How many different pairs of neighbouring stems it has.
     pub pairs: u32,
-    /// It has no words, too few for its pages, a scanned page, or more than there is room for. Searches say so.
+    /// It has no words, too few for its pages, a scanned or garbled page, or more than there is room for. Searches say so.
     pub lacks_text: bool,
     /// As in `Cite as: 566 U. S. ____`.
     pub(crate) volume: Option<Volume>,
@@ -52,29 +53,20 @@ pub struct Extent {
 impl Text {
     /// Of a plain text.
     pub fn new(text: &str) -> Self {
-        Self::of_file(text, None, 0, text.len())
+        Self::of_file(text, 0, text.len())
     }
 
-    /// Of a plain text whose encoding is in doubt. The words of both are found, and those of the likelier are counted.
-    pub fn of_either(likelier: &str, other: &str) -> Self {
-        Self::of_file(likelier, Some(other), 0, likelier.len().max(other.len()))
-    }
-
-    /// Of the pages of a PDF that has so many bytes. One page that is a picture with few words makes it a scan in part.
-    pub fn of_pdf(pages: &[String], are_pictures: &[bool], bytes: usize) -> Self {
-        let mut text = Self::of_file(&pages.join("\x0c"), None, pages.len(), bytes);
-        // Numbers do not count, since the stamps that courts put on a page are full of them.
-        let words_on = |page| words::split(page).iter().filter(|word| word.number().is_none()).count();
-        let is_scan = |(page, &is_picture)| is_picture && words_on(page) < LEAST_WORDS_A_PAGE;
-        text.extent.lacks_text |= pages.iter().map(String::as_str).zip(are_pictures).any(is_scan);
+    /// Of the pages of a PDF that has so many bytes. One page that is a scan, or nonsense, means that it lacks text.
+    pub fn of_pdf(pages: &[String], are_scans: &[bool], bytes: usize) -> Self {
+        let mut text = Self::of_file(&pages.join("\x0c"), pages.len(), bytes);
+        text.extent.lacks_text |= are_scans.contains(&true) || pages.iter().any(|page| is_garbled(page));
         text
     }
 
-    fn of_file(text: &str, other: Option<&str>, pages: usize, bytes: usize) -> Self {
+    fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
         let mut terms = Terms { most_words, most_stems, ..Terms::default() };
-        let (words, volume, mentions) = terms.add(text, 1);
-        other.into_iter().for_each(|other| _ = terms.add(other, 0));
+        let (words, volume, mentions) = terms.add(text);
         let counts = terms.counts.into_iter().sorted_unstable();
         let stems: Bytes =
             counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
@@ -104,7 +96,7 @@ impl Text {
     }
 }
 
-/// The stems and pairs of a document's readings so far.
+/// The stems and pairs of a document's readings.
 #[derive(Default)]
 struct Terms {
     most_words: usize,
@@ -124,7 +116,7 @@ struct Stemmed {
 
 impl Terms {
     /// Returns how many words the text has, its own volume, and what it cites.
-    fn add(&mut self, text: &str, weight: u64) -> (usize, Option<Volume>, Vec<Mention>) {
+    fn add(&mut self, text: &str) -> (usize, Option<Volume>, Vec<Mention>) {
         let mut words = words::split(text);
         let text = &text[..words.get(self.most_words).map_or(text.len(), |word| word.range.start)];
         self.is_cut |= words.len() > self.most_words;
@@ -142,9 +134,7 @@ impl Terms {
         // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
         let mut length = 0;
         for (_, reading) in readings.likeliest() {
-            stem(&reading.text)
-                .into_iter()
-                .for_each(|stem| *self.counts.entry(Term::stem(&stem)).or_default() += weight);
+            stem(&reading.text).into_iter().for_each(|stem| *self.counts.entry(Term::stem(&stem)).or_default() += 1);
             length += 1;
         }
         let mut stemmed = |Reading { text, last }| {

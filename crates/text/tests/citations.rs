@@ -96,7 +96,7 @@ fn words_dates_statutes_and_docket_numbers_are_no_citations() {
 fn an_unknown_reporter_is_said_to_be_one_and_an_unknown_form_is_not_parsed() {
     let unknown = Citation::parse("14 Quill. L. Rep. 90").unwrap();
     assert!(!unknown.is_known() && unknown.key().unwrap() == "14 quilllrep 90");
-    assert!(Citation::parse("[1932] AC 562, per Lord Atkin").is_none() && Citation::parse("unreported").is_none());
+    assert!(Citation::parse("Rev. Rul. 2004-12").is_none() && Citation::parse("unreported").is_none());
 }
 
 #[test]
@@ -111,6 +111,7 @@ fn the_name_and_the_year_of_a_case_are_read_around_its_citations() {
         ("(People v. Orr (1999) 21 Cal.4th 7, 9 [87 Cal.Rptr.2d 1].)", "People v. Orr", Some(1999)),
         ("(Quill v Orr, 46 AD3d 90, 92 [2d Dept 2007])", "Quill v Orr", Some(2007)),
         ("See State v. Orr, 2016-Ohio-88, ¶ 4.", "State v. Orr", Some(2016)),
+        ("See Rye School Dist. #1 v. al-\nAmin, 557 U. S. 364 (2009)", "Rye School Dist. #1 v. al-Amin", Some(2009)),
         ("as in In re Gault, 387 U.S. 1 (1967)", "In re Gault", Some(1967)),
         ("of Strick-\nland v. *12 Washington, 466 U. S. ___, ___ (1984)", "Strickland v. Washington", Some(1984)),
         ("and in Missouri v. Frye, ante, p. ___, also decided", "Missouri v. Frye", None),

@@ -1,12 +1,11 @@
-//! Builds small indexes and searches them. `cases.json` holds the answers that the TypeScript reader must give too.
-//! `UPDATE_CASES=1` writes them anew.
+//! Builds small indexes and searches them. `cases.json` pins the format, and `UPDATE_CASES=1` writes it anew.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use lanternfold_text::{
-    BLOCKS_PER_SEARCH, Built, Case, Document, Header, Identity, Layout, Library, Main, Numbering, Question, SearchPlan,
-    Text, find_citations, find_phrase, stems,
+    BLOCKS_PER_SEARCH, Built, Case, Document, Doubt, Header, Identity, Layout, Library, Main, Numbering, Question,
+    SearchPlan, Text, find_citations, find_phrase, stems,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -14,9 +13,9 @@ use serde_json::{Value, json};
 const SUPREME: Option<&str> = Some("Supreme Court of the United States");
 const LAYOUT: Layout = Layout { block_bytes: 96, score_bits: 8, bits_per_pair: 24, small_blocks: 0 };
 
-/// A library's documents by name.
+/// A library's documents by name, each with its serial, and the last serial.
 #[derive(Clone, Default)]
-struct Shelf(BTreeMap<String, (Case<'static>, String)>);
+struct Shelf(BTreeMap<String, (Case<'static>, String, u64)>, u64);
 
 type Load<'a> = dyn Fn(&str) -> Result<Text, Infallible> + Sync + 'a;
 
@@ -29,15 +28,16 @@ struct Index {
     main: Main,
 }
 
-impl Index {
-    fn roll(&self) -> &[Vec<u8>] {
-        &self.parts[0][self.header.parts[0].blocks() as usize..]
-    }
-}
-
 impl Shelf {
     fn put(&mut self, name: &str, text: &str) {
-        self.0.insert(name.into(), (Case::default(), text.into()));
+        self.put_as(name, Case::default(), text);
+    }
+
+    /// A name keeps its serial, as it does in a listing if its length stays the same.
+    fn put_as(&mut self, name: &str, case: Case<'static>, text: &str) {
+        self.1 += 1;
+        let serial = self.0.get(name).map_or(self.1, |old| old.2);
+        self.0.insert(name.into(), (case, text.into(), serial));
     }
 
     fn put_case(&mut self, name: &str, title: &'static str, year: u16, citations: &[&'static str], text: &str) {
@@ -48,13 +48,14 @@ impl Shelf {
             citations: citations.into(),
             ..Case::default()
         };
-        self.0.insert(name.into(), (case, text.into()));
+        self.put_as(name, case, text);
     }
 
     fn with_library<T>(&self, work: impl FnOnce(&Library, &Load) -> T) -> T {
         let load = |name: &str| Ok(Text::new(&self.0[name].1));
         let texts: Vec<Text> = self.0.keys().map(|name| load(name).unwrap()).collect();
-        let documents = self.0.iter().zip(&texts).map(|((name, (case, words)), text)| Document {
+        let documents = self.0.iter().zip(&texts).map(|((name, (case, words, serial)), text)| Document {
+            serial: *serial,
             case: Case { name, ..case.clone() },
             version: name
                 .bytes()
@@ -78,8 +79,12 @@ impl Shelf {
         index.parts.push(built.blocks);
     }
 
-    /// As a device whose listing is this shelf.
+    /// The matches, as a device whose listing is this shelf finds them.
     fn ask(&self, index: &Index, question: &Question) -> (Vec<Hit<'_>>, SearchPlan) {
+        self.ask_for(index, question, None)
+    }
+
+    fn ask_for(&self, index: &Index, question: &Question, doubt: Option<Doubt>) -> (Vec<Hit<'_>>, SearchPlan) {
         let plan = SearchPlan::new(&index.header, question);
         assert!(plan.blocks.len() <= BLOCKS_PER_SEARCH);
         let block = |part: usize, block: u32| {
@@ -87,8 +92,8 @@ impl Shelf {
         };
         let blocks: Vec<_> = plan.blocks.iter().map(|at| block(at.part, at.block)).collect();
         let names: Vec<&str> = self.0.keys().map(String::as_str).collect();
-        let numbering = Numbering::new(&index.header, &blocks, names.iter().copied());
-        let found = plan.rank(&index.header, &blocks, &numbering).into_iter();
+        let numbering = Numbering::new(&index.header, self.0.values().map(|document| document.2));
+        let found = plan.rank(&index.header, &blocks, &numbering).into_iter().filter(|it| it.doubt == doubt);
         let mut found: Vec<_> = found.map(|it| (names[it.position as usize], it.score, it.identity)).collect();
         found.sort_by(|one, other| other.2.cmp(&one.2).then(other.1.total_cmp(&one.1)).then(one.0.cmp(other.0)));
         (found, plan)
@@ -318,15 +323,73 @@ fn no_phrase_is_made_of_a_part_of_a_number_of_a_broken_word_or_of_distant_lines(
     assert_eq!(missed(&cases).len(), cases.len());
 }
 
-/// Bug 400, which is open for these.
 #[test]
-#[should_panic(expected = r#"missed ["counsel at trial", "hearsay rule"]"#)]
-fn known_bug_400_a_phrase_is_found_across_a_mark_after_a_space_and_in_a_footnote_that_goes_on() {
+fn a_phrase_is_found_across_a_mark_after_a_space_and_in_a_footnote_that_goes_on() {
     let missed = missed(&[
-        ("He had counsel 2 at trial.", "counsel at trial"),
-        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\nrule, see above.", "hearsay rule"),
+        ("He had counsel 2 at trial.\n2 See the docket.", "counsel at trial"),
+        ("He had a lawyer [3] at trial.", "lawyer at trial"),
+        (
+            "We\nagree.\n——————\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\n——————\nrule, see above.",
+            "hearsay rule",
+        ),
     ]);
     assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
+fn a_phrase_that_no_reading_has_in_a_row_is_a_near_miss_and_is_not_denied() {
+    for (text, phrase) in [
+        ("He had counsel 2 at trial.", "\"counsel at trial\""),
+        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\nrule, see above.", "\"hearsay rule\""),
+    ] {
+        let mut shelf = opinions();
+        shelf.put("paper", text);
+        let (near, _) = shelf.ask_for(&shelf.index(LAYOUT), &Question::typed(phrase), Some(Doubt::Apart));
+        assert_eq!(Vec::from_iter(near.iter().map(|hit| hit.0)), ["paper"], "{phrase}");
+    }
+}
+
+#[test]
+fn a_statute_is_found_however_its_code_is_spelled() {
+    let spellings = [
+        [
+            "15 U.S.C. § 1692g",
+            "15 USC 1692g",
+            "15 U. S. C. A. §1692g",
+            "15 U.S. Code Section 1692g",
+            "15 USCS sec. 1692g",
+        ],
+        [
+            "8 C.F.R. § 1003.23",
+            "8 CFR 1003.23",
+            "8 C. F. R. §§ 1003.23",
+            "8 cfr §1003.23",
+            "8 Code of Federal Regulations 1003.23",
+        ],
+        [
+            "9 N.Y.C.R.R. § 2524.2",
+            "9 NYCRR 2524.2",
+            "9 N. Y. C. R. R. 2524.2",
+            "9 n.y.c.r.r. 2524.2",
+            "9 NYCRR §2524.2",
+        ],
+    ];
+    for (text, typed) in spellings.iter().flat_map(|all| itertools::iproduct!(all, all)) {
+        assert_eq!(missed(&[(&format!("It arises under {text}, as we said."), typed)]), [""; 0], "{text}");
+    }
+    assert_eq!(missed(&[("See 15 U.S.C. § 1692g and 8 C.F.R. § 12.", "8 USC 1692g")]).len(), 1);
+}
+
+#[test]
+fn a_phrase_is_placed_in_its_text_without_the_footnote_and_the_head_that_it_crosses() {
+    let text = "Plea offers lapse. He is owed effective assis-\n——————\n2 See below.\n\x0c4 ORR v. LUNT\ntance of counsel.³ No plea offer came.";
+    let pieces = |phrase| {
+        let found = find_phrase(text, phrase).into_iter();
+        Vec::from_iter(found.map(|ranges| Vec::from_iter(ranges.into_iter().map(|range| &text[range])).join("|")))
+    };
+    assert_eq!(pieces("effective assistance of counsel. No"), ["effective assis|tance of counsel|No"]);
+    assert_eq!(pieces("plea offered"), ["Plea offers", "plea offer"]);
+    assert!(pieces("offers plea").is_empty() && pieces("…").is_empty());
 }
 
 #[test]
@@ -385,52 +448,112 @@ fn a_case_is_cited_by_its_parties_or_by_its_citation() {
     assert_eq!(citing("smith", &[]), [].into());
 }
 
+fn citing<'a>(shelf: &'a Shelf, name: &str, doubt: Option<Doubt>) -> Vec<&'a str> {
+    let question = Question::citing(name, shelf.0[name].0.citations.iter().copied());
+    shelf.ask_for(&shelf.index(LAYOUT), &question, doubt).0.into_iter().map(|hit| hit.0).collect()
+}
+
+#[test]
+fn each_copy_of_a_ruling_is_cited_and_two_rulings_of_one_name_are_only_near_misses() {
+    let case = |docket, day| Case {
+        title: Some("Orr v. Lunt"),
+        court: SUPREME,
+        year: Some(2014),
+        docket,
+        day,
+        ..Case::default()
+    };
+    for (other, text, are_copies) in [
+        (case(Some("No. 12-77"), Some((5, 27))), "Reversed, as revised.", true),
+        (case(None, None), "Reversed.", true),
+        (case(None, None), "Affirmed.", false),
+        (case(Some("12-78"), Some((5, 27))), "Affirmed.", false),
+        (case(Some("12-77"), Some((10, 6))), "The decree is entered.", false),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put_as("one", case(Some("12-77"), Some((5, 27))), "Reversed.");
+        shelf.put_as("other", other, text);
+        shelf.put("brief", "See Orr v. Lunt, 572 U. S. 701 (2014).");
+        for name in ["one", "other"] {
+            assert_eq!(citing(&shelf, name, (!are_copies).then_some(Doubt::Namesake)), ["brief"], "{text}");
+        }
+        assert_eq!(shelf.search(&shelf.index(LAYOUT), "572 U.S. 701").len(), if are_copies { 3 } else { 1 }, "{text}");
+    }
+}
+
+#[test]
+fn a_companion_case_and_a_blank_page_mean_the_ruling_of_that_volume() {
+    let mut shelf = Shelf::default();
+    shelf.put_case(
+        "opinion",
+        "Orr v. Lunt",
+        2015,
+        &[],
+        "Cite as: 574 U. S. ____ (2015). See Pike v. Dunn, post, p. ___.",
+    );
+    shelf.put_case("decree", "Orr v. Lunt", 2015, &[], "Cite as: 575 U. S. ____ (2015).");
+    shelf.put_case("pike", "Pike v. Dunn", 2015, &[], "Cite as: 574 U. S. ____ (2015). See Orr v. Lunt, ante, at 4.");
+    shelf.put_case(
+        "later",
+        "Ames v. Roe",
+        2015,
+        &[],
+        "Cite as: 576 U. S. ____. Orr v. Lunt, 574 U. S. ___, ___ (2015).",
+    );
+    let mut of_opinion = citing(&shelf, "opinion", None);
+    of_opinion.sort();
+    assert_eq!(of_opinion, ["later", "pike"]);
+    assert_eq!(citing(&shelf, "pike", None), ["opinion"]);
+    assert!(citing(&shelf, "decree", None).is_empty());
+}
+
+#[test]
+fn a_case_is_cited_in_any_spelling_of_its_citation_and_an_unknown_one_is_said_to_be() {
+    for (stored, written, is_understood) in [
+        ("44 Wash. App. 7", "44 Wn. App. 7, 9", true),
+        ("2012-NMCA-008", "2012 NMCA 8, ¶ 3", true),
+        ("17 U.S. 316", "4 Wheat. 316", true),
+        ("7 Quill. Rep. 12", "7 Quill.Rep. *3 12", false),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put_as("cited", Case { citations: vec![stored], ..Case::default() }, "Affirmed.");
+        shelf.put("brief", &format!("See {written}."));
+        let (found, plan) = shelf.ask(&shelf.index(LAYOUT), &Question::citing("cited", [stored].into_iter()));
+        assert_eq!((found.len(), plan.not_understood.is_empty()), (1, is_understood), "{stored}");
+    }
+}
+
 fn numbered(numbers: impl IntoIterator<Item = u32>) -> Shelf {
     let mut shelf = Shelf::default();
-    numbers.into_iter().for_each(|number| shelf.put(&format!("case {number}"), &format!("word{number} law")));
+    for number in numbers {
+        // Serials have gaps, and outgrow 32 bits.
+        shelf.1 = u64::from(u32::MAX) - 900 + 3 * u64::from(number);
+        shelf.put(&format!("case {number}"), &format!("word{number} law"));
+    }
     shelf
 }
 
 #[test]
-fn a_listing_that_has_moved_on_never_gives_the_wrong_document_and_hides_few() {
-    let index = numbered(0..3000).index(Layout { block_bytes: 4096, ..LAYOUT });
-    for (changes, least_found) in [(0, 3000), (20, 2970), (1500, 0)] {
-        let later = numbered(changes..3000 + changes);
-        assert!((least_found..=3000 - changes as usize).contains(&later.search(&index, "law").len()));
-        for number in (0..3000).step_by(7) {
-            let found = later.search(&index, &format!("word{number}"));
-            assert!(found.iter().all(|name| *name == format!("case {number}")), "{number}: {found:?}");
+fn deletions_and_imports_hide_no_other_document_and_give_no_wrong_one() {
+    let index = numbered(0..3000).index(Layout { block_bytes: 1 << 14, ..LAYOUT });
+    for (gone, new) in [(0, 0), (20, 20), (0, 3000), (1500, 1500)] {
+        let later = numbered(gone..3000 + new);
+        assert_eq!(later.search(&index, "law").len(), 3000 - gone as usize);
+        assert_eq!(later.0.values().filter(|document| index.header.is_before(document.2)).count(), new as usize);
+        for number in (0..3000).step_by(37) {
+            let expected = Vec::from_iter((number >= gone).then(|| format!("case {number}")));
+            assert_eq!(later.search(&index, &format!("word{number}")), expected);
         }
     }
 }
 
 #[test]
-fn an_import_hides_no_document_that_was_indexed() {
-    let index = numbered(0..700).index(Layout { block_bytes: 4096, ..LAYOUT });
-    let later = numbered(0..1400);
-    assert_eq!(later.search(&index, "law").len(), 700);
-    for number in 0..700 {
-        assert_eq!(later.search(&index, &format!("word{number}")), [format!("case {number}")]);
-    }
-}
-
-/// How many of the 600 that are left are found after 100 have gone, and how many are said not to have been searched.
-fn after_deletions() -> (usize, usize) {
-    let (index, later) = (numbered(0..700).index(Layout { block_bytes: 4096, ..LAYOUT }), numbered(100..800));
-    let numbering = Numbering::new(&index.header, index.roll(), later.0.keys().map(String::as_str));
-    (later.search(&index, "law").len(), numbering.unnumbered())
-}
-
-#[test]
-fn documents_that_deletions_hide_are_counted() {
-    let (found, unsearched) = after_deletions();
-    assert!(found + unsearched >= 600 && unsearched < 60, "{found} and {unsearched}");
-}
-
-#[test]
-#[should_panic(expected = "deletions hid other documents")]
-fn known_bug_522_deletions_hide_no_other_document() {
-    assert_eq!(after_deletions().0, 600, "deletions hid other documents");
+fn a_name_that_is_used_again_is_not_found_by_the_words_that_it_had() {
+    let mut shelf = opinions();
+    let index = shelf.index(LAYOUT);
+    shelf.0.remove("lease");
+    shelf.put("lease", "Something else.");
+    assert!(shelf.search(&index, "eviction").is_empty());
 }
 
 #[test]
@@ -501,17 +624,6 @@ fn the_shared_cases_hold() {
     shelf.put("newer", "plea");
     let parts: Vec<Vec<_>> = index.parts.iter().map(|part| part.iter().map(hex::encode).collect()).collect();
     cases["index"] = json!({"header": hex::encode(index.header.to_bytes()), "parts": parts});
-    // Another listing, to which many names have come, and from which some have gone.
-    let mut later = shelf.clone();
-    (0..30).for_each(|number| later.put(&format!("import {number}"), ""));
-    (10..15).for_each(|number| _ = later.0.remove(&format!("filler {number}")));
-    let roll = index.roll();
-    cases["later"] = json!({
-        "listing": later.0.keys().cloned().collect::<Vec<_>>().join(","),
-        "unsearched": Numbering::new(&index.header, roll, later.0.keys().map(String::as_str)).unnumbered(),
-        "found": (0..250).flat_map(|number| later.search(&index, &number.to_string())).collect::<Vec<_>>().join(","),
-    });
-    cases["listing"] = json!(shelf.0.keys().cloned().collect::<Vec<_>>().join(","));
 
     for case in cases["searches"].as_array_mut().unwrap() {
         let question = match case["citing"].as_str() {

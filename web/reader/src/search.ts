@@ -33,6 +33,7 @@ export interface SearchPage {
   found: number;
   next: string | null;
   documents: SearchHit[];
+  not_understood?: string[];
 }
 
 export interface SearchHit extends Details {
@@ -58,13 +59,23 @@ export interface SearchTextPage extends SearchPage {
  */
 export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
   const { page, scores } = rank(delivery, listing, { limit: MOST_RESULTS }, filter);
-  const { total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
-  const documents = page.documents.map(({ name, inferred = false }, at) => ({
+  const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
+  const all = page.documents.map(({ name, inferred = false }, at) => ({
     ...listing.get(name)!,
     score: scores[at],
     inferred,
   }));
-  return { total, documents, ...(indexed !== null && { indexed }), withoutText, unsearched, leftOut };
+  const [documents, near] = [all.slice(0, total), all.slice(total)];
+  return {
+    total,
+    documents,
+    ...(near.length > 0 && { near }),
+    ...(page.not_understood && { notUnderstood: page.not_understood }),
+    ...(indexed !== null && { indexed }),
+    withoutText,
+    unsearched,
+    leftOut,
+  };
 }
 
 function rank(

@@ -97,11 +97,15 @@ export interface TextResults {
   total: number;
   /** The best 1,000 of them, best first. `inferred` marks the case of a typed citation, if only other documents say so. */
   documents: (Listed & { score: number; inferred: boolean })[];
+  /** If there are any, near misses: they have a phrase's words apart, or cite a name that several cases have. */
+  near?: TextResults["documents"];
+  /** If there are any, citations whose reporter or form is not known, so that their other spellings are not found. */
+  notUnderstood?: string[];
   /** The snapshot whose documents were searched. It is absent if the library has no index yet. */
   indexed?: number;
   /** How many documents are not searched in full, as they are scans, have no text, or have far too much for their size. */
   withoutText: number;
-  /** Up to so many indexed documents were not searched, since many names have come and gone. The next update ends that. */
+  /** So many documents were not searched, since they were written after the index was last updated. */
   unsearched: number;
   /** Typed words that were ignored, since a search has room for only so many. */
   leftOut: string[];

@@ -7,7 +7,7 @@ import type { Caution, Details, PutOptions } from "./types.ts";
 export interface FirstPages {
   title?: string;
   pages: string[];
-  arePictures: boolean[];
+  areScans: boolean[];
 }
 
 /** The `heading` to put a file with, and what its writer should be told. */

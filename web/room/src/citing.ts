@@ -11,13 +11,14 @@ import type { Found, Library } from "./library.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
 import { isSameCase } from "./same-case.ts";
-import type { Hit } from "./search/index.ts";
+import { type Hit, gapsOf } from "./search/index.ts";
 import type { Viewer } from "./viewer/index.ts";
 import type { Citation } from "./viewer/questions.ts";
 
 const MOST_CANDIDATES = 5;
 /** So many are looked through for a second case of the same name and year. */
 const MOST_COMPARED = 200;
+const NAMESAKE = "may cite another case of this name and year";
 
 type OnChoice = (hit: Hit) => unknown;
 
@@ -39,8 +40,11 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     (dialog.querySelector<HTMLElement>("li button") ?? byId("cases-close")).focus();
   }
 
-  function row(hit: Hit, onChoice: OnChoice = (hit) => openings.open(hit)) {
+  const openChoice: OnChoice = (hit) => openings.open(hit);
+
+  function row(hit: Hit, onChoice: OnChoice = openChoice) {
     const { title, facts } = describe(hit.name, hit.details);
+    if (onChoice !== openChoice && hit.near) facts.push(NAMESAKE);
     const choice = make("button", {}, make("span", { class: "title" }, title), make("span", {}, facts.join(" · ")));
     choice.onclick = () => (dialog.close(), onChoice(hit));
     return make("li", {}, choice);
@@ -58,9 +62,8 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     show(title, `The search did not succeed: ${outcome.message}.`);
   }
 
-  function showFound(title: string, { hits, unsearched }: Found, some: string, none: string, onChoice?: OnChoice) {
-    const rest = ` Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
-    show(title, (hits.length > 0 ? some : none) + (unsearched > 0 ? rest : ""), hits, undefined, onChoice);
+  function showFound(title: string, found: Found, some: string, none: string, onChoice?: OnChoice) {
+    show(title, (found.hits.length > 0 ? some : none) + gapsOf(found), found.hits, undefined, onChoice);
   }
 
   async function infer(title: string, reported: string) {

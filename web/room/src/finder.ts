@@ -6,7 +6,7 @@ import type { Library } from "./library.ts";
 import { parseLink } from "./links.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
-import type { Hit, Page } from "./search/index.ts";
+import { type Hit, type Page, gapsOf } from "./search/index.ts";
 import type { TextPage } from "./search/text.ts";
 import { parseYears } from "./search/years.ts";
 
@@ -18,6 +18,7 @@ const NEAR_MISSES = {
   details: "Near miss: the citation, number or year is not borne out",
   words: "Near miss: lacks some of your words",
 };
+const APART = "Near miss: has your words, but perhaps not in a row";
 const UNCONFIRMED = "Citation not confirmed: this may be another case of that name";
 const INFERRED = "Inferred: other documents cite this case in that way";
 
@@ -39,15 +40,14 @@ export function summary(isSearch: boolean, { total, found, documents }: Page): s
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
 }
 
-function textSummary({ hasIndex, total, leftOut, withoutText, unsearched }: TextPage): string {
+function textSummary({ hasIndex, total, found, leftOut, withoutText }: TextPage): string {
   if (!hasIndex) return "This library’s text has not been indexed yet.";
-  const found = total === 0 ? "No document’s text matches." : `Found in the text of ${counted(total, "document")}.`;
+  const sure = found === 0 ? "No document’s text matches." : `Found in the text of ${counted(found, "document")}.`;
+  const near = total > found && `The words stand apart in ${counted(total - found, "document")}.`;
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
   const scans =
     withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
-  const behind =
-    unsearched > 0 && `Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
-  return [found, ignored, behind, scans].filter(Boolean).join(" ");
+  return [sure, near, ignored, scans].filter(Boolean).join(" ");
 }
 
 /** Where a document that a search of the text has found is to open: at a quoted phrase, at all the words, or at one. */
@@ -141,12 +141,12 @@ export function startFinder(library: Library, openings: Openings) {
         "count",
         `Nothing matches with ${filters.join(" and ")}. Clear ${filters.length > 1 ? "those" : "that"} to look further.`,
       );
-    else setText("count", "hasIndex" in page ? textSummary(page) : summary(isSearch, page));
+    else setText("count", ("hasIndex" in page ? textSummary(page) : summary(isSearch, page)) + gapsOf(page));
   }
 
   function row(hit: Hit, position: number) {
     const { title, facts, kind } = describe(hit.name, hit.details);
-    const near = hit.near && NEAR_MISSES[hit.near];
+    const near = hit.near && (inText ? APART : NEAR_MISSES[hit.near]);
     const isUnconfirmed = hit.unconfirmed && hit.near !== "details";
     const element = make(
       "li",

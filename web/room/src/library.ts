@@ -36,6 +36,7 @@ import { startWorker } from "./workers.ts";
 export interface Found {
   hits: Hit[];
   unsearched: number;
+  notUnderstood?: string[];
 }
 
 const REFRESH_SECONDS = 300;
@@ -176,9 +177,9 @@ export class Library {
   async #found(subject: Subject): Promise<Found | ReaderError> {
     const delivery = await this.searchText(subject);
     if (delivery instanceof ReaderError) return delivery;
-    const { hasIndex, documents: hits, unsearched } = await this.rank(delivery, { limit: Infinity });
+    const { hasIndex, documents: hits, unsearched, notUnderstood } = await this.rank(delivery, { limit: Infinity });
     if (!hasIndex) return new ReaderError("unavailable", "this library’s text has not been indexed yet");
-    return { hits, unsearched };
+    return { hits, unsearched, notUnderstood };
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {

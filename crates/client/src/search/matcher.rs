@@ -1,9 +1,12 @@
 //! Judges a document by its word numbers: whether it is listed, whether as a near miss, and at what cost.
 
+use std::num::NonZeroU32;
+
 use super::Near;
 use super::phrases::{self, Grade, Parts, Phrase};
-use super::typed::{MAX_REFERENCES, MAX_TERMS, Reference, Typed};
-use super::words::{Vocabulary, WordId, marker};
+use super::references::Reference;
+use super::typed::{MAX_REFERENCES, MAX_TERMS, Typed};
+use super::words::{Vocabulary, WordId, is_number, marker};
 
 /// A document's cost is 1 for each word of its title, so that the shorter of two comes first, and these.
 const GRADE_COSTS: [u32; 5] = [0, 10, 40, 80, 120];
@@ -17,17 +20,23 @@ const CONFLICT_COST: u32 = 100;
 /// No phrase for a term is longer.
 const LOOKAHEAD: usize = 16;
 
+/// If one term alone was typed, the parts of other terms are free. They then tell a word's grades, and whether it is in a
+/// phrase of several words. A first letter is in most documents, which are so judged without a closer look.
+const FIRST_GRADE: u32 = 1;
+const IN_LONGER_PHRASE: Parts = 1 << (FIRST_GRADE + GRADE_COSTS.len() as u32);
+
 pub struct Matcher {
     /// In the order of their first words.
     phrases: Vec<Phrase>,
-    /// For each word, the parts of all phrases that start with it. It is all that most documents need.
+    /// For each word, the parts of all phrases that have it as their rarest. It is all that most documents need.
     touches: Vec<Parts>,
     /// For each word that starts any phrase, where the first of them is.
-    starts: Vec<u32>,
+    starts: Vec<Option<NonZeroU32>>,
+    is_one_term: bool,
+    /// What says that a document has a citation which is not understood, if that could be what was typed.
+    unread: Option<WordId>,
     required: Parts,
     optional: Parts,
-    /// The required terms that are not the rest of a citation.
-    named: Parts,
     /// The terms before a "v.", if one was typed between two required terms.
     first_party: Option<Parts>,
     /// Citations and docket numbers, and among them those that name one case.
@@ -49,11 +58,15 @@ impl Matcher {
     pub fn new(typed: &Typed, vocabulary: &Vocabulary) -> Self {
         let mut phrases = phrases::of(typed, vocabulary);
         phrases.sort_by_key(|phrase| phrase.first);
-        let (mut touches, mut starts) = (vec![0; vocabulary.letters().len()], vec![0; vocabulary.letters().len()]);
-        for (at, phrase) in phrases.iter().enumerate().rev() {
-            touches[phrase.first as usize] |= phrase.parts;
-            starts[phrase.first as usize] = at as u32;
+        let (mut touches, mut starts) = (vec![0; vocabulary.letters().len()], vec![None; vocabulary.letters().len()]);
+        let is_one_term = typed.terms.len() == 1 && typed.references.is_empty();
+        for (at, Phrase { first, rest, parts, grade, .. }) in phrases.iter().enumerate().rev() {
+            let hint = if rest.is_empty() { 1 << (FIRST_GRADE + *grade as u32) } else { IN_LONGER_PHRASE };
+            // Words are numbered as they first come, so the rare ones tend to be last.
+            touches[*rest.iter().fold(first, Ord::max) as usize] |= parts | if is_one_term { hint } else { 0 };
+            starts[*first as usize] = NonZeroU32::new(at as u32 + 1);
         }
+        let numbers = typed.terms.iter().filter(|term| is_number(&term.text)).count();
         let required = set(typed.terms.iter().map(|term| !term.is_optional));
         let before_v = typed.terms.iter().position(|term| term.text == "v").map(|at| (1 << at) - 1);
         let references = |is_in: fn(&Reference) -> bool| set(typed.references.iter().map(is_in)) << MAX_TERMS;
@@ -61,13 +74,14 @@ impl Matcher {
             phrases,
             touches,
             starts,
+            is_one_term,
+            unread: vocabulary.id(marker::UNREAD).filter(|_| numbers >= 2),
             required,
             optional: set(typed.terms.iter().map(|term| term.is_optional)),
-            named: required & !phrases::cited_terms(typed),
             first_party: before_v.filter(|before| required & before != 0 && required & !before != 0),
-            numbers: references(|one| one.kind != marker::YEAR),
+            numbers: references(|one| one.kinds != [marker::YEAR]),
             identifying: references(|one| one.identifies),
-            year: references(|one| one.kind == marker::YEAR),
+            year: references(|one| one.kinds == [marker::YEAR]),
         }
     }
 
@@ -77,6 +91,14 @@ impl Matcher {
             return Some(Verdict { near: None, is_unconfirmed: false, cost: 0 });
         }
         let touched = words.iter().fold(0, |parts, &word| parts | self.touches[word as usize]);
+        if self.is_one_term && touched & IN_LONGER_PHRASE == 0 {
+            let grade = (touched >> FIRST_GRADE).trailing_zeros() as usize;
+            return Some(Verdict {
+                cost: title_words + GRADE_COSTS.get(grade)?,
+                near: near_by(grade),
+                is_unconfirmed: false,
+            });
+        }
         self.is_enough(touched, is_lenient).then(|| self.look_closely(words, title_words, is_lenient))?
     }
 
@@ -84,7 +106,7 @@ impl Matcher {
         let terms = had & self.required;
         if self.required == 0 {
             return had & self.numbers != 0;
-        } else if terms == self.required || self.named != 0 && self.named & !had == 0 || had & self.identifying != 0 {
+        } else if terms == self.required || had & self.identifying != 0 {
             return true;
         }
         // Half of the terms will do if each party has one: "Blaine Lafler v. Anthony Cooper".
@@ -124,10 +146,10 @@ impl Matcher {
         let near = match worst {
             _ if self.required & !had != 0 => Some(Near::Words),
             _ if conflicts => Some(Near::Details),
-            worst if worst >= Grade::OneSlip as usize => Some(Near::Spelling),
-            worst => (worst == Grade::Beginning as usize).then_some(Near::Beginning),
+            worst => near_by(worst),
         };
-        let is_unconfirmed = had & self.identifying == 0 && (self.numbers | self.year) & !had != 0;
+        let is_unread = self.unread.is_some_and(|unread| words.contains(&unread));
+        let is_unconfirmed = had & self.identifying == 0 && ((self.numbers | self.year) & !had != 0 || is_unread);
         Some(Verdict { near, is_unconfirmed, cost })
     }
 
@@ -138,8 +160,9 @@ impl Matcher {
         let mut due = [(0, 0); LOOKAHEAD];
         let due_at =
             |due: &[(usize, Parts)], at: usize| if due[at % LOOKAHEAD].0 == at { due[at % LOOKAHEAD].1 } else { 0 };
-        for (at, &word) in words.iter().enumerate().filter(|(_, word)| self.touches[**word as usize] != 0) {
-            let (phrases, due_here) = (self.phrases[self.starts[word as usize] as usize..].iter(), due_at(&due, at));
+        for (at, &word) in words.iter().enumerate() {
+            let Some(start) = self.starts[word as usize] else { continue };
+            let (phrases, due_here) = (self.phrases[start.get() as usize - 1..].iter(), due_at(&due, at));
             for Phrase { rest, parts, grade, other_half, .. } in phrases.take_while(|phrase| phrase.first == word) {
                 let end = at + 1 + rest.len();
                 if words.get(at + 1..end).is_some_and(|next| next.iter().eq(rest))
@@ -153,6 +176,13 @@ impl Matcher {
         }
         (by_grade, in_order)
     }
+}
+
+fn near_by(grade: usize) -> Option<Near> {
+    if grade >= Grade::OneSlip as usize {
+        return Some(Near::Spelling);
+    }
+    (grade == Grade::Beginning as usize).then_some(Near::Beginning)
 }
 
 fn set(members: impl Iterator<Item = bool>) -> Parts {

@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use foldhash::HashMap;
 
+use super::references::Spelling;
 use super::typed::{MAX_REFERENCES, MAX_TERMS, Term, Typed};
 use super::typos::{self, Extent};
-use super::words::{self, Vocabulary, WordId, is_number, marker};
+use super::words::{self, Vocabulary, WordId, is_number};
 
 /// A term shorter than this, mistyped, would resemble the beginning of too many words.
 const SHORTEST_MISTYPED_BEGINNING: usize = 5;
@@ -61,44 +62,31 @@ impl OtherHalf {
 }
 
 /// Every phrase of the vocabulary's words that satisfies a part of what was typed.
-pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabulary) -> Vec<Phrase> {
+pub fn of(Typed { terms, references, .. }: &Typed, vocabulary: &Vocabulary) -> Vec<Phrase> {
     let ids = |words: &mut dyn Iterator<Item = &str>| words.map(|word| vocabulary.id(word)).collect::<Option<Vec<_>>>();
     let phrase = |words: &mut dyn Iterator<Item = &str>, parts, grade| {
         let words = ids(words)?;
         let (&first, rest) = words.split_first()?;
         Some(Phrase { first, rest: rest.into(), parts, grade, other_half: None })
     };
-    let half = |words: &[&str], parts, other: &[&str]| {
-        let other_half =
-            vocabulary.id(other[1]).map(|reporter| OtherHalf { reporter, words: ids(&mut other.iter().copied()) });
-        Some(Phrase { other_half, ..phrase(&mut words.iter().copied(), parts, Grade::Exact)? })
-    };
     let mut phrases = Vec::new();
     for (at, reference) in references.iter().enumerate() {
-        let (part, mut spellings) = (1 << (MAX_TERMS + at), &reference.spellings[..]);
-        // What was read as "5 U.S. 1", "Cranch" and "137" is in the index as "5 U.S. 137" and "1 Cranch 137".
-        if let Some(&(_, next)) = interrupted.iter().find(|(one, _)| *one == at)
-            && let [volume, kind, old_volume] = &spellings[0][..]
-            && let Some((old_reporter, page, parts)) = rest_of_citation(terms, next)
-        {
-            let [new, old] = [[volume, kind], [old_volume, &old_reporter]]
-                .map(|start| start.map(String::as_str).into_iter().chain(page).collect::<Vec<_>>());
-            phrases.extend(half(&old, parts | part, &new));
-            phrases.extend(page.and_then(|_| half(&new, parts | part, &old)));
-            // The index reads it as "5 U.S. 1" too, if it is spelled so that it cannot be taken apart.
-            phrases.extend(half(&[volume, kind, old_volume], part, &old));
-            spellings = &spellings[1..];
+        let part = 1 << (MAX_TERMS + at);
+        for Spelling { words, other_half } in &reference.spellings {
+            let other_half = other_half.as_ref().and_then(|other| {
+                Some(OtherHalf {
+                    reporter: vocabulary.id(&other[1])?,
+                    words: ids(&mut other.iter().map(String::as_str)),
+                })
+            });
+            let exact = phrase(&mut words.iter().map(String::as_str), part, Grade::Exact);
+            phrases.extend(exact.map(|exact| Phrase { other_half, ..exact }));
         }
-        let exact = |words: &Vec<String>| phrase(&mut words.iter().map(String::as_str), part, Grade::Exact);
-        phrases.extend(spellings.iter().filter_map(exact));
-        phrases.extend(phrase(&mut [&*reference.kind].into_iter(), part << MAX_REFERENCES, Grade::Exact));
+        let of_kind = |kind: &String| phrase(&mut [&**kind].into_iter(), part << MAX_REFERENCES, Grade::Exact);
+        phrases.extend(reference.kinds.iter().filter_map(of_kind));
     }
     let mut add = |words: &mut dyn Iterator<Item = &str>, parts, grade| phrases.extend(phrase(words, parts, grade));
-    for (first, Term { text, page, .. }) in terms.iter().enumerate() {
-        if let Some(page) = page {
-            add(&mut [&**page, text].into_iter(), 1 << first, Grade::Exact);
-            continue;
-        }
+    for (first, Term { text, .. }) in terms.iter().enumerate() {
         add(&mut [&**text].into_iter(), 1 << first, Grade::Exact);
         // One term may be two words: "walmart" for Wal-Mart. That "10209" means 10-209 is only a guess.
         for (left, right) in (1..text.len()).map(|middle| text.split_at(middle)) {
@@ -107,12 +95,6 @@ pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabul
             } else if left != "v" && right != "v" {
                 add(&mut [left, right].into_iter(), 1 << first, Grade::Equivalent);
             }
-        }
-        // The index takes any words between two numbers of a citation for a reporter, also those that `Typed` does not.
-        if is_number(text)
-            && let Some((reporter, Some(page), parts)) = rest_of_citation(terms, first + 1)
-        {
-            add(&mut [&**text, &reporter, page].into_iter(), parts | 1 << first, Grade::Exact);
         }
         // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
         let (mut joined, mut parts) = (String::new(), 0);
@@ -132,7 +114,7 @@ pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabul
             }
         }
     }
-    for (at, term) in terms.iter().enumerate().filter(|(_, term)| !term.is_optional && term.page.is_none()) {
+    for (at, term) in terms.iter().enumerate().filter(|(_, term)| !term.is_optional) {
         let (slips, letters) = (typos::allowed(&term.text), words::letters(&term.text));
         // A lone letter begins too many words, unless the rest of it is still being typed.
         if letters == 0 || term.text.len() == 1 && at + 1 < terms.len() {
@@ -149,22 +131,6 @@ pub fn of(Typed { terms, references, interrupted }: &Typed, vocabulary: &Vocabul
         }
     }
     phrases
-}
-
-/// The terms that are the rest of a citation: "Cranch" and "137", or a page's letter.
-pub fn cited_terms(Typed { terms, interrupted, .. }: &Typed) -> Parts {
-    let rests = interrupted.iter().filter_map(|&(_, next)| rest_of_citation(terms, next));
-    let letters = terms.iter().enumerate().map(|(at, term)| Parts::from(term.page.is_some()) << at).sum();
-    rests.filter(|(_, page, _)| page.is_some()).fold(letters, |all, (_, _, parts)| all | parts)
-}
-
-/// Reads the terms from `first` on as a reporter's marker and a page. The parts are those, and the pin pages after them.
-fn rest_of_citation(terms: &[Term], first: usize) -> Option<(String, Option<&str>, Parts)> {
-    let rest = || terms.iter().skip(first).map(|term| &*term.text);
-    let reporter: Vec<_> = rest().take_while(|text| !is_number(text)).collect();
-    let pages: Vec<_> = rest().skip(reporter.len()).take_while(|text| is_number(text)).collect();
-    let parts = || ((1 << (reporter.len() + pages.len())) - 1) << first;
-    (!reporter.is_empty()).then(|| (marker::reporter(&reporter.concat()), pages.first().copied(), parts()))
 }
 
 fn loose_grade(Term { text, is_shortened, .. }: &Term, word: &str, slips: u32) -> Option<Grade> {

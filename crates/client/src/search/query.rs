@@ -34,7 +34,7 @@ impl Default for SearchRequest {
 }
 
 /// One page of results.
-#[derive(Serialize, PartialEq)]
+#[derive(Default, Serialize, PartialEq)]
 pub struct Page {
     /// The snapshot that was searched.
     pub snapshot: u64,
@@ -46,6 +46,9 @@ pub struct Page {
     pub next: Option<Cursor>,
     /// Best first. Equally good ones are in name order.
     pub documents: Vec<Hit>,
+    /// Citations that were looked for, but whose reporter or form is not known. Their other spellings are not found.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub not_understood: Vec<String>,
 }
 
 /// A document on a page of results.
@@ -99,9 +102,9 @@ pub enum Near {
     Beginning,
     /// A typed word is spelled a little differently in it.
     Spelling,
-    /// It does not bear out the typed citation, docket number or year.
+    /// It does not bear out the typed citation, docket number or year. Or it cites a name that several cases have.
     Details,
-    /// It lacks some of the typed words.
+    /// It lacks some of the typed words. Or it has those of a quoted phrase, but not plainly in a row.
     Words,
 }
 

@@ -36,7 +36,6 @@ fn paging_through_near_misses_goes_on_when_a_full_match_is_added() {
     assert_eq!(paged, filings);
 }
 
-/// `cases.json` is for every implementation of `docs/search.md`.
 #[test]
 fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     #[derive(Deserialize)]
@@ -73,10 +72,8 @@ fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
-/// Bug 721, which is open for these.
 #[test]
-#[should_panic(expected = "4 are not found as they should be")]
-fn known_bug_721_a_citation_of_an_unusual_form_counts_as_any_other() {
+fn a_citation_of_an_unusual_form_counts_as_any_other() {
     let cases = [
         ("Marbury v. Madison", Some("1 Cranch 137"), "1 Cranch 137, 177-78", Some((None, false))),
         ("Marbury v. Madison", None, "Marbury v. Madison, 5 U.S. (1 Cranch) 137", Some((None, true))),
@@ -92,6 +89,101 @@ fn known_bug_721_a_citation_of_an_unusual_form_counts_as_any_other() {
     });
     let wrong: Vec<_> = wrong.collect();
     assert!(wrong.is_empty(), "{} are not found as they should be: {wrong:?}", wrong.len());
+}
+
+/// How the one document of a library is marked when `text` is typed, or `None` if it is not listed.
+fn marks(fields: Fields, text: &str, court: Option<&str>) -> Option<(Option<Near>, bool)> {
+    let query = SearchRequest { text: text.into(), court: court.map(Into::into), ..SearchRequest::default() };
+    let hits = NameSearch::new(listing([("a.pdf".into(), fields)])).search(&query).documents;
+    hits.first().map(|hit| (hit.near, hit.unconfirmed))
+}
+
+const EXACT: Option<(Option<Near>, bool)> = Some((None, false));
+const UNCONFIRMED: Option<(Option<Near>, bool)> = Some((None, true));
+
+#[test]
+fn a_citation_is_found_in_each_courts_style_and_whatever_it_points_at() {
+    for (stored, typed, wanted) in [
+        ("", "Oakes v Lunt, 88 AD3d 412, 413-414 [2d Dept 2011]", UNCONFIRMED),
+        ("", "Oakes v Lunt, 88 AD3d 412 [2d Dept 1999]", Some((Some(Near::Details), true))),
+        ("88 App. Div. 3d 412", "(Oakes v Lunt, 88 AD3d 412, 413 [2011], lv denied 18 NY3d 805)", EXACT),
+        ("52 Cal. 4th 9", "Oakes v. Lunt (2011) 52 Cal.4th 9, 14, fn. 3 [126 Cal.Rptr.3d 1]", EXACT),
+        ("14 Wn. App. 2d 77", "14 Wash.App.2d 77", EXACT),
+        ("350 Or. 12", "350 Or 12, 19 n 4", EXACT),
+        ("2011 WI App 40", "Oakes v. Lunt, 2011 WI App 40, ¶¶ 3, 7 & n.2", EXACT),
+        ("2011-NMSC-009", "2011 nmsc 9, para. 4", EXACT),
+        ("2011 WL 55012", "2011 WL 55012, at *2-3", EXACT),
+        ("T.C. Memo. 2011-8", "TC Memo 2011-8, at 12", EXACT),
+        ("T.C. Memo. 2011-8", "T.C. Memo. 2011-9", None),
+        ("2011 IL 100200", "2011 IL 100200-B", EXACT),
+        ("2011 IL 100200", "2011 IL App (1st) 100200", None),
+        ("12 Wheat. 419", "25 U.S. 419", EXACT),
+        ("565 U.S. ___", "Oakes v. Lunt, 564 U. S. ___ (2011)", Some((Some(Near::Details), true))),
+        ("565 U.S. ___", "Oakes v. Lunt, 565 U. S. 20 (2011)", UNCONFIRMED),
+        ("7 Quill. Rep. 12", "7 Quill.Rep. 12, 14", EXACT),
+        ("7 Quill. (3 Marl) 12", "7 Quill. 3", Some((Some(Near::Details), true))),
+        ("Order 7 of term 3", "order 3 7", UNCONFIRMED),
+    ] {
+        let (title, date) = (Some("Oakes v. Lunt".into()), Some("2011".parse().unwrap()));
+        let citations = Vec::from_iter((!stored.is_empty()).then(|| stored.into()));
+        assert_eq!(marks(Fields { title, date, citations, ..Fields::default() }, typed, None), wanted, "{typed}");
+    }
+}
+
+#[test]
+fn a_citation_of_an_unknown_reporter_is_said_not_to_be_understood() {
+    let index = NameSearch::new(listing([]));
+    let said = |text: &str| index.search(&SearchRequest { text: text.into(), ..Default::default() }).not_understood;
+    assert_eq!(said("Oakes v. Lunt, 7 Quill. Rep. 12, 14, 9 P.3d 1"), ["7 Quill. Rep. 12"]);
+    assert!(said("42 U.S.C. § 1983, No. 2019-CA-12").is_empty());
+}
+
+#[test]
+fn a_district_courts_number_is_found_with_or_without_its_office_and_judges() {
+    for (stored, typed, wanted) in [
+        ("14-cr-310", "4:14-cr-00310-KL-2", EXACT),
+        ("4:14-cv-00310-KL", "No. 14 Civ. 310 (KL)", EXACT),
+        ("14 C 310", "1:14-cv-00310", EXACT),
+        ("CV 14-310 KL", "2:14cv310", EXACT),
+        ("14 Cr. 310", "14-CR-0310", EXACT),
+        ("4:14-cv-00310", "3:14-cv-00310", None),
+        ("4:14-cv-00310", "14 Cr. 310", None),
+        ("14-cv-310", "1:14-cv-3100", None),
+        ("2014-CA-000310-MR", "2014-CA-310", EXACT),
+        ("2014-SC-0310-DG", "2014-SC-000310", EXACT),
+    ] {
+        assert_eq!(marks(Fields { docket: Some(stored.into()), ..Fields::default() }, typed, None), wanted, "{typed}");
+    }
+}
+
+#[test]
+fn the_court_filter_tells_states_apart_and_state_circuits_from_federal_ones() {
+    for (court, passing, failing) in [
+        ("Trademark Trial and Appeal Board", "TTAB|T.T.A.B.", "PTAB"),
+        ("United States Court of Appeals for Veterans Claims", "CAVC|Vet. App.", "Vt."),
+        ("United States Tax Court", "T.C.|Tax Ct.", "Tex."),
+        ("Supreme Court of Appeals of West Virginia", "W. Va.|WV|West Virginia", "Virginia|Va."),
+        ("United States District Court for the Western District of Virginia", "W.D. Va.|WDVA|Va.", "W. Va.|E.D. Va."),
+        ("S.D. W. Va.", "Southern District of West Virginia", "Va.|S.D.|N.D.W. Va."),
+        ("United States District Court for the Northern District of Ohio", "N.D. Ohio|Ohio", "N.D.|S.D. Ohio"),
+        ("United States District Court for the District of Columbia", "D.D.C.|DDC", "D.C. Cir.|Wash."),
+        ("Supreme Court of Missouri", "Mo.|Missouri Supreme Court|Misso", "Miss."),
+        ("Supreme Court of Alaska", "Alaska", "Ala."),
+        ("Supreme Court of Montana", "Mont.", "Mo."),
+        ("Court of Common Pleas of Ohio, Delaware County", "Ohio|Delaware County", "Del."),
+        ("Circuit Court of the Ninth Judicial Circuit", "Ninth Judicial Circuit", "9th Cir."),
+        ("Court of Appeal, Third Circuit", "Court of Appeal, Third Circuit", "3d Cir.|Third Circuit"),
+        ("Court of Appeal of Louisiana, Second Circuit", "La. App. 2d Cir.|La. Ct. App.", "2d Cir.|CA2"),
+        ("United States Court of Appeals for the Second Circuit", "2nd Cir.|CA2", "La. App. 2d Cir."),
+        ("Fourth Circuit", "4th Cir.", "5th Cir."),
+        ("United States Court of Appeals for the District of Columbia Circuit", "D.C. Cir.", "Fed. Cir."),
+        ("United States Court of Appeals for the Federal Circuit", "Fed. Cir.|CAFC", "D.C. Cir."),
+    ] {
+        let passes =
+            |typed| marks(Fields { court: Some(court.into()), ..Fields::default() }, "", Some(typed)).is_some();
+        passing.split('|').for_each(|typed| assert!(passes(typed), "{typed} does not pass {court}"));
+        failing.split('|').for_each(|typed| assert!(!passes(typed), "{typed} passes {court}"));
+    }
 }
 
 #[test]
@@ -153,7 +245,7 @@ proptest::proptest! {
     }
 
     #[test]
-    fn any_name_finds_itself(name in "a\\PC{0,80}|(v|No|U|S|d|cv|at|[0-9]{1,4}|2012|[-:.,() ]){1,14}") {
+    fn any_name_finds_itself(name in "a\\PC{0,80}|(v|No|U|S|d|cv|Civ|T\\.C\\. Memo|Or|Cranch|at|[0-9]{1,4}|2012|[-:.,()*_ ]){1,14}") {
         let index = NameSearch::new(listing([(name.clone(), Fields::default())]));
         let page = index.search(&SearchRequest { text: name.clone(), ..SearchRequest::default() });
         assert_eq!(names(&page), [Name::new(&name).unwrap().as_str()]);

@@ -3,13 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::HashSet;
 
+use foldhash::HashMap;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Found, Identity};
+use lanternfold_text::{Doubt, Found, Identity};
 use serde::Serialize;
 
-use super::segment::courts_matching;
-use super::typed::Typed;
-use super::{Cursor, Hit, Page, SearchRequest, Years};
+use super::courts::{Courts, Filter};
+use super::{Cursor, Hit, Near, Page, SearchRequest, Years};
 use crate::{Listed, Listing};
 
 /// Bounds the work that depends on the words. Nobody reads further.
@@ -28,7 +28,7 @@ pub struct TextPage {
     /// How many documents are not searched in full, as they are scans, have no text, or have far too much for their size.
     /// `is:scan` lists them.
     pub without_text: u32,
-    /// Up to so many indexed documents were not searched, since many names have come and gone. The next update ends that.
+    /// So many documents were not searched, since they were written after the index was last updated.
     pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,
@@ -37,7 +37,7 @@ pub struct TextPage {
 impl TextPage {
     /// For a library that has no index yet.
     pub fn without_index(listing: &Listing) -> Self {
-        let page = Page { snapshot: listing.snapshot(), total: 0, found: 0, next: None, documents: Vec::new() };
+        let page = Page { snapshot: listing.snapshot(), ..Page::default() };
         Self { page, indexed: None, without_text: 0, unsearched: 0, left_out: Vec::new() }
     }
 }
@@ -48,12 +48,16 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
     if let Some(years) = query.years.filter(|years| *years != Years::ANY) {
         found.retain(|found| details(found).date().is_some_and(|date| years.contains(date.year())));
     }
-    if let Some(court) = query.court.as_deref().filter(|court| !court.trim().is_empty()) {
-        let courts = courts_matching(&Typed::new(court), found.iter().filter_map(|found| details(found).court()));
-        found.retain(|found| details(found).court().is_some_and(|court| courts.contains(court)));
+    if let Some(filter) = Filter::new(query.court.as_deref()) {
+        let (mut courts, mut numbers) = (Courts::default(), HashMap::default());
+        for court in found.iter().filter_map(|found| details(found).court()) {
+            numbers.entry(court).or_insert_with(|| courts.push(court) as usize);
+        }
+        let passing = courts.passing(&filter);
+        found.retain(|found| details(found).court().is_some_and(|court| passing[numbers[court]]));
     }
 
-    let total = found.len();
+    let (total, matches) = (found.len(), found.iter().filter(|found| found.doubt.is_none()).count());
     if total > MOST_RESULTS {
         found.select_nth_unstable_by(MOST_RESULTS, best_first);
         found.truncate(MOST_RESULTS);
@@ -66,19 +70,24 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
     let shown: HashSet<&[u8]> = marks.as_bytes().chunks(MARK_DIGITS).collect();
     found.retain(|found| shown.is_empty() || !shown.contains(&mark(found).as_bytes()[..MARK_DIGITS]));
 
-    let hit = |found: &Found| Hit {
-        inferred: found.identity == Some(Identity::Inferred),
-        score: found.score,
-        ..Hit::new(listing, documents[found.position as usize].name, None, false)
+    let hit = |found: &Found| {
+        let near = found.doubt.map(|doubt| if doubt == Doubt::Apart { Near::Words } else { Near::Details });
+        let hit = Hit::new(listing, documents[found.position as usize].name, near, false);
+        Hit { inferred: found.identity == Some(Identity::Inferred), ..hit }
     };
     let hits: Vec<Hit> = found.iter().skip(query.offset).take(query.limit).map(hit).collect();
     let end = query.offset.saturating_add(hits.len());
     found.iter().take(end).for_each(|found| marks += &mark(found)[..MARK_DIGITS]);
     let next = (!hits.is_empty() && end < found.len()).then_some(Cursor { rank: 0, name: marks });
-    Page { snapshot: listing.snapshot(), total, found: total, next, documents: hits }
+    Page { snapshot: listing.snapshot(), total, found: matches, next, documents: hits, not_understood: Vec::new() }
 }
 
-/// The cited case itself, then by score, then by name.
+/// The cited case itself, then matches, then by score, then by name.
 fn best_first(one: &Found, other: &Found) -> Ordering {
-    other.identity.cmp(&one.identity).then(other.score.total_cmp(&one.score)).then(one.position.cmp(&other.position))
+    other
+        .identity
+        .cmp(&one.identity)
+        .then(one.doubt.cmp(&other.doubt))
+        .then(other.score.total_cmp(&one.score))
+        .then(one.position.cmp(&other.position))
 }

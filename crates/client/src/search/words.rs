@@ -1,5 +1,6 @@
 //! Cuts documents and typed text into the same plain words, and numbers the distinct ones.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -12,7 +13,9 @@ const ORDINALS: [(&str, &str); 5] = [("st", "st"), ("nd", "d"), ("rd", "d"), ("d
 /// Calls `found` with each word and the text that follows it. A word is a run of letters in lower-case ASCII, a number
 /// without its leading zeros, or an ordinal such as `9th`.
 pub fn split(text: &str, mut found: impl FnMut(&str, &str)) {
-    let text = deunicode::deunicode_with_tofu_cow(text, " ");
+    // They would become letters.
+    let text = if text.is_ascii() { Cow::Borrowed(text) } else { text.replace(['§', '¶'], " ").into() };
+    let text = deunicode::deunicode_with_tofu_cow(&text, " ");
     let bytes = text.as_bytes();
     let end_of = |start: usize, is_in: fn(&u8) -> bool| start + bytes[start..].iter().take_while(|b| is_in(b)).count();
     let (mut at, mut word) = (0, String::with_capacity(32));
@@ -46,36 +49,27 @@ pub fn is_number(word: &str) -> bool {
     word.ends_with(|last: char| last.is_ascii_digit())
 }
 
-/// Takes the first citation of the form `5 U.S. (1 Cranch) 137` apart: the text with `5 U.S. 137`, and `1 Cranch 137`.
-pub fn without_old_reporter(text: &str) -> Option<(String, String)> {
-    let is_digit = |one: char| one.is_ascii_digit();
-    text.match_indices('(').find_map(|(at, _)| {
-        let (before, (inside, after)) = (&text[..at], text[at + 1..].split_once(')')?);
-        let ((volume, reporter), after) = (inside.split_once(char::is_whitespace)?, after.trim_start());
-        let page = after.split(|one| !is_digit(one)).next()?;
-        let fits = before.trim_end().ends_with(|last: char| last == '.' || last.is_ascii_alphabetic())
-            && !volume.is_empty()
-            && volume.chars().all(is_digit)
-            && reporter.starts_with(|first: char| first.is_ascii_alphabetic())
-            && !reporter.contains(|one| is_digit(one) || one == '(')
-            && !page.is_empty();
-        fits.then(|| (format!("{before} {after}"), format!("{inside} {page}")))
-    })
-}
-
 /// Words that no text has, which the index puts between a document's own.
 pub mod marker {
+    use lanternfold_text::Citation;
+
     /// Ends a field, so that no phrase runs on into the next.
     pub const END: &str = "#";
     pub const DOCKET: &str = "#-";
     pub const YEAR: &str = "#@";
+    /// Stands for the office of a docket number that has none.
+    pub const NO_OFFICE: &str = "#:";
+    /// The document has a citation whose form is not understood.
+    pub const UNREAD: &str = "#?";
 
-    /// One word for all spellings of a reporter, from its words run together: `S. Ct.`, `S.Ct.` and `Sup. Ct.`.
-    pub fn reporter(joined: &str) -> String {
-        const SHORTER: [(&str, &str); 4] =
-            [("supct", "sct"), ("fedapp", "fapp"), ("fedsupp", "fsupp"), ("lawed", "led")];
-        let shortened = SHORTER.iter().find_map(|(long, short)| Some([END, short, joined.strip_prefix(long)?]));
-        shortened.unwrap_or([END, joined, ""]).concat()
+    /// One word for all spellings of a reporter.
+    pub fn reporter(citation: &Citation) -> String {
+        [END, &citation.volume.reporter].concat()
+    }
+
+    /// Stands for the reporter in `575 U.S. ___`, which contradicts no page.
+    pub fn unprinted(citation: &Citation) -> String {
+        reporter(citation) + "_"
     }
 }
 

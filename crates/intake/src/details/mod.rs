@@ -20,7 +20,7 @@ use crate::pdf::{Inspection, Sandbox};
 /// [Looks at](vetting::vet) a document. A PDF is parsed in the [`Sandbox`] alone. It fails as [`Sandbox::inspect`] does.
 pub async fn vet(name: &Name, document: &Bytes, pdfs: &Sandbox) -> std::io::Result<Vetted> {
     let pdf = pdfs.inspect(document.clone(), Heading::PAGES).await?;
-    let pdf = pdf.map(|Inspection { title, pages, are_pictures }| FirstPages { title, pages, are_pictures });
+    let pdf = pdf.map(|Inspection { title, pages, are_scans }| FirstPages { title, pages, are_scans });
     let (name, document) = (name.clone(), document.clone());
     Ok(offload(move || vetting::vet(name.as_str(), &document, pdf)).await)
 }

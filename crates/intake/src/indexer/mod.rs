@@ -364,16 +364,16 @@ impl Indexer {
         library.whole(layout, load).map(|(built, main)| Some((built, Some(main))))
     }
 
-    fn document<'a>(&'a self, Listed { name, details, .. }: Listed<'a>) -> Document<'a> {
+    fn document<'a>(&'a self, Listed { name, details, serial, .. }: Listed<'a>) -> Document<'a> {
         let reading = self.known.get(name).map(|known| &known.reading);
         let (title, court, year) = (details.title(), details.court(), details.date().map(|date| date.year()));
         let (day, docket) = (details.date().and_then(|date| date.month_and_day()), details.docket());
         let case = Case { name, title, court, year, day, docket, citations: details.citations().collect() };
         let read = reading.map(|reading| (reading.content, self.extent(reading).words));
-        let facts = postcard::to_stdvec(&(name, title, court, year, day, docket, &case.citations, read))
+        let facts = postcard::to_stdvec(&(name, serial, title, court, year, day, docket, &case.citations, read))
             .expect("a vector grows");
         let version = u64::from_le_bytes(Digest::of(&facts).0.as_chunks().0[0]);
-        Document { case, version, extent: reading.map(|reading| self.extent(reading)) }
+        Document { case, serial, version, extent: reading.map(|reading| self.extent(reading)) }
     }
 
     fn report(&self, snapshot: u64, blocks: usize) -> Report {

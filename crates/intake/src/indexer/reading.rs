@@ -51,7 +51,7 @@ pub async fn read(
     };
     offload(move || {
         let text = match pdf {
-            Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_pictures, document.len()),
+            Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_scans, document.len()),
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
             None if document.starts_with(b"%PDF-") => Text::new(""),
             None => Text::new(&decode(&document).unwrap_or_default()),

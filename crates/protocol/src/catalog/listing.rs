@@ -12,12 +12,17 @@ use crate::catalog::table::{Row, Table};
 use crate::catalog::{Details, Entry, Fork, Manifest, Name, Part, ReadersPart, Section, SnapshotId};
 use crate::trust::encoding::{Malformed, decode, encode};
 
+/// Names that are not documents' begin with a control character, so they all come before this.
+const FIRST_NAME: &str = " ";
+
 /// The documents at one snapshot. Clones share all but the latest changes, so they are cheap.
 #[derive(Clone, Default)]
 pub struct Listing {
     id: SnapshotId,
     base: Arc<Table>,
-    changes: BTreeMap<Name, Option<(Entry, Details)>>,
+    /// Each with its serial.
+    changes: BTreeMap<Name, Option<(Entry, Details, u64)>>,
+    last_serial: u64,
 }
 
 /// One document of a listing.
@@ -33,11 +38,31 @@ pub struct Listed<'a> {
     pub is_text: bool,
     /// Its title, citations and so on.
     pub details: Details<&'a str>,
+    /// What the index of the text knows it by. Serials count from 1, and none is given twice. A name keeps its own for as
+    /// long as it is listed with the same length, which is all that a listing shows of its bytes.
+    pub serial: u64,
 }
 
 impl Listing {
-    pub(crate) fn new((id, table): (SnapshotId, Table)) -> Self {
-        Self { id, base: Arc::new(table), changes: BTreeMap::new() }
+    pub(crate) fn new((id, last_serial, table): (SnapshotId, u64, Table)) -> Self {
+        Self { id, base: Arc::new(table), changes: BTreeMap::new(), last_serial }
+    }
+
+    /// From rows in name order, which get their serials in that order.
+    pub(crate) fn founding<'a>(id: SnapshotId, rows: impl Iterator<Item = (&'a str, Entry, Details<&'a str>)>) -> Self {
+        let mut last_serial = 0;
+        let table = Table::new(rows.map(|(name, entry, details)| Row {
+            name,
+            entry,
+            details,
+            serial: next_serial(&mut last_serial, name),
+        }));
+        Self::new((id, last_serial, table))
+    }
+
+    /// Its own section, and that of the slots.
+    pub(crate) fn to_sections(&self) -> [Vec<u8>; 2] {
+        Table::to_sections(self.id, self.last_serial, self.rows(""))
     }
 
     /// The number of the snapshot that it lists.
@@ -62,12 +87,11 @@ impl Listing {
 
     /// The documents whose names are `first` or come after it, in name order.
     pub fn starting_at<'a>(&'a self, first: &str) -> impl Iterator<Item = Listed<'a>> + use<'a> {
-        let is_part = |row: &Row| row.name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8));
-        // Names that are not documents' begin with a control character, so they all come before a space.
-        self.rows(first.max(" ")).peekable().batching(move |rows| {
-            let Row { name, entry, details } = rows.find(|row| !is_part(row))?;
+        let is_part = |row: &Row| is_part(row.name);
+        self.rows(first.max(FIRST_NAME)).peekable().batching(move |rows| {
+            let Row { name, entry, details, serial } = rows.find(|row| !is_part(row))?;
             let parts = 1 + rows.peeking_take_while(is_part).count();
-            Some(Listed { name, bytes: entry.length, parts, is_text: entry.is_text, details })
+            Some(Listed { name, bytes: entry.length, parts, is_text: entry.is_text, details, serial })
         })
     }
 
@@ -86,7 +110,8 @@ impl Listing {
             let both = self.iter().merge_join_by(older.iter(), |new, old| new.name.cmp(old.name));
             Either::Right(both.map(EitherOrBoth::left_and_right))
         };
-        pairs.filter(|(new, old)| new != old).filter_map(|(new, old)| Some((new.or(old)?.name, new)))
+        let shown = |listed: &Option<Listed<'a>>| listed.map(|listed| Listed { serial: 0, ..listed });
+        pairs.filter(move |(new, old)| shown(new) != shown(old)).filter_map(|(new, old)| Some((new.or(old)?.name, new)))
     }
 
     /// What leads here from `older`, or from any listing, for a copy in another of this program's workers. It is no stored
@@ -95,15 +120,21 @@ impl Listing {
         let older = older.filter(|older| Arc::ptr_eq(&self.base, &older.base));
         let is_new = |(name, change): &(&Name, &_)| older.is_none_or(|older| older.changes.get(*name) != Some(change));
         let changes = Vec::from_iter(self.changes.iter().filter(is_new));
-        encode(&(self.id, older.map(|older| older.id), older.is_none().then_some(&self.base), changes))
+        encode(&(
+            self.id,
+            self.last_serial,
+            older.map(|older| older.id),
+            older.is_none().then_some(&self.base),
+            changes,
+        ))
     }
 
     /// This listing after what [`Self::update_from`] gave. It fails if that leads from another.
     pub fn updated(&self, update: &[u8]) -> Result<Self, Malformed> {
-        let (id, from, base, changes): (_, Option<SnapshotId>, _, Vec<(String, _)>) = decode(update)?;
+        let (id, last_serial, from, base, changes): (_, _, Option<SnapshotId>, _, Vec<(String, _)>) = decode(update)?;
         let mut listing = match base {
-            Some(base) => Self { id, base, changes: BTreeMap::new() },
-            None if from == Some(self.id) => Self { id, ..self.clone() },
+            Some(base) => Self { id, base, changes: BTreeMap::new(), last_serial },
+            None if from == Some(self.id) => Self { id, last_serial, ..self.clone() },
             None => return Err(Malformed),
         };
         for (name, change) in changes {
@@ -121,11 +152,29 @@ impl Listing {
         let changes = self.changes.range::<str, _>((Bound::Included(first), Bound::Unbounded));
         base.merge_join_by(changes, |old, (new, _)| old.name.cmp(new.as_str())).filter_map(|merged| match merged {
             EitherOrBoth::Left(unchanged) => Some(unchanged),
-            EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => change
-                .as_ref()
-                .map(|(entry, details)| Row { name: name.as_str(), entry: *entry, details: details.view() }),
+            EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => {
+                change.as_ref().map(|&(entry, ref details, serial)| Row {
+                    name: name.as_str(),
+                    entry,
+                    details: details.view(),
+                    serial,
+                })
+            }
         })
     }
+}
+
+fn is_part(name: &str) -> bool {
+    name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8))
+}
+
+/// Only documents take one, since gaps between serials cost the index of the text room.
+fn next_serial(last: &mut u64, name: &str) -> u64 {
+    if name < FIRST_NAME || is_part(name) {
+        return 0;
+    }
+    *last = last.wrapping_add(1);
+    *last
 }
 
 impl Part for Listing {
@@ -143,7 +192,11 @@ impl Part for Listing {
         manifest.follows(self.id)?;
         for (at, (name, entry)) in manifest.names.iter().enumerate() {
             let details = manifest.details.get(at).cloned().unwrap_or_default();
-            self.changes.insert(name.clone(), entry.map(|entry| (entry, details)));
+            let change = entry.map(|entry| {
+                let kept = self.row(name.as_str()).filter(|old| old.entry.length == entry.length).map(|old| old.serial);
+                (entry, details, kept.unwrap_or_else(|| next_serial(&mut self.last_serial, name.as_str())))
+            });
+            self.changes.insert(name.clone(), change);
         }
         self.id = manifest.id();
         Ok(())
@@ -154,11 +207,11 @@ impl ReadersPart for Listing {
     const NAME: &str = "listing";
 
     fn to_bytes(&self) -> Vec<u8> {
-        let [listing, _] = Table::to_sections(self.id, self.rows(""));
+        let [listing, _] = self.to_sections();
         listing
     }
 
     fn compacted(&self) -> Self {
-        Self::new((self.id, Table::new(self.rows(""))))
+        Self::new((self.id, self.last_serial, Table::new(self.rows(""))))
     }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Table {
     /// Where each name and each line of details ends.
     ends: Vec<[usize; 2]>,
     lengths: Vec<u32>,
+    serials: Vec<u64>,
     /// Empty if only the listing was fetched.
     slots: Vec<u32>,
 }
@@ -37,18 +38,21 @@ pub(crate) struct Row<'a> {
     pub name: &'a str,
     pub entry: Entry,
     pub details: Details<&'a str>,
+    /// See [`crate::catalog::Listed::serial`]. It is 0 for a block or a further part.
+    pub serial: u64,
 }
 
 impl Table {
     /// From rows in name order.
     pub fn new<'a>(rows: impl Iterator<Item = Row<'a>>) -> Self {
         let mut table = Self::default();
-        for Row { name, entry, details } in rows {
+        for Row { name, entry, details, serial } in rows {
             table.ends.push([name, details.0].map(|text| {
                 table.text.push_str(text);
                 table.text.len()
             }));
             table.lengths.push(flagged_length(entry));
+            table.serials.push(serial);
             table.slots.push(entry.slot.0);
         }
         table
@@ -62,7 +66,12 @@ impl Table {
         let (start, [middle, end]) = (at.checked_sub(1).map_or(0, |before| self.ends[before][1]), self.ends[at]);
         let (slot, length) = (Slot(self.slots.get(at).copied().unwrap_or(0)), self.lengths[at]);
         let entry = Entry { slot, length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 };
-        Row { name: &self.text[start..middle], entry, details: Details(&self.text[middle..end]) }
+        Row {
+            name: &self.text[start..middle],
+            entry,
+            details: Details(&self.text[middle..end]),
+            serial: self.serials[at],
+        }
     }
 
     /// The position of the first name that is not before `name`.
@@ -76,12 +85,14 @@ impl Table {
     }
 
     /// The listing's section, and that of the slots.
-    pub fn to_sections<'a>(id: SnapshotId, rows: impl Iterator<Item = Row<'a>>) -> [Vec<u8>; 2] {
+    pub fn to_sections<'a>(id: SnapshotId, last_serial: u64, rows: impl Iterator<Item = Row<'a>>) -> [Vec<u8>; 2] {
         let (mut lengths, mut slots, mut columns) = (Vec::new(), Vec::new(), [const { Vec::new() }; COLUMNS]);
+        let mut serials = Vec::new();
         let (mut previous, mut words): (&[u8], _) = (&[], Vec::new());
-        for Row { name, entry, details } in rows {
+        for Row { name, entry, details, serial } in rows {
             lengths.push(flagged_length(entry));
             slots.push(entry.slot.0);
+            serials.push(serial);
             let name = name.as_bytes();
             let shared = previous.iter().zip(name).take(255).take_while(|(one, other)| one == other).count();
             columns[0].push(shared as u8);
@@ -108,13 +119,16 @@ impl Table {
         let counts: Vec<usize> = [lengths.len()].into_iter().chain(columns.iter().map(Vec::len)).collect();
         let mut listing = write_header(id, &counts);
         listing.extend(write_planes(&lengths));
+        write_serials(last_serial, &serials, &mut listing);
         columns.iter().for_each(|column| listing.extend_from_slice(column));
         [listing, write_planes(&slots).collect()]
     }
 
-    pub fn parse(mut listing: &[u8], slots: Option<&[u8]>) -> Result<(SnapshotId, Self), Malformed> {
+    /// With its snapshot, and the last serial that was given.
+    pub fn parse(mut listing: &[u8], slots: Option<&[u8]>) -> Result<(SnapshotId, u64, Self), Malformed> {
         let (id, [count, sizes @ ..]) = read_header::<{ 1 + COLUMNS }>(&mut listing)?;
         let lengths = read_planes(&mut listing, count)?;
+        let (last_serial, serials) = read_serials(&mut listing, count)?;
         let slots = slots.map_or(Ok(Vec::new()), |mut slots| read_planes(&mut slots, count))?;
         let mut columns: [&[u8]; COLUMNS] = Default::default();
         for (column, size) in columns.iter_mut().zip(sizes) {
@@ -131,8 +145,28 @@ impl Table {
         }
         let text = String::from_utf8(text).map_err(|_| Malformed)?;
         let is_whole = ends.as_flattened().iter().all(|&end| text.is_char_boundary(end));
-        is_whole.then_some((id, Self { text, ends, lengths, slots })).ok_or(Malformed)
+        is_whole.then_some((id, last_serial, Self { text, ends, lengths, serials, slots })).ok_or(Malformed)
     }
+}
+
+/// Each as its step from the one before, since a folder is usually uploaded in the order of its names.
+fn write_serials(last: u64, serials: &[u64], section: &mut Vec<u8>) {
+    let steps = serials.iter().scan(0, |before, &serial| Some(serial.wrapping_sub(std::mem::replace(before, serial))));
+    // Zigzag, so that a step back has no more high bits than one forward.
+    let zigzag = steps.map(|step| step << 1 ^ (step as i64 >> 63) as u64);
+    let (low, high): (Vec<_>, Vec<_>) = zigzag.map(|step| (step as u32, (step >> 32) as u32)).unzip();
+    section.extend(last.to_le_bytes().into_iter().chain(write_planes(&low)).chain(write_planes(&high)));
+}
+
+fn read_serials(section: &mut &[u8], count: usize) -> Result<(u64, Vec<u64>), Malformed> {
+    let last = u64::from_le_bytes(take(section, 1)?[0]);
+    let (low, high) = (read_planes(section, count)?, read_planes(section, count)?);
+    let steps = low.into_iter().zip(high).map(|(low, high)| u64::from(high) << 32 | u64::from(low));
+    let serials = steps.scan(0_u64, |serial, step| {
+        *serial = serial.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
+        Some(*serial)
+    });
+    Ok((last, serials.collect()))
 }
 
 fn flagged_length(entry: Entry) -> u32 {

@@ -51,10 +51,8 @@ impl Catalog {
     /// Snapshot 0, with which a library begins.
     pub fn founding(documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
         let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), ..Summary::default() };
-        let rows = documents.iter();
-        let rows =
-            rows.map(|(name, (entry, details))| Row { name: name.as_str(), entry: *entry, details: details.view() });
-        Self::new(Listing::new((summary.id, Table::new(rows))), summary)
+        let rows = documents.iter().map(|(name, (entry, details))| (name.as_str(), *entry, details.view()));
+        Self::new(Listing::founding(summary.id, rows), summary)
     }
 
     /// The same, for a library that begins with another's log and earlier versions.
@@ -140,7 +138,7 @@ impl Catalog {
 
     /// The whole catalog as a checkpoint.
     pub fn to_checkpoint(&self) -> Checkpoint {
-        let [listing, slots] = Table::to_sections(self.id(), self.listing.rows(""));
+        let [listing, slots] = self.listing.to_sections();
         let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots];
         Checkpoint { number: self.snapshot(), sections: sections.map(Bytes::from) }
     }

@@ -90,8 +90,10 @@ fn parties_ending(text: &str) -> Option<usize> {
         if OPENINGS.contains(&[word, next]) {
             return Some(at);
         }
-        let is_broken = words.peek().is_some_and(|(_, before)| before.ends_with(['-', '\u{ad}']));
-        let is_name = word.chars().take(5).any(char::is_uppercase) || !has_versus && word.starts_with(char::is_numeric);
+        let before = words.peek().map_or("", |(_, before)| before);
+        let is_broken = [before, word].iter().any(|half| half.ends_with(['-', '\u{ad}']));
+        let is_name = word.chars().take(5).any(char::is_uppercase)
+            || (!has_versus || VERSUS.contains(&next)) && word.trim_start_matches('#').starts_with(char::is_numeric);
         let is_versus = VERSUS.contains(&word);
         let is_joining =
             is_versus || is_broken || CONNECTIVES.contains(&word) || OPENINGS.iter().any(|it| it[1] == word);

@@ -17,7 +17,7 @@ const KINDS: [(&str, &[&str]); 6] = [
 /// `1:22-cv-08841-ABC`, `22 Civ. 8841` and `CV 22-8841` are one number.
 #[derive(Clone)]
 pub struct Docket {
-    /// In bytes, with the judges' initials.
+    /// In bytes, with the judges' initials and a defendant's number.
     pub range: Range<usize>,
     /// The court's office, which is often left out.
     pub office: Option<u32>,
@@ -31,6 +31,9 @@ pub struct Docket {
 
 /// The docket numbers of district courts in a query, a name or a detail.
 pub fn find_dockets(text: &str) -> Vec<Docket> {
+    if !super::may_have_reference(text) {
+        return Vec::new();
+    }
     let (tokens, mut found) = (tokens::of(text), Vec::<Docket>::new());
     for first in 0..tokens.len() {
         if found.last().is_none_or(|last| last.range.end <= tokens[first].start) {
@@ -38,6 +41,11 @@ pub fn find_dockets(text: &str) -> Vec<Docket> {
         }
     }
     found
+}
+
+/// Of the kinds of case.
+pub fn spellings<'a>() -> impl Iterator<Item = &'a &'static str> {
+    KINDS.iter().flat_map(|(_, spellings)| *spellings)
 }
 
 /// The one that begins with this token.
@@ -61,7 +69,8 @@ pub fn at(tokens: &[Token], first: usize) -> Option<Docket> {
         year.number().filter(|&number| is_close && (year.text.len() == 2 || (1950..2100).contains(&number)))?;
     let is_initials = |token: &&Token| {
         let is_set_off = token.before == "-" || token.before.trim() == "(" && token.after.starts_with(')');
-        token.kind == Kind::Letters && token.text.len() <= 4 && is_set_off && !token.is(&["v"])
+        let most = if token.kind == Kind::Letters { 4 } else { 2 };
+        token.text.len() <= most && is_set_off && !token.is(&["v"])
     };
     let end = rest.iter().take_while(is_initials).last().unwrap_or(serial).end();
     Some(Docket { range: tokens[first].start..end, office, year: number % 100, kind: name, serial: serial.number()? })

@@ -1,16 +1,12 @@
 //! The forms that a citation takes, read from tokens. Each looks only a few tokens ahead, so the work is linear.
 
 use super::tokens::{Kind, Token, has_only};
-use super::{Citation, Cited, Volume, dockets, reporters};
+use super::{Citation, Cited, Volume, dockets, reporters, written};
 use crate::statutes;
 
 /// As in `U. S. Dist. LEXIS` or `Fed. Sec. L. Rep. (CCH)`.
 const MOST_REPORTER_TOKENS: usize = 9;
 const MOST_UNKNOWN_TOKENS: usize = 5;
-/// Star pages and lines' numbers in a row.
-const MOST_INTERRUPTIONS: usize = 3;
-/// The numbers of two lines are no further apart than so many tokens.
-const MOST_LINE_TOKENS: usize = 60;
 const YEARS: std::ops::Range<u32> = 1600..2100;
 const DASHES: &str = "-‐‑‒–—";
 const MONTHS: [&str; 13] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "sept", "oct", "nov", "dec"];
@@ -57,7 +53,7 @@ impl Parser<'_> {
                 at += 1;
                 continue;
             };
-            let (written, end) = self.written(at, last);
+            let (written, end) = written::of(self, at, last);
             let pinned = self.pins(last);
             let is_own = matches!(&self.tokens[..at], [.., cite, r#as] if cite.is(&["cite"]) && r#as.is(&["as"]));
             let (range, pinned_end) = (self.tokens[at].start..end, end.max(self.tokens[pinned].end()));
@@ -100,6 +96,8 @@ impl Parser<'_> {
         }
         let signs = if is_dashed {
             DASHES
+        } else if token.before.ends_with('[') && YEARS.contains(&volume) {
+            "]"
         } else if is_typed {
             "_"
         } else {
@@ -181,6 +179,7 @@ impl Parser<'_> {
         if self.style == Style::Prose && !self.tokens[first].is_capitalised() {
             return found;
         }
+        let signs = [".&'’()", signs].concat();
         for count in 1..=MOST_REPORTER_TOKENS {
             let token = &self.tokens[at];
             match token.kind {
@@ -208,7 +207,7 @@ impl Parser<'_> {
                 }
                 None => {}
             }
-            let Some(next) = self.next(at, &[".&'’()", signs].concat()) else { break };
+            let Some(next) = self.next(at, &signs) else { break };
             is_shaped &= !token.after.contains(['(', ')']) || matches!(self.tokens[next].kind, Kind::Ordinal(_));
             at = next;
         }
@@ -275,7 +274,8 @@ impl Parser<'_> {
     fn pins(&self, last: usize) -> usize {
         let (mut pinned, mut at) = (last, last + 1);
         while let Some(token) = self.tokens.get(at).filter(|token| has_only(token.before, ",.¶*&)]-‐‑‒–—")) {
-            let is_led = at > pinned + 1 || !has_only(token.before, ".)]") || self.is_interruption(at);
+            let is_typed_page = self.style == Style::Typed && token.number().is_some_and(|it| !YEARS.contains(&it));
+            let is_led = at > pinned + 1 || !has_only(token.before, ".)]") || is_typed_page || self.is_interruption(at);
             match token.kind {
                 Kind::Letters
                     if at < pinned + 4 && token.is(&["at", "n", "nn", "fn", "p", "pp", "para", "paras", "and"]) => {}
@@ -287,69 +287,4 @@ impl Parser<'_> {
         }
         pinned
     }
-
-    /// The place of the next token of a citation, if only these signs, star pages and lines' numbers come before it.
-    fn next(&self, from: usize, signs: &str) -> Option<usize> {
-        self.following(from, signs).last()
-    }
-
-    /// The places of any interruptions after a token, and then that of the token after them.
-    fn following(&self, from: usize, signs: &str) -> impl Iterator<Item = usize> {
-        let places = (from + 1..self.tokens.len()).take(MOST_INTERRUPTIONS + 1);
-        places.take_while(move |&at| {
-            let token = &self.tokens[at];
-            let gap = if token.is_star_page() { token.before.trim_end_matches(['*', '[', '{']) } else { token.before };
-            // Only space may follow one, or the 1 of `392 U.S. 1 (1968)` would be one whenever it begins a line.
-            if at == from + 1 { has_only(gap, signs) } else { has_only(gap, "]}|") && self.is_interruption(at - 1) }
-        })
-    }
-
-    fn is_interruption(&self, at: usize) -> bool {
-        let token = &self.tokens[at];
-        let Some(number) = token.as_line_number() else { return token.is_star_page() };
-        // In a list of citations, each line may begin with the next volume.
-        let counts = |other: usize, wanted: u32| {
-            let next = self.tokens.get(other + 1).filter(|next| next.after.starts_with('.') && next.text.len() == 1);
-            self.tokens[other].as_line_number() == Some(wanted)
-                && next.is_none_or(|next| next.text != self.tokens.get(at + 1).map_or("", |own| own.text))
-        };
-        let starts_line = |&other: &usize| self.tokens[other].starts_line();
-        let mut above = (0..at).rev().take(MOST_LINE_TOKENS).filter(starts_line).take(2);
-        let mut below = (at + 1..self.tokens.len()).take(MOST_LINE_TOKENS).filter(starts_line).take(2);
-        above.any(|other| counts(other, number.wrapping_sub(1))) || below.any(|other| counts(other, number + 1))
-    }
-
-    /// The tokens' text, tidied, and where it ends.
-    fn written(&self, first: usize, last: usize) -> (String, usize) {
-        let (mut written, mut end) = (String::new(), 0);
-        for at in (first..=last).filter(|&at| at == first || at == last || !self.is_interruption(at)) {
-            let token = &self.tokens[at];
-            let after = if at < last { token.after } else { closing(&written, token) };
-            let signs = after.chars().filter(|one| at == last || !"*[{|".contains(*one) || after.len() == 1);
-            written.extend(token.text.chars().chain(signs).map(|one| if one.is_whitespace() { ' ' } else { one }));
-            end = token.end() + after.len();
-        }
-        // `U. S.` and `F. 3d` are closed up, and `S. Ct.` is not.
-        let is_letter = |word: &str| word.len() == 2 && word.ends_with('.');
-        let is_short = |word: &str| {
-            is_letter(word) || word.len() <= 3 && word.ends_with(['d', 'h']) && word.starts_with(char::is_numeric)
-        };
-        let (mut tidy, mut previous) = (String::new(), "");
-        for word in written.split_whitespace() {
-            if !(tidy.is_empty() || is_letter(previous) && is_short(word)) {
-                tidy.push(' ');
-            }
-            tidy += word;
-            previous = word;
-        }
-        (tidy, end)
-    }
-}
-
-/// What follows a citation's last token and belongs to it: an abbreviation's period, and the end of an open parenthesis.
-fn closing<'a>(so_far: &str, last: &Token<'a>) -> &'a str {
-    let is_open = so_far.rfind(['(', '[']) > so_far.rfind([')', ']']);
-    let bracket = last.after.find([')', ']']).filter(|&at| is_open && at <= 1).map(|at| at + 1);
-    let is_abbreviation = last.kind == Kind::Letters && last.is_capitalised() && last.before.contains([' ', '.']);
-    &last.after[..bracket.unwrap_or(usize::from(is_abbreviation && last.after.starts_with('.')))]
 }

@@ -6,8 +6,10 @@
 mod context;
 mod dockets;
 mod forms;
+mod interruptions;
 mod reporters;
 mod tokens;
+mod written;
 
 use std::ops::Range;
 
@@ -95,7 +97,7 @@ impl Citation {
 
 impl Cited {
     /// Its citation, and then the other half if it has one.
-    pub fn citations(&self) -> impl Iterator<Item = &Citation> {
+    pub fn citations(&self) -> impl Iterator<Item = &Citation> + Clone {
         self.citation.iter().chain(&self.other_half)
     }
 }
@@ -111,7 +113,7 @@ pub fn find_citations(text: &str) -> Vec<Cited> {
 /// Those in a query, a name, a title or a detail, where capitals and spaces count for less, and a volume may stand
 /// alone. Names and years are not read.
 pub fn find_typed_citations(text: &str) -> Vec<Cited> {
-    if !text.bytes().any(|byte| byte.is_ascii_digit()) {
+    if !may_have_reference(text) {
         return Vec::new();
     }
     Parser { tokens: &tokens::of(text), style: Style::Typed }.all()
@@ -130,4 +132,23 @@ pub fn split_citations(text: &str) -> Vec<String> {
     }
     parts.retain(|part| !part.is_empty());
     parts
+}
+
+/// Whether a number is followed by a word, or a word is there that can begin a citation or a docket number. A device asks
+/// of every name and title, nearly all of which have neither, and this is much quicker than cutting them into tokens.
+fn may_have_reference(text: &str) -> bool {
+    if !text.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
+    let class = |byte: &u8| (byte.is_ascii_digit(), byte.is_ascii_alphabetic());
+    let mut follows_number = false;
+    !text.is_ascii()
+        || text.as_bytes().chunk_by(|one, next| class(one) == class(next)).any(|run| {
+            if !run[0].is_ascii_alphabetic() {
+                follows_number = run[0].is_ascii_digit() || follows_number && !matches!(run[0], b'.' | b',');
+                return false;
+            }
+            let is = |word: &&str| run.eq_ignore_ascii_case(word.as_bytes());
+            std::mem::take(&mut follows_number) && !is(&"no") || ["t", "tc"].iter().chain(dockets::spellings()).any(is)
+        })
 }

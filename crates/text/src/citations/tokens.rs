@@ -61,7 +61,7 @@ pub fn of(text: &str) -> Vec<Token<'_>> {
     let end_of = |start: usize, is_in: fn(char) -> bool| {
         text[start..].find(|one| !is_in(one)).map_or(text.len(), |at| start + at)
     };
-    let (mut tokens, mut at, mut last_end) = (Vec::<Token>::new(), 0, 0);
+    let (mut tokens, mut at, mut last_end) = (Vec::<Token>::with_capacity(text.len() / 4 + 2), 0, 0);
     while let Some(first) = text[at..].chars().next() {
         let start = at;
         let kind = if first.is_ascii_digit() {
@@ -106,5 +106,5 @@ fn blank(text: &str) -> Option<usize> {
 
 /// Whether a gap has only spaces and these signs.
 pub fn has_only(gap: &str, signs: &str) -> bool {
-    gap.chars().all(|one| one.is_whitespace() || signs.contains(one))
+    gap.chars().all(|one| one.is_whitespace() || signs.chars().any(|sign| sign == one))
 }

@@ -22,6 +22,8 @@ export interface Page {
   found: number;
   next?: string;
   documents: Hit[];
+  /** Citations whose reporter or form is not known. */
+  notUnderstood?: string[];
 }
 
 export interface Hit extends Listed {
@@ -42,8 +44,22 @@ export function requestOf({ text, court, years, after, limit }: Partial<Query> &
   return { q: text, court, year, after, limit: Number.isFinite(limit) ? limit : MOST_RESULTS };
 }
 
-export function pageOf({ total, found, next, documents }: SearchPage, listing: Listing): Page {
-  return { total, found, next: next ?? undefined, documents: documents.map((hit) => hitOf(hit, listing)) };
+export function pageOf(page: SearchPage, listing: Listing): Page {
+  const { total, found, next, documents, not_understood: notUnderstood } = page;
+  return {
+    total,
+    found,
+    next: next ?? undefined,
+    documents: documents.map((hit) => hitOf(hit, listing)),
+    notUnderstood,
+  };
+}
+
+/** Sentences to follow a summary, on what a search may have missed. */
+export function gapsOf({ notUnderstood = [], unsearched = 0 }: { notUnderstood?: string[]; unsearched?: number }) {
+  const unknown = notUnderstood.map((citation) => ` Not a known form of citation, so it may be missed: ${citation}.`);
+  const newer = unsearched === 1 ? "1 new document" : `${unsearched.toLocaleString("en")} new documents`;
+  return unknown.join("") + (unsearched > 0 ? ` Not searched until the index is updated: ${newer}.` : "");
 }
 
 export function hitOf({ text, ...hit }: SearchHit, listing: Listing): Hit {

@@ -24,8 +24,8 @@ export type Stretch = [start: number, end: number];
 export interface Inspection {
   title?: string;
   pages: string[];
-  /** For each page, whether pictures cover so much of it that it may be a scan. */
-  arePictures: boolean[];
+  /** For each page, whether it is a picture whose words have not been read. */
+  areScans: boolean[];
 }
 
 /** Where a baseline starts, in points from the page's top left corner, and its angle in radians. */

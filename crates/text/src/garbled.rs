@@ -1,0 +1,68 @@
+//! Tells a page whose font draws well but maps to the wrong letters, so that its text is nonsense.
+
+use crate::words::{self, Word};
+
+/// A page is judged in runs of so many words, so that a legible stamp does not excuse the rest.
+const RUN_WORDS: usize = 20;
+/// These are 55% to 70% of the letters of languages that are written in this alphabet, and about 30% of nonsense.
+const USUAL_LETTERS: &[u8] = b"eainorst";
+const LEAST_USUAL_PERCENT: usize = 48;
+
+pub fn is_garbled(page: &str) -> bool {
+    // What a font gives for a letter that it has no name for.
+    let is_nameless = |one: &char| matches!(*one, char::REPLACEMENT_CHARACTER | '\u{e000}'..='\u{f8ff}');
+    let nameless = page.chars().filter(is_nameless).count();
+    if nameless > RUN_WORDS && nameless > page.chars().filter(|one| one.is_alphabetic()).count() {
+        return true;
+    }
+    let mut words = words::split(page);
+    words.retain(|word| word.text.bytes().filter(u8::is_ascii_lowercase).count() >= 2);
+    let runs = words.chunks_exact(RUN_WORDS);
+    let nonsense = runs.clone().filter(|run| is_nonsense(run)).count();
+    nonsense > 0 && 2 * nonsense >= runs.len()
+}
+
+/// A list of names has no common word either, but its letters are the usual ones.
+fn is_nonsense(run: &[Word]) -> bool {
+    let letters = run.iter().flat_map(|word| word.text.bytes()).filter(u8::is_ascii_lowercase);
+    let usual = letters.clone().filter(|letter| USUAL_LETTERS.contains(letter)).count();
+    let common = run.iter().filter(|word| words::is_common(&word.text)).count();
+    common <= 1 && 100 * usual < LEAST_USUAL_PERCENT * letters.count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ENGLISH: &str = "The widow kept the orchard for eleven years after her husband died, and nobody from the bank \
+        came to look at it until the county had sold the neighbouring land at auction. We hold that her possession was open.";
+
+    #[test]
+    fn text_whose_letters_are_shifted_or_nameless_is_garbled_even_under_a_stamp() {
+        let letters = |to: &dyn Fn(char) -> char| -> String {
+            ENGLISH.chars().map(|one| if one.is_alphabetic() { to(one) } else { one }).collect()
+        };
+        for shift in (1..26).chain([-29, -3, -1, 0xf000]) {
+            let page = letters(&|one| match shift {
+                1..26 => char::from(b'a' + (one.to_ascii_lowercase() as u8 - b'a' + shift as u8) % 26),
+                _ => char::from_u32(u32::from(one).wrapping_add_signed(shift)).unwrap(),
+            });
+            assert!(is_garbled(&format!("Case 1:20-cv-7 Document 3 Filed by the clerk\n{page}")), "{page}");
+        }
+        assert!(is_garbled(&letters(&|_| char::REPLACEMENT_CHARACTER)));
+    }
+
+    #[test]
+    fn other_languages_lists_and_tables_are_not_garbled() {
+        for page in [
+            ENGLISH,
+            "La viuda cuidó el huerto durante once años tras la muerte de su marido, y nadie del banco vino nunca",
+            "Die Witwe pflegte den Obstgarten elf Jahre lang, nachdem ihr Mann gestorben war, und niemand kam vorbei",
+            "Вдова ухаживала за садом одиннадцать лет после смерти мужа, и никто из банка не приходил",
+            "Alvarez, Maria; Brown, Thomas; Nguyen, Linh; Okafor, Grace; Peterson, Daniel; Rossi, Elena;",
+            "Rent 1,200.00 Deposit 950.00 Late fee 75.00 Water 31.20 Total 2,256.20",
+        ] {
+            assert!(!is_garbled(&[page; 5].join("\n")), "{page}");
+        }
+    }
+}
