@@ -76,8 +76,8 @@ test("tabs share the newest head, and go on when the store is deleted under them
   const [one, other] = [await open(context, writersAddress), await open(context, writersAddress)];
   const storedHead = `new Promise((resolve) => {
     indexedDB.open("lanternfold " + config.library).onsuccess = ({ target: { result: database } }) => {
-      const read = database.transaction("newest").objectStore("newest").get("head");
-      read.onsuccess = () => (database.close(), resolve(read.result.version));
+      const read = database.transaction("memory").objectStore("memory").getAllKeys(IDBKeyRange.bound("marks/", "marks0"));
+      read.onsuccess = () => (database.close(), resolve(Number(/\\d+/.exec(read.result.at(-1)))));
     };
   })`;
   const churn = `(async () => {
