@@ -269,3 +269,28 @@ fn a_migration_that_is_killed_at_any_step_comes_to_the_same_library() {
         assert!(files(&dir) == expected, "after {made} moves");
     }
 }
+
+#[test]
+fn a_tenant_or_an_operator_that_is_killed_comes_to_the_same_files() {
+    let (mut shell, _) = operators();
+    shell.run(
+        r#"kill_at() { sign=$1; shift; lanternfold "$@" & until [ -e $sign ] || ! kill -0 $!; do :; done; kill -9 $! || true; wait $! || true; }
+        library="migrate library $(echo server-*/data) --register librarian/data/register -o"
+        lanternfold $library whole
+        for sign in unfinished export/documents export/index.jsonl tenant/shards/slice-0-share-39; do
+          rm -rf moved; kill_at moved/$sign $library moved
+          [ -e moved/tenant/roster ] && [ ! -e moved/unfinished ] || lanternfold $library moved
+          diff -r whole moved
+        done
+
+        for node in server-0 librarian; do
+          cp -a $node old; lanternfold migrate node $node moved/tenant
+          for sign in migrating migrating/unfinished migrating/head-0 before-migration; do
+            rm -rf killed; cp -a old killed; kill_at killed/data/$sign migrate node killed moved/tenant
+            lanternfold migrate node killed moved/tenant
+            diff -r -x '.draft-*' $node killed
+          done
+          rm -r old
+        done"#,
+    );
+}
