@@ -8,26 +8,28 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, since the entries use its word
 decision has changed says so in its first lines, and is marked † below. For the system as it is now, see [the protocol](../docs/protocol.md) and
 [the capacity guide](../docs/capacity.md).
 
+After the ten entries to begin with come the other [decisions](#decisions), the [measurements](#measurements) and the [bugs](#bugs), and then [the entries' words](#words-that-the-entries-use).
+
 ## Ten entries that explain today's design
 
-They follow a retrieval, then a write and a search, and end with how we know that it works.
+Read them in this order. The first seven follow a retrieval, and the last three a write and what keeps it from being lost.
 
 | Entry | The question that it answers |
 | --- | --- |
 | [scheme-and-layout](decisions/scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
 | [sums](decisions/sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
-| [one-round-trip](decisions/one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
-| [catalog](decisions/catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
-| [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
 | [scan-planes](decisions/scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
-| [one-queue](decisions/one-queue.md) † | One fair queue for relays and servers, one rule for hedging, and why servers are told no deadline |
+| [catalog](decisions/catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
+| [one-round-trip](decisions/one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
+| [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
+| [retries-without-a-deadline](decisions/retries-without-a-deadline.md) | When does a reader try another route, and when does it give up, without guessing why a read is slow? |
 | [register-and-failover](decisions/register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
-| [text-index](decisions/text-index.md) | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
-| [simulation](decisions/simulation.md) | What did a thousand simulated runs with random faults find? |
+| [provable-history](decisions/provable-history.md) | How does a device know that the library has not gone back, from one stored head and a Merkle proof? |
+| [cold-starts](decisions/cold-starts.md) | Why must servers that start all at once wait for a librarian? |
 
-## History
+## Decisions
 
-The other entries tell how it came to be so: one fault, attack, feature or measurement each. Read one before you change what it is about.
+These are the other entries of [`decisions/`](decisions). Read one before you change what it is about.
 
 ### Retrieving a document
 
@@ -36,8 +38,11 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 | [query-shape](decisions/query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [long-documents](decisions/long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
+| [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
 | [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
+| [one-parser-of-citations](decisions/one-parser-of-citations.md) | Why does one parser read every citation, and which forms does it know? |
+| [readings-and-serials](decisions/readings-and-serials.md) | How is a phrase found across footnotes and page ends, and how does the index name a document? |
 
 ### Writing, storing and operating
 
@@ -45,14 +50,19 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 | --- | --- |
 | [replica-writes](decisions/replica-writes.md) | How does a write reach many replicas when the librarian sends it only once? |
 | [undoing-writes](decisions/undoing-writes.md) | Where can deleted documents and a log be kept, so that no query scans them and no thief can push them out? |
+| [what-an-upload-says](decisions/what-an-upload-says.md) | Which details may be guessed or kept, and what is a clerk told of each file? |
+| [holding-a-snapshot](decisions/holding-a-snapshot.md) | How does an export finish while writes go on, and what must a purge take with it? |
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [roster-and-credentials](decisions/roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
 | [replacing-the-root-key](decisions/replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
-| [revoking-a-librarian](decisions/revoking-a-librarian.md) | How can a stolen key lose its force, when the newest head bears its signature? |
+| [revoking-a-librarian](decisions/revoking-a-librarian.md) † | How can a stolen key lose its force, when the newest head bears its signature? |
+| [epochs](decisions/epochs.md) | Who may say that writes are lost, and how does a device go on afterwards? |
 | [operators-mistakes](decisions/operators-mistakes.md) | Can a step that is left out, or done twice, lose documents? |
 | [doctor](decisions/doctor.md) | How does trouble show, when any node may lie about it? |
 | [versions](decisions/versions.md) | How do they upgrade one at a time, and go back? |
+| [migration](decisions/migration.md) | How does a library move to a new format whole? |
+| [real-providers-and-etcd](decisions/real-providers-and-etcd.md) | Where did our code disagree with real etcd, nginx, sign-in providers and browsers? |
 
 ### Parties that lie
 
@@ -60,7 +70,7 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 | --- | --- |
 | [a-busy-pause](decisions/a-busy-pause.md) | How did a relay time the decoding although it had a thread of its own, and how could a writer mark a document? |
 | [naming-liars](decisions/naming-liars.md) | How does a relay, which cannot read answers, prove which servers give wrong ones? |
-| [no-final-word](decisions/no-final-word.md) | What does a reader do about a relay that refuses, stalls or returns rubbish? |
+| [no-final-word](decisions/no-final-word.md) † | What does a reader do about a relay that refuses, stalls or returns rubbish? |
 | [one-hostile-party](decisions/one-hostile-party.md) | What harm could one bad key, slow server, flooding writer or unknown file format do, and what limits it now? |
 | [bounded-shares](decisions/bounded-shares.md) | How did a stranger, a relay and a writer each take most of a node, and how is work charged for now? |
 | [access-control](decisions/access-control.md) † | Who may connect to a node, and how much may they take of it? |
@@ -69,14 +79,15 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 
 | Entry | The question that it answers |
 | --- | --- |
-| [reader-in-typescript](decisions/reader-in-typescript.md) | How can a web page be the whole reader, and what does that cost? |
+| [reader-in-typescript](decisions/reader-in-typescript.md) † | How can a web page be the whole reader, and what does that cost? |
 | [front-and-sign-in](decisions/front-and-sign-in.md) † | How does a page reach the library and sign a person in, without giving a relay a token that it could use? |
 | [page](decisions/page.md) † | How does a page show PDFs and search 400,000 names without loading anything on demand, and what can a relay still time? |
+| [pdfs-in-fixed-memory](decisions/pdfs-in-fixed-memory.md) | How is a PDF kept from ending the tab? |
+| [quoting](decisions/quoting.md) | How does Quote leave out heads and footnotes, and when does it name an opinion? |
 | [a-quicker-page](decisions/a-quicker-page.md) | Which work can a page at 400,000 names avoid on a visit and on a keystroke, and where did its memory go? |
 | [reading-with-links](decisions/reading-with-links.md) | When is a citation looked up, how do Back and reflowing work, who guesses details, and what did a day's research show? |
 | [timing-a-page](decisions/timing-a-page.md) | How did a relay see what a browser was drawing, and why does a page now talk only to its own host? |
-| [attacking-the-open-page](measurements/attacking-the-open-page.md) | How could a relay get around the page's quiet, and which fork did following let back in? |
-| [forks-sign-ins-and-citations](decisions/forks-sign-ins-and-citations.md) | What did the page leave on a shared computer, which forks did the readers miss, and when was a search too sure? |
+| [forks-sign-ins-and-citations](decisions/forks-sign-ins-and-citations.md) † | What did the page leave on a shared computer, which forks did the readers miss, and when was a search too sure? |
 | [reading-room](decisions/reading-room.md) † | What must a page avoid, so that the browser does not give away what is read? |
 
 ### Speed
@@ -87,18 +98,33 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 | [scan-kernel](decisions/scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
 | [scan-schedule](decisions/scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
 | [messages](decisions/messages.md) | What does a retrieval cost apart from the scan, and what reduced that? |
-| [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
+| [one-queue](decisions/one-queue.md) † | One fair queue for relays and servers, one rule for hedging, and why servers are told no deadline |
 | [transport](decisions/transport.md) | Why do nodes use frames of our own, when the fronts already have HTTP/2? |
 | [relay](decisions/relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](decisions/choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
 | [even-queues](decisions/even-queues.md) | Why did a backlog stand at some relays with 6 servers down, and how did impatience feed itself? |
 | [overload](decisions/overload.md) † | What happens when a library is offered more than it can do? |
 
-### Measurements of whole libraries
+### The code and its tests
+
+| Entry | The question that it answers |
+| --- | --- |
+| [crates](decisions/crates.md) | How was the top crate split, and how little could be deleted? |
+| [simulation](decisions/simulation.md) | What did a thousand simulated runs with random faults find? |
+| [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
+| [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
+
+## Measurements
+
+These are the entries of [`measurements/`](measurements). Their raw data is in [`bench/results`](../bench/results).
+
+### Whole libraries
 
 | Entry | What was run |
 | --- | --- |
+| [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | The latest run of the peak: is the wait with 6 down only a matter of capacity? |
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
+| [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | A small library at a light load, before and after about 60 bugs were fixed |
 | [caseworkers-line](measurements/caseworkers-line.md) | The peak as a caseworker feels it, on a line of their own and reading once in 100 s; what each change to the path gained; 60,000 following devices |
@@ -116,30 +142,52 @@ Every review and audit here was made within the project, by someone who had not 
 
 | Entry | The question that it answers |
 | --- | --- |
-| [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
 | [hostile-seeds](measurements/hostile-seeds.md) | What did they find once servers and relays could lie as well as fail? |
 | [a-long-search](measurements/a-long-search.md) | What did a hundred thousand further seeds find? |
 | [privacy-evidence](measurements/privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](measurements/checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
 | [test-times](measurements/test-times.md) | Where do the tests' minutes go, and why did some fail now and then? |
 | [audit](measurements/audit.md) † | What did seven rounds of checking the promises from outside find? |
+| [verdicts-until-4d0bcc67](measurements/verdicts-until-4d0bcc67.md) | What was the last verdict on each of the 91 promises, and on what evidence? |
+| [first-cases-again](measurements/first-cases-again.md) | Do the cases that first showed each bug still show it? |
 | [hostile-review](measurements/hostile-review.md) | What did an attack on the code find, and which attacks failed? |
 | [attacking-the-open-reader](measurements/attacking-the-open-reader.md) | What can a relay, a reader or a thief do with following, settling and a revocation? |
+| [attacking-the-open-page](measurements/attacking-the-open-page.md) | How could a relay get around the page's quiet, and which fork did following let back in? |
 | [attacking-the-search](measurements/attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
 | [a-second-reading](measurements/a-second-reading.md) | And where did the next one, after the crates were split? |
 
-### The shape of the code
-
-| Entry | The question that it answers |
-| --- | --- |
-| [crates](decisions/crates.md) | How was the top crate split, and how little could be deleted? |
-| [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
-
 ## Bugs
 
-Reviews made within the project, apart from the code, found bugs 1 to 64 at `d7075b0`. Those from 100 on were found while these were being fixed. Each entry says how
-the bug showed, its cause, its fix, its test and what the fix cost. What is still open is under the README's [known issues](../README.md#known-issues).
+Reviews made within the project, apart from the code, found bugs 1 to 69 at `d7075b0`. Those from 100 on were found while these were being fixed. Each entry says how
+the bug showed, its cause, its fix, its test and what the fix cost. [The known issues](../docs/known-issues.md) say what to do about those that are open,
+and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw them.
+
+### Still open
+
+| Bug | What happened | State |
+| --- | --- | --- |
+| 10 | [Writers believed any receipt, even a revoked librarian's](bugs/bug-10-a-receipt-on-the-librarians-word.md) | Partly fixed |
+| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Partly fixed |
+| 50 | [A burst was shed although it would have been served in time](bugs/bug-50-a-burst-was-shed-too-early.md) | Partly fixed |
+| 53 | [When 6 return from a long absence and 6 others go, reads are refused](bugs/bug-53-an-outage-that-moves.md) | Partly fixed |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Partly fixed |
+| 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
+| 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bugs/bug-425-replicas-differ-over-a-write.md) | Open |
+| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
+| 495 | [A relay that has just resumed answers for a second in an outage](bugs/bug-495-a-resumed-relay-reads-through-an-outage.md) | Open |
+| 547 | [A server that is cut off from every node calls itself ready](bugs/bug-547-a-cut-off-server-says-ready.md) | Partly fixed |
+| 572 | [A device that has seen a head which never spread cannot list](bugs/bug-572-a-head-that-never-spread.md) | Partly fixed |
+| 661 | [A displaced head outlasts a revocation](bugs/bug-661-a-displaced-head-outlasts-a-revocation.md) | Open |
+| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Open |
+| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Partly fixed |
+| 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
+| 744 | [A frozen tab that holds the store stops the other tabs](bugs/bug-744-a-frozen-tab-holds-the-store.md) | Open |
+| 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bugs/bug-761-a-listing-ran-ahead-of-a-read.md) | Partly fixed |
+| 801 | [A distant device never learned of a new librarian](bugs/bug-801-a-distant-device-never-got-the-roster.md) | Partly fixed |
+| 802 | [A large roster never arrives over a slow line](bugs/bug-802-a-large-roster-on-a-slow-line.md) | Open |
+
+### Closed
 
 | Bug | What happened | State |
 | --- | --- | --- |
@@ -152,7 +200,6 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 7 | [`restore --writer` overwrote an upload that was acknowledged while it ran](bugs/bug-07-a-restore-overwrote-an-upload.md) | Fixed |
 | 8 | [A server erased another library's folder, or served it as ready](bugs/bug-08-another-librarys-folder.md) | Fixed |
 | 9 | [Whoever listened at a stopped room's address received uploads and acknowledged them](bugs/bug-09-stopped-room.md) | Fixed |
-| 10 | [Writers believed any receipt, even a revoked librarian's](bugs/bug-10-a-receipt-on-the-librarians-word.md) | **Partly fixed** |
 | 11 | [Two clerks replaced each other's upload unasked](bugs/bug-11-two-clerks.md) | Fixed |
 | 12 | [One unreadable entry lost the rest of a dropped folder](bugs/bug-12-a-dropped-folder.md) | Fixed |
 | 13 | [A librarian committed under a draft](bugs/bug-13-commit-under-a-draft.md) | Fixed |
@@ -167,7 +214,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 22 | [A server handed its past sealing keys to any key that a later roster listed](bugs/bug-22-old-keys-to-new-servers.md) | Fixed |
 | 23 | [A leaked sealing key never expired, since a relay could replay its offer](bugs/bug-23-leaked-key-never-expires.md) | Fixed |
 | 24 | [In WebKit a relay recognised a marked PDF](bugs/bug-24-webkit-waits-for-the-drawing.md) | Fixed |
-| 25 | [A PDF of 1,719 bytes ended the tab, which showed a relay who opened it](bugs/bug-25-a-pdf-ends-the-tab.md) | **Partly fixed** |
+| 25 | [A PDF of 1,719 bytes ended the tab, which showed a relay who opened it](bugs/bug-25-a-pdf-ends-the-tab.md) | Fixed |
 | 26 | [A thief of the root key kept the tenant out](bugs/bug-26-root-thief-keeps-the-tenant-out.md) | Fixed |
 | 27 | [`purge` left a long PDF's text](bugs/bug-27-texts-that-a-purge-left.md) | Fixed |
 | 28 | [Signing out left documents on the screen](bugs/bug-28-signing-out.md) | Fixed |
@@ -186,19 +233,15 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 41 | [Commands waited for a lock with no limit and no word](bugs/bug-41-waiting-for-a-lock.md) | Fixed |
 | 42 | [Formats changed under the same numbers, so sound files were called damaged](bugs/bug-42-formats-under-the-same-numbers.md) | Fixed |
 | 43 | [Reads failed verification between the two rosters of `replace-root --stolen`](bugs/bug-43-between-two-rosters.md) | Fixed |
-| 44 | [Two relays overruled a sound third](bugs/bug-44-two-relays-overruled-a-third.md) | **Partly fixed** |
+| 44 | [Two relays overruled a sound third](bugs/bug-44-two-relays-overruled-a-third.md) | Fixed |
 | 45 | [A relay kept to its own replicas while they were empty or loading](bugs/bug-45-relays-kept-to-unready-replicas.md) | Fixed |
 | 46 | [A relay took lateness for load](bugs/bug-46-lateness-was-taken-for-load.md) | Fixed |
 | 47 | [A read waited for an instant at which all 34 links were open](bugs/bug-47-waiting-for-every-link.md) | Fixed |
-| 48 | [On a slow line a reader's own second tries made its reads fail](bugs/bug-48-second-tries-starved-a-slow-line.md) | **Partly fixed** |
-| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | **Partly fixed** |
-| 50 | [A burst was shed although it would have been served in time](bugs/bug-50-a-burst-was-shed-too-early.md) | **Partly fixed** |
-| 51 | [Under `open`, honest answers were said to fail verification](bugs/bug-51-open-cries-failed-verification.md) | Fixed |
-| 51 | [Overload, or a reader's own stall, was called an outage](bugs/bug-51-overload-was-called-an-outage.md) | **Partly fixed** |
+| 48 | [On a slow line a reader's own second tries made its reads fail](bugs/bug-48-second-tries-starved-a-slow-line.md) | Fixed |
+| 51 | [Overload, or a reader's own stall, was called an outage](bugs/bug-51-overload-was-called-an-outage.md) | Fixed |
 | 52 | [A reader did not go back to servers that had recovered](bugs/bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
-| 53 | [When 6 return from a long absence and 6 others go, reads are refused](bugs/bug-53-an-outage-that-moves.md) | **Partly fixed** |
 | 54 | [A large `put` had files refused, and a woken librarian delayed a refusal](bugs/bug-54-writes-refused-wrongly-or-late.md) | Fixed |
-| 55 | [A page is refused while every relay is out](bugs/bug-55-page-needs-a-relay.md) | **Open** |
+| 55 | [A page is refused while every relay is out](bugs/bug-55-page-needs-a-relay.md) | Fixed |
 | 56 | [Tests that failed by chance](bugs/bug-56-tests-that-fail-by-chance.md) | Fixed |
 | 57 | [Seeds failed by chance](bugs/bug-57-seeds-that-fail-by-chance.md) | Fixed |
 | 58 | [The checkers excused broken promises](bugs/bug-58-checkers-excuse-broken-promises.md) | Fixed |
@@ -208,6 +251,11 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 62 | [A room that stayed open went on searching a thief's catalog](bugs/bug-62-room-keeps-a-thiefs-catalog.md) | Fixed |
 | 63 | [The room's API stored one name over another, a range as the whole, or nothing](bugs/bug-63-room-stores-something-else.md) | Fixed |
 | 64 | [An interrupted `revoke` was dropped by the next command](bugs/bug-64-interrupted-revoke.md) | Fixed |
+| 65 | [The page said "Not stored" of a file that was stored](bugs/bug-65-not-stored-of-a-stored-file.md) | Fixed |
+| 66 | [`purge` reported success, and a piece stayed on disk after one failed removal](bugs/bug-66-failed-removal.md) | Fixed |
+| 67 | [A page that could not parse its stored catalog failed at every visit](bugs/bug-67-a-stored-catalog-in-the-page.md) | Fixed |
+| 68 | [Under `open`, honest answers were said to fail verification](bugs/bug-68-open-cries-failed-verification.md) | Fixed |
+| 69 | [The planted bugs in settling were caught by a lucky seed](bugs/bug-69-a-planted-bug-hung-on-one-seed.md) | Fixed |
 | 100 | [One signed manifest froze a server for good](bugs/bug-100-one-manifest-froze-a-server.md) | Fixed |
 | 101 | [After throttling a download, a relay could hold the next pin for ever](bugs/bug-101-a-throttled-download-was-never-late.md) | Fixed |
 | 102 | [The TypeScript reader did not say which version it speaks](bugs/bug-102-the-page-named-no-version.md) | Fixed |
@@ -231,7 +279,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 212 | [A tab that was opened under a thief failed every verification after `replace-root --stolen`](bugs/bug-212-a-tab-kept-the-thiefs-number.md) | Fixed |
 | 220 | [A relay that posed as a slow line used up a long retrieval](bugs/bug-220-a-posing-relay-used-up-a-long-retrieval.md) | Fixed |
 | 221 | [A relay that dripped a download used up the deadline](bugs/bug-221-a-dripped-download-used-up-the-deadline.md) | Fixed |
-| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bugs/bug-222-a-posing-relay-puts-off-a-refusal.md) | **Partly fixed** |
+| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bugs/bug-222-a-posing-relay-puts-off-a-refusal.md) | Fixed |
 | 223 | [The rate of a download could time a drawing](bugs/bug-223-a-download-timed-a-drawing.md) | Fixed |
 | 230 | [`restore --writer` left a PDF without its text, and said nothing](bugs/bug-230-a-text-was-not-put-back.md) | Fixed |
 | 231 | [One writer could leave everybody's writes in doubt](bugs/bug-231-a-writer-held-up-every-proof.md) | Fixed |
@@ -240,8 +288,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 240 | [After a revocation, a page could show a sound document under a thief's title](bugs/bug-240-a-thiefs-title-after-a-revocation.md) | Fixed |
 | 241 | [Some slow devices still never finished a long retrieval](bugs/bug-241-a-set-that-ends-after-the-deadline.md) | Fixed |
 | 242 | [The page waited for ever for a search worker that neither answered nor failed](bugs/bug-242-a-silent-search-worker.md) | Fixed |
-| 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bugs/bug-243-web-tests-on-a-very-busy-machine.md) | **Partly fixed** |
-| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | **Partly fixed** |
+| 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bugs/bug-243-web-tests-on-a-very-busy-machine.md) | Fixed |
 | 245 | [A revoked person was told of an outage](bugs/bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bugs/bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
 | 300 | [`status` reported an outage for a moment, though never more than 6 were down](bugs/bug-300-status-says-outage-after-a-change.md) | Fixed |
@@ -252,13 +299,12 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 320 | [Parts of a document that was given up could outlast its purge](bugs/bug-320-parts-left-in-a-stripe-that-came-back.md) | Fixed |
 | 340 | [A new reader lacked the keys of servers that were up](bugs/bug-340-a-first-pin-lacked-keys.md) | Fixed |
 | 341 | [One late answer left three liars uncorrected](bugs/bug-341-a-late-answer-left-liars-uncorrected.md) | Fixed |
-| 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | **Partly fixed** |
 | 361 | [What a stolen librarian staged under a high number stayed for ever](bugs/bug-361-staged-for-ever.md) | Fixed |
 | 362 | [Writes were refused while a new cell fetched the catalog over a slow line](bugs/bug-362-writes-wait-for-a-new-cell.md) | Fixed |
 | 363 | [Reads failed for a moment when a head surfaced that a recovered register forgot](bugs/bug-363-a-forgotten-head-surfaces.md) | Fixed |
 | 370 | [`restore NAME` brought back an older version than the last, if the log had lost pages](bugs/bug-370-restore-passed-over-lost-pages.md) | Fixed |
 | 380 | [A build of the tests copied a folder that Cargo was changing](bugs/bug-380-a-build-copied-a-changing-folder.md) | Fixed |
-| 400 | [A search of the text missed documents that had the quoted phrase](bugs/bug-400-a-quoted-phrase-was-missed.md) | **Partly fixed** |
+| 400 | [A search of the text missed documents that had the quoted phrase](bugs/bug-400-a-quoted-phrase-was-missed.md) | Fixed |
 | 401 | [The pages of a search of the text skipped and repeated documents](bugs/bug-401-pages-of-a-text-search-skipped.md) | Fixed |
 | 402 | [`put --details` dropped an entry, or stored another file under its name and title](bugs/bug-402-a-list-stored-the-wrong-file.md) | Fixed |
 | 403 | [The API's description said that a retrieval refreshes the list of names](bugs/bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
@@ -267,7 +313,6 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 422 | [After an interrupted retirement, the cell that stayed lost its sealing keys](bugs/bug-422-keys-after-an-interrupted-retirement.md) | Fixed |
 | 423 | [A server whose disk hung called itself ready](bugs/bug-423-a-hung-disk-looked-ready.md) | Fixed |
 | 424 | [Seven servers from old copies filled their disks and never healed](bugs/bug-424-full-disks-waited-for-each-other.md) | Fixed |
-| 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bugs/bug-425-replicas-differ-over-a-write.md) | **Open** |
 | 426 | [A librarian that was paused with the file register's lock stopped all writes](bugs/bug-426-a-paused-librarian-held-the-file-register.md) | Fixed |
 | 427 | [`status` reported an outage while servers that were catching up answered](bugs/bug-427-status-calls-catching-up-an-outage.md) | Fixed |
 | 441 | [One corrected citation made a whole export refuse to import](bugs/bug-441-citations-that-refused-an-import.md) | Fixed |
@@ -279,14 +324,13 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 447 | [`replace-root --stolen` stopped a sound library if 7 to 10 servers had been replaced since the backup](bugs/bug-447-going-back-to-seven-replaced-servers.md) | Fixed |
 | 448 | [`restore --writer` dropped the text of a long PDF whose own name ends in `.txt`](bugs/bug-448-a-text-restored-before-its-pdf.md) | Fixed |
 | 449 | [A slow upload was refused while somebody imported small files](bugs/bug-449-a-slow-upload-beside-an-import.md) | Fixed |
-| 450 | [After a blackout, a reader on a slow line was refused for 8 s](bugs/bug-450-a-slow-line-after-a-blackout.md) | **Open** |
-| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | **Partly fixed** |
+| 450 | [After a blackout, a reader on a slow line was refused for 8 s](bugs/bug-450-a-slow-line-after-a-blackout.md) | Fixed |
+| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Fixed |
 | 452 | [An import passes over a text in silence if a document has taken its name](bugs/bug-452-an-import-passes-over-a-taken-name.md) | Fixed |
 | 460 | [Plain reads starved a long one in the TypeScript reader](bugs/bug-460-plain-reads-starved-a-long-one.md) | Fixed |
 | 461 | [A revoked librarian that was left running made writes fail](bugs/bug-461-a-revoked-librarian-failed-writes.md) | Fixed |
 | 462 | [The page showed another upload as a long PDF's own text](bugs/bug-462-another-upload-as-a-pdfs-text.md) | Fixed |
 | 463 | [A suspended `put` of a folder blamed the library, and dropped the rest](bugs/bug-463-a-suspended-put-blamed-the-library.md) | Fixed |
-| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | **Partly fixed** |
 | 465 | [The TypeScript `put` acknowledged other bytes than those of a `Uint16Array`](bugs/bug-465-put-of-a-wider-array.md) | Fixed |
 | 470 | [A checkpoint was made beside a lost volume just after a start](bugs/bug-470-a-checkpoint-just-after-a-start.md) | Fixed |
 | 471 | [After `give-up`, an `older` PDF was restored without its text](bugs/bug-471-an-older-pdf-without-its-text.md) | Fixed |
@@ -298,11 +342,10 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 480 | [Quote silently left out lines of the body, and the reflowed view put them out of order](bugs/bug-480-quote-dropped-lines.md) | Fixed |
 | 481 | [A PDF's sideways text was cut into letters, and never found](bugs/bug-481-sideways-text.md) | Fixed |
 | 490 | [The test of torn writes sometimes tore nothing that was needed](bugs/bug-490-torn-writes-that-harmed-nothing.md) | Fixed |
-| 491 | [A write is left in doubt after more than 5 s, if an outage begins just after its receipt](bugs/bug-491-a-late-doubt-after-a-receipt.md) | **Open** |
+| 491 | [A write is left in doubt after more than 5 s, if an outage begins just after its receipt](bugs/bug-491-a-late-doubt-after-a-receipt.md) | Fixed |
 | 492 | [A new address of the sign-in provider let revoked people back in](bugs/bug-492-a-new-issuer-undid-revocations.md) | Fixed |
-| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bugs/bug-493-a-fork-behind-the-oldest-manifest.md) | **Partly fixed** |
-| 494 | [A hostile server can make a new device without a relay miss its deadline](bugs/bug-494-a-hostile-server-holds-up-a-newcomer.md) | **Open** |
-| 495 | [A relay that has just resumed answers for a second in an outage](bugs/bug-495-a-resumed-relay-reads-through-an-outage.md) | **Open** |
+| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bugs/bug-493-a-fork-behind-the-oldest-manifest.md) | Fixed |
+| 494 | [A hostile server can make a new device without a relay miss its deadline](bugs/bug-494-a-hostile-server-holds-up-a-newcomer.md) | Fixed |
 | 496 | [A test waited for ever for a node that had ended](bugs/bug-496-a-test-waited-for-a-node-that-had-ended.md) | Fixed |
 | 497 | [A write was refused just after going back to servers that a thief had retired](bugs/bug-497-a-write-refused-after-going-back.md) | Fixed |
 | 500 | [`restore NAME` brought back an older version in place of a lost one](bugs/bug-500-restore-passed-over-a-lost-version.md) | Fixed |
@@ -315,17 +358,17 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 507 | [An export failed on a line of 10 Mbit/s](bugs/bug-507-an-export-failed-on-a-slow-line.md) | Fixed |
 | 508 | [Revoking a librarian endorsed a replica of old copies, and acknowledged writes were dropped](bugs/bug-508-a-revocation-endorsed-old-copies.md) | Fixed |
 | 509 | [`restore --writer` passed over a thief's deletion once a later forgery had been removed](bugs/bug-509-a-removal-hid-an-earlier-deletion.md) | Fixed |
-| 510 | [An export never ends while documents are replaced faster than its line carries their stripes](bugs/bug-510-an-export-never-ends-beside-replacements.md) | **Partly fixed** |
+| 510 | [An export never ends while documents are replaced faster than its line carries their stripes](bugs/bug-510-an-export-never-ends-beside-replacements.md) | Fixed |
 | 511 | [`publish` retired the only current cell for one of old copies that said it was ready](bugs/bug-511-retiring-for-a-ready-cell-of-old-copies.md) | Fixed |
-| 512 | [A cell from copies older than its replica answers with replaced bytes, though a librarian knows better](bugs/bug-512-copies-from-before-a-replica.md) | **Partly fixed** |
+| 512 | [A cell from copies older than its replica answers with replaced bytes, though a librarian knows better](bugs/bug-512-copies-from-before-a-replica.md) | Fixed |
 | 513 | [`--accept-losses` did not retire a lost cell of which 21 to 23 servers ran](bugs/bug-513-a-lost-cell-with-21-servers.md) | Fixed |
 | 514 | [Revoking a librarian endorsed copies that were older than the replica](bugs/bug-514-endorsing-copies-from-before-a-replica.md) | Fixed |
 | 515 | [A second `restore --writer` left a long PDF's text deleted](bugs/bug-515-a-deleted-text-behind-a-forged-one.md) | Fixed |
 | 516 | [Revoking a librarian drops the last acknowledged write, if the cell started under a head that it cannot follow](bugs/bug-516-a-revocation-drops-the-last-write.md) | Fixed |
 | 520 | [`get -o` replaced a link, and made a private file readable by all](bugs/bug-520-get-replaced-a-link.md) | Fixed |
 | 521 | [A PDF that is scanned in part was not listed by `is:scan`](bugs/bug-521-a-partly-scanned-pdf-was-not-listed.md) | Fixed |
-| 522 | [An import made a search of the text miss older documents](bugs/bug-522-an-import-hid-indexed-documents.md) | **Partly fixed** |
-| 523 | [Quote passed dissents off as the court's words, and one holding as a concurrence](bugs/bug-523-a-dissent-was-quoted-as-the-court.md) | **Partly fixed** |
+| 522 | [An import made a search of the text miss older documents](bugs/bug-522-an-import-hid-indexed-documents.md) | Fixed |
+| 523 | [Quote passed dissents off as the court's words, and one holding as a concurrence](bugs/bug-523-a-dissent-was-quoted-as-the-court.md) | Fixed |
 | 524 | [A brief took the citations in its table of authorities for its own](bugs/bug-524-a-brief-took-the-citations-of-its-table.md) | Fixed |
 | 525 | [An upload through the API with `replace=false` replaced another](bugs/bug-525-two-uploads-took-one-free-name.md) | Fixed |
 | 530 | [`get` of several names followed links, and overwrote files that nobody had named](bugs/bug-530-get-followed-links-that-nobody-named.md) | Fixed |
@@ -336,12 +379,10 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 544 | [Volumes that could not be read for a moment were never read again](bugs/bug-544-volumes-were-not-read-again.md) | Fixed |
 | 545 | [A server stayed `blocked` long after it could remove files again](bugs/bug-545-blocked-after-a-failed-removal.md) | Fixed |
 | 546 | [After servers restart, a query can reach a deleted document for 8 s more](bugs/bug-546-a-restart-reopens-a-deleted-document.md) | Fixed |
-| 547 | [A server that is cut off from every node calls itself ready](bugs/bug-547-a-cut-off-server-says-ready.md) | **Partly fixed** |
 | 548 | [`status` never learned of a roster that replaced the first server](bugs/bug-548-status-missed-a-roster.md) | Fixed |
 | 560 | [After a rollback, a list of lost documents passed for the newest](bugs/bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
 | 561 | [A writer could read a snapshot from before its own write](bugs/bug-561-a-writer-forgot-its-receipt.md) | Fixed |
 | 562 | [`put` was left in doubt when librarians restarted in turn](bugs/bug-562-settling-asked-each-librarian-once.md) | Fixed |
-| 572 | [A device that has seen a head which never spread cannot list](bugs/bug-572-a-head-that-never-spread.md) | **Partly fixed** |
 | 580 | [`--since` took a time in another zone for UTC](bugs/bug-580-a-zone-after-a-fraction.md) | Fixed |
 | 581 | [An import made anew a text that had been purged](bugs/bug-581-an-import-remade-a-purged-text.md) | Fixed |
 | 583 | [A second upgrade by the guide put its copy inside the first one](bugs/bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
@@ -349,7 +390,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 600 | [After many deletions and uploads, a search of the text can name the wrong document](bugs/bug-600-a-search-names-the-wrong-document.md) | Fixed |
 | 601 | [Repeating an upgrade discarded the copies from before it](bugs/bug-601-a-repeated-upgrade-discarded-its-copies.md) | Fixed |
 | 620 | [The API's list ran ahead of the newest head that the device had seen](bugs/bug-620-a-list-ran-ahead-of-the-head.md) | Fixed |
-| 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bugs/bug-621-a-page-forgot-what-the-device-had-seen.md) | **Partly fixed** |
+| 621 | [Under `lanternfold open`, the page went back behind what the device had seen](bugs/bug-621-a-page-forgot-what-the-device-had-seen.md) | Fixed |
 | 622 | [The API searched a list from before what the device had read or written](bugs/bug-622-a-search-lacked-what-the-device-had-seen.md) | Fixed |
 | 630 | [`/ready` passed for a server with an empty disk](bugs/bug-630-ready-with-an-empty-disk.md) | Fixed |
 | 631 | [A server went on writing when its data folder was swapped under it](bugs/bug-631-a-folder-swapped-under-a-server.md) | Fixed |
@@ -363,18 +404,15 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 641 | [A client without a folder forgot what it had written](bugs/bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
 | 642 | [Undoing a thief's purge of a deleted name never ended](bugs/bug-642-undoing-a-purge-never-ended.md) | Fixed |
 | 650 | [A paused librarian used up the days for restoring](bugs/bug-650-a-pause-used-up-the-days.md) | Fixed |
-| 661 | [A displaced head outlasts a revocation](bugs/bug-661-a-displaced-head-outlasts-a-revocation.md) | **Open** |
-| 670 | [A repeated `publish` vouched for old copies by their snapshot's number](bugs/bug-670-publish-vouched-by-number.md) | Fixed |
+| 670 | [A repeated `publish` vouched for old copies by their snapshot's number](bugs/bug-670-publish-vouched-by-number.md) | No longer applies |
 | 671 | [`/ready` passed for a server without the catalog's checkpoint](bugs/bug-671-ready-without-the-checkpoint.md) | Fixed |
 | 690 | [A repeated recipe put worthless recovery keys in the place of the valid ones](bugs/bug-690-recovery-keys-were-overwritten.md) | Fixed |
 | 691 | [An import throttled itself, and its last settling could fail or be left out](bugs/bug-691-an-import-throttled-itself.md) | Fixed |
-| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | **Open** |
 | 701 | [`publish` put in force a draft that was made from an older roster](bugs/bug-701-a-draft-from-a-backup-undid-a-revocation.md) | Fixed |
 | 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bugs/bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bugs/bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
 | 704 | [Manifests changed, and no stored format's number did](bugs/bug-704-manifests-changed-under-one-number.md) | Fixed |
-| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | **Partly fixed** |
-| 706 | [While the servers' disks are full, a revoked key goes on reading](bugs/bug-706-full-disks-hold-up-a-revocation.md) | **Partly fixed** |
+| 706 | [While the servers' disks are full, a revoked key goes on reading](bugs/bug-706-full-disks-hold-up-a-revocation.md) | Fixed |
 | 707 | [The recipe for retiring a replica stopped a cell that was still in service](bugs/bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
 | 708 | [An upgrade could not be repeated after a copy that was cut short very early](bugs/bug-708-a-copy-without-its-mark.md) | Fixed |
 | 709 | [A relay that was away while the library moved to a new cell never heard of it](bugs/bug-709-a-relay-missed-a-whole-move.md) | Fixed |
@@ -383,25 +421,20 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 712 | [A footnote's number became a part of its first word](bugs/bug-712-a-footnotes-number-was-glued.md) | Fixed |
 | 713 | [Words that a PDF both fills and strokes were read twice](bugs/bug-713-bold-words-were-read-twice.md) | Fixed |
 | 714 | [In an outage, `ls | head` gave an old list with exit 0](bugs/bug-714-a-closed-pipe-hid-a-stale-list.md) | Fixed |
-| 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | **Partly fixed** |
 | 720 | [A paused or killed reader of PDFs passes for a PDF without text](bugs/bug-720-a-paused-pdf-reader.md) | Fixed |
-| 721 | [A case is not found by its own citation, or is confirmed by another](bugs/bug-721-a-case-and-its-own-citation.md) | **Partly fixed** |
-| 730 | [A reader waited for a log that only a silent replica had](bugs/bug-730-a-reader-waited-for-a-log-that-was-out.md) | **Partly fixed** |
-| 731 | [After an interrupted publish, direct reads were refused while the roster spread](bugs/bug-731-a-roster-spread-too-slowly.md) | **Partly fixed** |
-| 740 | [A running room passed over the device's head if its roster had come in a profile](bugs/bug-740-a-profiles-roster-was-not-stored.md) | **Partly fixed** |
+| 721 | [A case is not found by its own citation, or is confirmed by another](bugs/bug-721-a-case-and-its-own-citation.md) | Fixed |
+| 730 | [A reader waited for a log that only a silent replica had](bugs/bug-730-a-reader-waited-for-a-log-that-was-out.md) | Fixed |
+| 731 | [After an interrupted publish, direct reads were refused while the roster spread](bugs/bug-731-a-roster-spread-too-slowly.md) | Fixed |
+| 740 | [A running room passed over the device's head if its roster had come in a profile](bugs/bug-740-a-profiles-roster-was-not-stored.md) | Fixed |
 | 741 | [A tab that was suspended during an upload stored a PDF under the old title, or without its text](bugs/bug-741-a-suspended-tab-stored-a-pdf-without-its-title.md) | Fixed |
 | 742 | [After a revocation, an open tab went back behind what another had read](bugs/bug-742-an-open-tab-missed-a-revocation.md) | Fixed |
 | 743 | [Paging skipped near misses once a full match was added](bugs/bug-743-paging-lost-its-near-misses.md) | Fixed |
-| 744 | [A frozen tab that holds the store stops the other tabs](bugs/bug-744-a-frozen-tab-holds-the-store.md) | **Open** |
 | 760 | [In an outage, `doctor` exited with 0 if nobody read its output](bugs/bug-760-doctor-hid-an-outage-from-a-closed-pipe.md) | Fixed |
-| 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bugs/bug-761-a-listing-ran-ahead-of-a-read.md) | **Partly fixed** |
 | 762 | [The TypeScript reader was refused when two relays restarted in turn](bugs/bug-762-relays-restarted-in-turn.md) | Fixed |
 | 780 | [A dissent headed "Opinion by" was quoted with no remark](bugs/bug-780-a-dissent-headed-opinion-by.md) | Fixed |
 | 781 | [Half of a citation confirmed a case](bugs/bug-781-half-a-citation-confirmed-a-case.md) | Fixed |
-| 790 | [`publish` added a cell whose roster too few servers could store](bugs/bug-790-room-for-the-wrong-roster.md) | Fixed |
+| 790 | [`publish` added a cell whose roster too few servers could store](bugs/bug-790-room-for-the-wrong-roster.md) | No longer applies |
 | 800 | [A direct read failed verification because it had just learned the new roster](bugs/bug-800-a-roster-that-had-just-come.md) | Fixed |
-| 801 | [A distant device never learned of a new librarian](bugs/bug-801-a-distant-device-never-got-the-roster.md) | **Partly fixed** |
-| 802 | [A large roster never arrives over a slow line](bugs/bug-802-a-large-roster-on-a-slow-line.md) | **Open** |
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 
 ## Words that the entries use

@@ -1,6 +1,6 @@
 # Bug 21: `ls` exited with 0 on an old catalog, and other false words
 
-**Fixed.** The page's "Not stored" has an entry of its own.
+**Fixed.** The page's "Not stored" is [bug 65](bug-65-not-stored-of-a-stored-file.md).
 
 | What was said | Cause | Now | Test |
 | --- | --- | --- | --- |

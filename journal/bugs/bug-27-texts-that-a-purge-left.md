@@ -1,6 +1,6 @@
 # Bug 27: `purge` left a long PDF's text
 
-**Fixed.** This entry is about texts. Another has the piece that stayed on a disk.
+**Fixed.** This entry is about texts. [Bug 66](bug-66-failed-removal.md) has the piece that stayed on a disk.
 
 **How it showed.** After an export and an import, the text of a PDF whose name is no path was an ordinary document, and outlasted the PDF's purge. And `purge x.pdf.txt` left the text's earlier versions restorable.
 

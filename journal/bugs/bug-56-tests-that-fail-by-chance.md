@@ -1,6 +1,6 @@
 # Bug 56: tests that failed by chance
 
-**Fixed.** All of these were faults of the tests. The page that waited for ever is bug 33, and the planted bug that hung on one seed has an entry of its own.
+**Fixed.** All of these were faults of the tests. The page that waited for ever is bug 33, and the planted bug that hung on one seed is [bug 69](bug-69-a-planted-bug-hung-on-one-seed.md).
 
 | Test | How it showed | Cause | Fix |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Forks, sign-ins and citations: what the page took for granted
 
+[Provable history](provable-history.md) has since replaced the rules for forks.
+
 ## The problem
 
 The first hostile review of the page, at `8ac5056`, showed an old ruling as "Verified" after a restore from a backup, deleted a ruling with what a

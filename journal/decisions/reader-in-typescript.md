@@ -1,5 +1,7 @@
 # A reader in TypeScript
 
+The page now runs the Rust client as WebAssembly, and this reader is gone.
+
 ## The problem
 
 A caseworker needed Linux, a compiler and a terminal. A page can be the whole reader, but JavaScript promises no constant time, a

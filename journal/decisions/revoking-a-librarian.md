@@ -1,5 +1,7 @@
 # Revoking a librarian
 
+Devices no longer forget at a revocation: see [provable history](provable-history.md) and [epochs](epochs.md).
+
 ## The problem
 
 A review of `8ac5056` gave a revoked librarian's key to one server. That server attested to a head numbered 2^60, and 19 of 20 devices stored it

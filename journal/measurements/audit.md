@@ -91,7 +91,7 @@ has the rest.
 A new auditor added long documents, titles, the TypeScript reader, liars, bursts and unreadable files, and made three passes of 33 scenarios with
 slots of 16 KiB on one busy 32-core machine. The last, at `58aca15`, broke no promise in 74,275 reads and 11,273 writes. The first found that
 servers removed a damaged piece of a replaced snapshot too early (`41afaa5`). It also had 3 writes refused with 6 full disks, for a cause that is
-still unknown; [the verdicts](../../docs/promises.md#failures-in-the-earlier-passes) have the evidence. Nothing ran on separate machines, and the records of these passes were not kept.
+still unknown; [the verdicts](verdicts-until-4d0bcc67.md#failures-in-the-earlier-passes) have the evidence. Nothing ran on separate machines, and the records of these passes were not kept.
 
 Four failures were mistakes in the audit's new code, which was then changed. Someone else checked the first three changes.
 
@@ -129,7 +129,7 @@ A new auditor added seven scenarios, for restoring and purging, searching the te
 | Replacing a stolen root key failed every read for 6 s, as a failed verification | Not mended. The guide warns of it |
 | The TypeScript reader missed its deadlines on a starved machine, and once was refused in 1.3 s for no known reason | Not mended |
 
-The full pass, at `e326395`, kept every promise in 44 of 48 scenarios, with no wrong or stale answer in 119,360 reads. [The verdicts](../../docs/promises.md#what-failed) have the other four,
+The full pass, at `e326395`, kept every promise in 44 of 48 scenarios, with no wrong or stale answer in 119,360 reads. [The verdicts](verdicts-until-4d0bcc67.md#what-failed) have the other four,
 and this time [the figures](../../testing/audit/results) were kept. Three of the four may be starvation. We cannot say so, because the pass shared its machine with the project's other tests.
 
 The checker had a hole. It counted all the servers that were down at any time during a read, so one that took 27 s and spanned two outages of 6 was excused as if 12 had been down.
@@ -137,7 +137,7 @@ It now asks how many were down at once, and that turned one verdict. Nobody else
 
 ## The seventh round
 
-This one had full slots, quiet machines, a library spread over 18 of them, and browsers. [The verdicts](../../docs/promises.md#failures-in-the-earlier-passes) list each failure with its cause, and
+This one had full slots, quiet machines, a library spread over 18 of them, and browsers. [The verdicts](verdicts-until-4d0bcc67.md#failures-in-the-earlier-passes) list each failure with its cause, and
 [a hostile review](../../testing/audit/results/hostile-review-d7075b0.md) found ten more faults.
 
 **We had blamed starvation for three failures of the sixth round, and on quiet machines two came back.** One was a real bug, which a stopped librarian brought about every time. The other was the audit's own tracer.

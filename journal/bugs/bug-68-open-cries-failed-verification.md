@@ -1,6 +1,6 @@
-# Bug 51: under `open`, honest answers were said to fail verification
+# Bug 68: under `open`, honest answers were said to fail verification
 
-**Fixed.** This is the page's share of the bug.
+**Fixed.** This is the page's share of bug 51.
 
 **The cause.** A page at a new port remembers no head, so it refuses a snapshot older than the command's. It compared with the command's latest, which may not have settled, and a retrieval is then right to use the one before.
 
@@ -9,3 +9,5 @@
 **Tests.** "A snapshot that the command hears of before the page does", in [`showing.test.js`](../../testing/browser/showing.test.js), seen to fail without the fix. The first case passes.
 
 **Cost.** None.
+
+It was reported as a part of [bug 51](bug-51-overload-was-called-an-outage.md), and older records call it by that number.

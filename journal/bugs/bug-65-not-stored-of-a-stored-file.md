@@ -1,6 +1,6 @@
-# Bug 21: the page said "Not stored" of a file that was stored
+# Bug 65: the page said "Not stored" of a file that was stored
 
-**Fixed.** This is the page's share of the bug.
+**Fixed.** This is the page's share of bug 21.
 
 **The cause.** After "it may or may not have been stored", **Send it again** found the name taken, by the first try, and reported only on the second.
 
@@ -12,3 +12,5 @@ The page cannot tell its own upload from a colleague's without retrieving it, so
 **Cost.** None.
 
 **Tried again.** A review made within the project, apart from the code, read each outcome of a second try. None says "Not stored" without a word of the first.
+
+It was reported as a part of [bug 21](bug-21-false-words-of-readers.md), and older records call it by that number.
