@@ -14,3 +14,5 @@ So it says little, but [earlier runs](../decisions/even-queues.md#the-burst) fai
 
 **Tried again.** A review made within the project, apart from the code, ran the burst in the simulation with scans half as quick. With eight relays 6 seeds of 8 had 2 to 14 of 195 reads refused, and with four relays 2 of 8 had a few.
 So it needs no shortage of processors. `known_bug_50_…` in `overload.rs` shows it. The cause was not traced.
+
+**Four relays, at the usual speed.** With a few more messages before the burst, [one seed of three had 8 of 439 reads refused](../decisions/certified-heads.md#why-it-is-not-in-yet). So the test that passes has little to spare.
