@@ -33,6 +33,7 @@ impl From<Error> for Problem {
             Error::Refused(Cause::Throttled) => "throttled",
             Error::Refused(Cause::Deadline) => "deadline",
             Error::Refused(Cause::Changed) => "changed",
+            Error::Refused(Cause::ArchiveFull) => "archive-full",
             Error::Verification(Mismatch::Loss(_)) => "loss",
             Error::Verification(_) => "verification",
             Error::NotAuthorised(_) => "not-authorised",

@@ -9,6 +9,8 @@ export type ErrorKind =
   | "unavailable"
   /** A write was not applied, since its name may have been written after the snapshot that it had `seen`. */
   | "changed"
+  /** A write was not applied, since there is no room to keep what it would displace. Only the tenant can mend that. */
+  | "archive-full"
   /** The index of the text has been replaced since `textIndex` gave it. Ask for it again. */
   | "superseded"
   /** Something did not verify, or the library shows another history than this device has seen. */

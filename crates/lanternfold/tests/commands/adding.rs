@@ -104,3 +104,20 @@ fn the_api_refuses_a_parameter_that_it_does_not_know() {
         );
     }
 }
+
+#[test]
+fn the_api_says_when_a_long_pdf_is_stored_without_its_text() {
+    let user = crate::long::with_long_documents();
+    let (_room, ask) = open_room(&user);
+    let cautions = |name: &str, lines| {
+        // Too long for one slot, however well it compresses.
+        let long = pdf("", lines).replacen('\n', &format!("\n%{}\n", "x".repeat(5 << 18)), 1);
+        let reply = ask("PUT", &format!("document?name={name}"), &long);
+        assert_eq!(reply["existed"], false, "{reply}");
+        Vec::from_iter(reply["cautions"].as_array().into_iter().flatten().map(|caution| caution["code"].clone()))
+    };
+    assert!(cautions("sound.pdf", &["Affirmed."]).is_empty());
+    assert_eq!(cautions("blank.pdf", &[]), ["scan", "text_unread"]);
+    ask("PUT", "document?name=taken.pdf.txt", "Somebody's notes.");
+    assert_eq!(cautions("taken.pdf", &["Affirmed."]), ["text_has_no_name"]);
+}
