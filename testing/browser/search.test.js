@@ -1,4 +1,4 @@
-// The page's search is a port of the command's, and a large library's index is kept from one visit to the next.
+// The page's search is the command's, and a large library's index is kept from one visit to the next.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -28,21 +28,24 @@ async function agrees(page) {
   }
 }
 
-/** What the kept index was made from. With `spoil`, every court in it is renamed, which shows whether it is used. */
+/** The label of the kept index. With `spoil`, every court in it is renamed, which shows whether it is used. */
 const kept = (page, spoil = false) =>
   page.evaluate(async (spoil) => {
     const done = (request) => new Promise((found) => (request.onsuccess = () => found(request.result)));
-    const cuts = (await done(indexedDB.open("lanternfold search"))).transaction("cuts", "readwrite").objectStore("cuts");
-    const table = await done(cuts.get("table"));
-    if (spoil) await done(cuts.put({ of: spoil === "stale" ? "another" : table.of, cut: { ...table.cut, courtNames: table.cut.courtNames.map(() => "Kept") } }, "table"));
+    const database = await done(indexedDB.open("lanternfold search"));
+    const shelf = () => database.transaction("names", "readwrite").objectStore("names");
+    const { label, blob } = (await done(shelf().get("index"))) ?? {};
+    if (!spoil) return label;
+    const bytes = new Uint8Array(await blob.arrayBuffer());
+    for (let at = 0; at < bytes.length; at++) if (String.fromCharCode(...bytes.subarray(at, at + 5)) === "Court") bytes[at] = "K".charCodeAt(0);
+    const { transaction } = shelf().put({ label: spoil === "stale" ? "another" : label, blob: new Blob([bytes]) }, "index");
     // A reload would abort the transaction, although its requests have succeeded.
-    await new Promise((committed) => (cuts.transaction.oncomplete = committed));
-    return table?.of;
+    await new Promise((committed) => (transaction.oncomplete = committed));
   }, spoil);
 
 test("the page lists what the command does, on a first visit and from the kept index, which is used only for its own catalog", async () => {
   const page = await enter();
-  const hasKeptCourts = async () => (await page.$('#courts option[value="Kept"]')) !== null;
+  const hasKeptCourts = async () => (await page.$('#courts option[value*="Kourt"]')) !== null;
   await agrees(page);
   await until(() => kept(page));
   await kept(page, true);

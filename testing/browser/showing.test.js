@@ -115,7 +115,9 @@ test("in WebKit, whose workers wait for the page's thread, nothing is sent by th
   assert.deepEqual(calls(shown), []);
   await page.$eval("#close", (close) => close.click());
   await until(() => calls(shown).some(({ kind }) => kind === "Pin"));
-  assert.ok(!calls(from).some(({ kind }) => kind === "GetNews"));
+  // The opening itself may ask for news, beside its pin.
+  const count = (wanted) => calls(from).filter(({ kind }) => kind === wanted).length;
+  assert.ok(count("GetNews") <= count("Retrieve") && !calls(shown).some(({ kind }) => kind === "GetNews"));
 });
 
 test("through `open`, a snapshot that the command hears of before the page does fails no verification", async () => {

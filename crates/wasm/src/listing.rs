@@ -1,13 +1,12 @@
 //! The listing and its searches, in whichever thread holds them. Nothing here sends anything.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use js_sys::{Function, Uint8Array};
 use lanternfold_client::search::{Hit, NameSearch, TextPage};
 use lanternfold_client::vetting::Caution;
 use lanternfold_client::{Error, Listed, Name, Outage, TextSearch};
-use lanternfold_text::{Citation, Header, Question};
+use lanternfold_text::{Header, Question};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -73,14 +72,6 @@ impl Listing {
         to_js(&Vec::from_iter(self.0.starting_at(&Name::composed(first)).take(count).map(plain)))
     }
 
-    /// Each court once, in order.
-    pub fn courts(&self) -> JsValue {
-        to_js(&self.0.iter().filter_map(|listed| listed.details.court()).fold(BTreeSet::new(), |mut courts, court| {
-            courts.insert(court);
-            courts
-        }))
-    }
-
     /// The document as a search by name would give it.
     pub fn hit(&self, name: &str) -> JsValue {
         let listed = self.0.get(&Name::composed(name));
@@ -98,11 +89,29 @@ impl Listing {
 impl Names {
     #[wasm_bindgen(constructor)]
     pub fn of(listing: &Listing) -> Self {
-        Self(NameSearch::new(listing.0.clone()))
+        Self(NameSearch::without_texts(listing.0.clone()))
     }
 
     pub fn updated(&self, listing: &Listing) -> Self {
         Self(self.0.updated(listing.0.clone()))
+    }
+
+    /// `undefined` unless these are the `bytes` of some index.
+    pub fn kept(bytes: &[u8]) -> Option<Self> {
+        NameSearch::from_bytes(bytes).ok().map(Self)
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        self.0.to_bytes()
+    }
+
+    #[wasm_bindgen(js_name = isBasedOn)]
+    pub fn is_based_on(&self, other: &Self) -> bool {
+        self.0.is_based_on(&other.0)
+    }
+
+    pub fn courts(&self) -> JsValue {
+        to_js(&self.0.courts())
     }
 
     pub fn documents(&self) -> usize {
@@ -161,11 +170,4 @@ impl Search {
 
 fn with_scores(page: &TextPage) -> JsValue {
     to_js(&json!({ "page": page, "scores": Vec::from_iter(page.page.documents.iter().map(|hit| hit.score)) }))
-}
-
-/// One spelling for a reporter whose words are run together in lower case, if it is a known one.
-#[wasm_bindgen(js_name = reporterOf)]
-pub fn reporter_of(joined: &str) -> Option<String> {
-    let key = Citation::parse(&format!("1000 {joined} 1")).filter(Citation::is_known)?.key()?;
-    Some(key.strip_prefix("1000 ")?.strip_suffix(" 1")?.into())
 }

@@ -101,13 +101,11 @@ function rank(
   return ranked;
 }
 
-/** One spelling for a reporter whose words are run together in lower case, or `undefined` if it is not a known one. */
-export const reporterOf = (joined: string): string | undefined => inModule(() => wasm.reporterOf(joined));
-
-/** The newest listing with an index of its names. Indexing 400,000 takes two seconds, so give it a worker of its own. */
+/** The newest listing with an index of its names. Indexing 400,000 takes seconds, so give it a worker of its own. */
 export class Finder {
   #listing = Listing.empty;
   #names?: wasm.Names;
+  #kept?: wasm.Names;
 
   get listing(): Listing {
     return this.#listing;
@@ -120,17 +118,32 @@ export class Finder {
 
   /** Each court once, in order. */
   get courts(): string[] {
-    return this.#listing.held.courts();
+    return this.#names?.courts() ?? [];
   }
 
-  /** Takes the next of a reader's updates. The listing that it had until then can no longer be used. */
-  update(update: ListingUpdate) {
-    const [listing, names] = [this.#listing, this.#names];
-    this.#listing = listing.updated(update);
+  /** Its index, which a program may keep for its next start with the same `reader.wasm`. */
+  get data(): Uint8Array | undefined {
+    return this.#names?.bytes();
+  }
+
+  /** Before the first update, takes `data` that was kept. That update then indexes only what has changed since. */
+  restore(data: Uint8Array) {
+    if (!this.#names) this.#kept = inModule(() => wasm.Names.kept(data));
+  }
+
+  /**
+   * Takes the next of a reader's updates, and returns whether it has indexed all of it anew. The listing that it had until
+   * then can no longer be used.
+   */
+  update(update: ListingUpdate): boolean {
+    const [listing, names] = [this.#listing, this.#kept ?? this.#names];
+    [this.#listing, this.#kept] = [listing.updated(update), undefined];
     this.#names = names?.updated(this.#listing.held) ?? new wasm.Names(this.#listing.held);
+    const isAnew = !names?.isBasedOn(this.#names);
     // A collector does not know how much memory hangs on these.
     names?.free();
     if (listing !== Listing.empty) listing.held.free();
+    return isAnew;
   }
 
   /** The document of this name, as a search would give it. */

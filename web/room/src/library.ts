@@ -88,7 +88,13 @@ export class Library {
     this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
     this.connected = this.#connect(config, session, programs);
     // A catalog kept from last time can be searched while the library is out of reach.
-    this.#inTurn(() => this.connected.then(() => this.#indexKept())).catch(() => {});
+    this.#inTurn(async () => {
+      const stored = this.connected.then(() => this.#stored());
+      // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
+      const label = `${programs.version} ${config.library}`;
+      const restored = config.via || this.#catalog.then((catalog) => catalog.restore(label, programs.module));
+      await this.#index((await Promise.all([stored, restored]))[0]);
+    }).catch(() => {});
   }
 
   async #connect(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
@@ -230,7 +236,7 @@ export class Library {
     if (check.of === "status") return this.#noteStatus(problem ?? check.status!);
     this.#inTurn(async () => {
       const failed = (error: Error) => new ReaderError("unavailable", `the list of names cannot be read: ${error}`);
-      const refreshProblem = problem ?? (await this.#indexKept().then(() => undefined, failed));
+      const refreshProblem = problem ?? (await this.#index(await this.#stored()).then(() => undefined, failed));
       this.#note({ refreshProblem, download: undefined });
     });
   }
@@ -258,8 +264,8 @@ export class Library {
   }
 
   /** Sends nothing. */
-  async #indexKept() {
-    await this.#index(await this.#reader.updateListing({ stored: true }).catch(() => undefined));
+  #stored(): Promise<ListingUpdate | undefined> {
+    return this.#reader.updateListing({ stored: true }).catch(() => undefined);
   }
 
   async #index(update: ListingUpdate | undefined) {

@@ -20,13 +20,16 @@ const SILENCE_MS = 15_000;
 export interface Programs {
   network: string;
   search: string;
+  module: WebAssembly.Module;
+  /** Changes whenever that module does. */
+  version: string;
 }
 
 export async function loadPrograms(): Promise<Programs> {
   const fetched = (name: Name) => tryAFewTimes(() => fetchFile(name));
   const files = [fetched("network.js"), fetched("search.js"), loadModule(fetched("reader.wasm"))] as const;
-  const [network, search] = await Promise.all(files);
-  return { network: addressOf(network), search: addressOf(search) };
+  const [network, search, module] = await Promise.all(files);
+  return { network: addressOf(network), search: addressOf(search), module, version: HASHES["reader.wasm"] };
 }
 
 /** It never gives up, since the person may have signed in by now, and a reload would sign them out. */

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Near;
 use super::matcher::Matcher;
@@ -24,6 +25,7 @@ const CAPITAL: &str = "districtofcolumbia";
 /// Some distinct courts.
 #[derive(Default)]
 pub struct Courts {
+    pub names: Vec<String>,
     texts: Texts,
     places: Vec<Place>,
 }
@@ -44,6 +46,7 @@ impl Courts {
     /// Returns its number.
     pub fn push(&mut self, court: &str) -> u32 {
         let words = words_of(court);
+        self.names.push(court.into());
         self.places.push(Place::new(&words).0);
         self.texts.push_text(court);
         self.texts.push_text(&words.join(" "));
@@ -65,6 +68,21 @@ impl Courts {
                 && matcher.judge(words, 0, false).is_some_and(|it| it.near <= Some(Near::Beginning))
         };
         self.texts.iter().zip(&self.places).map(passes).collect()
+    }
+}
+
+/// They are few, so their names alone are kept.
+impl Serialize for Courts {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.names.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Courts {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut courts = Self::default();
+        Vec::<String>::deserialize(from)?.iter().for_each(|name| _ = courts.push(name));
+        Ok(courts)
     }
 }
 

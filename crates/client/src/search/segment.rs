@@ -1,6 +1,7 @@
 //! Some documents in name order, each as a list of word numbers. A segment never changes once it is built.
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 use super::courts::{Courts, Filter};
 use super::matcher::Matcher;
@@ -13,7 +14,7 @@ use crate::Listed;
 /// Added to the cost of a near miss, so that every match comes before it.
 const NEAR_RANK: u32 = 1_000_000;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Segment {
     /// Every name, end to end.
     names: String,
@@ -23,7 +24,7 @@ pub struct Segment {
     courts: Courts,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Facts {
     court: Option<u32>,
     year: Option<u16>,
@@ -83,6 +84,10 @@ impl Segment {
 
     pub fn position(&self, name: &str) -> Option<u32> {
         self.count_up_to(name).checked_sub(1).filter(|&at| self.name(at) == name)
+    }
+
+    pub fn courts(&self) -> &[String] {
+        &self.courts.names
     }
 
     pub fn len(&self) -> u32 {

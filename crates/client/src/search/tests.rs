@@ -251,3 +251,22 @@ proptest::proptest! {
         assert_eq!(names(&page), [Name::new(&name).unwrap().as_str()]);
     }
 }
+
+#[test]
+fn an_index_that_was_kept_as_bytes_answers_for_a_later_listing_as_a_new_one_does() {
+    let ruling = |name: &str, court: &str| {
+        (
+            name.to_owned(),
+            Fields { title: Some("Reyes v. Alder".into()), court: Some(court.into()), ..Fields::default() },
+        )
+    };
+    let earlier = NameSearch::without_texts(listing([ruling("a", "Ohio Ct. App."), ruling("b", "Ohio Ct. App.")]));
+    let later = listing([ruling("b", "Ohio Ct. App."), ruling("c", "Ohio"), ruling("d", "Texas")]);
+    let kept = NameSearch::from_bytes(&earlier.to_bytes()).unwrap();
+    let updated = kept.updated(later.clone());
+    let query = SearchRequest { text: "reyes".into(), court: Some("ohio".into()), ..SearchRequest::default() };
+    assert_eq!(names(&updated.search(&query)), ["b", "c"]);
+    assert!(updated.search(&query) == NameSearch::new(later).search(&query));
+    assert!(updated.is_based_on(&kept) && !updated.is_based_on(&earlier));
+    assert_eq!(Vec::from_iter(updated.courts()), ["Ohio", "Ohio Ct. App.", "Texas"]);
+}

@@ -2,12 +2,13 @@
 
 use foldhash::HashMap;
 use lanternfold_text::{Cited, find_dockets, find_typed_citations};
+use serde::{Deserialize, Serialize};
 
 use super::references::{words_of_citation, words_of_docket};
 use super::words::{self, Vocabulary, WordId, is_number, marker};
 use crate::Listed;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Texts {
     pub vocabulary: Vocabulary,
     words: Vec<WordId>,

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 pub type WordId = u32;
 
@@ -79,7 +80,7 @@ pub fn letters(word: &str) -> u32 {
 }
 
 /// Every distinct word of some documents.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Vocabulary {
     ids: HashMap<Box<str>, WordId>,
     text: String,

@@ -1,15 +1,34 @@
 /** Holds the listing and its index, so that neither building nor searching holds up the page. It sends nothing. */
 
-import { Finder, type ListingUpdate, type TextDelivery } from "@lanternfold/reader";
+import { Finder, type ListingUpdate, loadModule, type TextDelivery } from "@lanternfold/reader";
 import { expose } from "comlink";
 import { hitOf, pageOf, type Query, requestOf } from "./index.ts";
+import { keep, readKept } from "./keeping.ts";
 import { textPageOf } from "./text.ts";
 
-const finder = new Finder();
+/** Fewer are indexed about as quickly as they are read back. */
+const FEWEST_DOCUMENTS_KEPT = 5000;
+/** Keeping is done so long after the first results, which it would hold up. */
+const AFTER_RESULTS_MS = 300;
+/** Every update waits for what was kept, and a browser may never answer for its storage. */
+const KEPT_PATIENCE_MS = 15_000;
 
+const finder = new Finder();
+let keptAs: string | undefined;
+
+/** The caller waits for `restore` or `update` before it calls either again. */
 const catalog = {
+  /** Takes up the index of the last visit, if that was kept under this label, and has this visit's kept in turn. */
+  async restore(label: string, module: WebAssembly.Module) {
+    const tooLate = new Promise<undefined>((resolve) => setTimeout(resolve, KEPT_PATIENCE_MS));
+    const [kept] = await Promise.all([Promise.race([readKept(label), tooLate]), loadModule(module)]);
+    keptAs = label;
+    if (kept) finder.restore(kept);
+  },
   update(update: ListingUpdate) {
-    finder.update(update);
+    if (finder.update(update) && keptAs && finder.documents >= FEWEST_DOCUMENTS_KEPT) {
+      setTimeout(() => keep(keptAs!, finder.data!), AFTER_RESULTS_MS);
+    }
     return { snapshot: finder.listing.snapshot, documents: finder.documents, courts: finder.courts };
   },
   search: (query: Query) => pageOf(finder.search(requestOf(query)), finder.listing),
