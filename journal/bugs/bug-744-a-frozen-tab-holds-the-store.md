@@ -1,6 +1,8 @@
 # Bug 744: a frozen tab that holds the store stops the other tabs
 
-**Open.** Found by a tester on real processes, in a review made within the project, apart from the code.
+**Fixed.** Each call to the page's store is one request, committed at once, so no transaction waits for a worker. Its test in `storage.test.js` is an ordinary one now.
+
+Found by a tester on real processes, in a review made within the project, apart from the code.
 
 **How it shows.** Two tabs of the hosted page are open, and one is frozen while its worker has an IndexedDB transaction open. In the other, every read is refused after 4.7 s with word of busy servers, and so is an upload.
 A deletion is made, but waits without limit to be acknowledged. That lasted from one minute until the tab was thawed. No answer is wrong, and nothing is lost.

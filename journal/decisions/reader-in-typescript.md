@@ -1,6 +1,6 @@
 # A reader in TypeScript
 
-The page now runs the Rust client as WebAssembly, and this reader is gone.
+**Replaced** by [one reader, as WebAssembly](one-reader.md), which keeps its workers, pauses and quiet.
 
 ## The problem
 

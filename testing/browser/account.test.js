@@ -119,7 +119,7 @@ test("Back does not bring up a sign-in that was left for another site", async ()
 
 test("a browser that lacks Ed25519 is told that it is too old", async () => {
   const page = await enter("about:blank", { isNew: true });
-  await page.evaluateOnNewDocument(() => void (SubtleCrypto.prototype.generateKey = () => Promise.reject(new DOMException("Unrecognized name", "NotSupportedError"))));
+  await page.evaluateOnNewDocument(() => void (isSecureContext && (SubtleCrypto.prototype.generateKey = () => Promise.reject(new DOMException("Unrecognized name", "NotSupportedError")))));
   await page.goto(library.page("reader"));
   await sees(page, "#gate", "This browser is too old");
 });
