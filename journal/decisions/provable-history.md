@@ -72,6 +72,7 @@ Its catalog's changes are now a file for each update, up to 4,096, in place of o
 
 ## What is left
 
+- Heads are not [certified](certified-heads.md). A listing needs no server to have applied its snapshot, so a thief of a librarian's key, with one server, can show a device a list under a forged root. After the revocation that device reports a loss.
 - A server that starts from a checkpoint takes the history in it on the librarian's word. A thief who could make all servers do so could hide a rollback, but could also just write the old bytes.
 - If every server has lost a tile, devices whose marks lie in it are refused for good.
 - Tiles of a history that was given up stay on the disks, at 32 KB each.
