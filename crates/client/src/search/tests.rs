@@ -270,3 +270,11 @@ fn an_index_that_was_kept_as_bytes_answers_for_a_later_listing_as_a_new_one_does
     assert!(updated.is_based_on(&kept) && !updated.is_based_on(&earlier));
     assert_eq!(Vec::from_iter(updated.courts()), ["Ohio", "Ohio Ct. App.", "Texas"]);
 }
+
+#[test]
+fn a_name_is_found_by_the_spelling_that_it_was_uploaded_under() {
+    // Normal form C puts these two marks in the other order.
+    let typed = "a\u{f71}\u{16ff0}એ".to_owned();
+    let index = NameSearch::new(listing([(typed.clone(), Fields::default())]));
+    assert_eq!(index.search(&SearchRequest { text: typed, ..SearchRequest::default() }).found, 1);
+}
