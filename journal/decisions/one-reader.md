@@ -37,10 +37,13 @@ A `get` of 256 KB among 96 documents, on loopback, with both readers following t
 | Firefox, 6 down | 86, **115**, 150 | 60, **76**, 104 |
 | A visit's first, all up, in Chromium and Firefox | 65 and 62 | 66 and 65 |
 | Lines of TypeScript | 9,804 | 2,465, and 1,687 of Rust in `crates/wasm` |
-| Download for reading and searching, gzip | 0.38 MB | 1.20 MB |
+| Download for reading and searching | 0.38 MB with gzip | 1.11 MB with Brotli, 1.46 MB with gzip |
+
+The aim was 1.3 MB. With gzip the module was 1.20 MB until other work joined it, among it the tables that guess a file's encoding, which the viewer's module has too.
+The built-in host now sends Brotli. The settings for nginx still send gzip, and so miss the aim.
 
 At 400,000 names, in Node on the same busy machine, indexing takes 2.8 s, and starting from the kept index (112 MB) 0.6 s.
-Over 228 keys, a search took 22 ms at the median and 55 at worst, where the aim was 50. It has not been measured on a quiet machine.
+Over 228 keys, a search took 22 ms at the median and 55 at worst, where the aim was 50. That build was not optimised across crates, and it has not been measured on a quiet machine.
 
 ## Constant time
 

@@ -5,7 +5,7 @@ import { createHash } from "node:crypto";
 import { mkdirSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { basename, dirname, join, resolve } from "node:path";
 import { fileURLToPath } from "node:url";
-import { gzipSync } from "node:zlib";
+import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "esbuild";
 
 const here = dirname(fileURLToPath(import.meta.url));
@@ -92,6 +92,8 @@ for (const [name, bytes] of files) {
   writeFileSync(join(out, name), bytes);
   // These depend on Node's zlib, so the hash covers what they unpack to and not them.
   if (!name.endsWith(".txt")) writeFileSync(join(out, `${name}.gz`), gzipSync(bytes));
+  // Brotli is slow, so it is kept for the one large file that every first visit waits for.
+  if (name === "reader.wasm") writeFileSync(join(out, `${name}.br`), brotliCompressSync(bytes));
 }
 writeFileSync(join(out, "SHA256SUMS"), sums);
 console.log(`The page's hash is ${sha256(sums)}`);
