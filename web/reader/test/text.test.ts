@@ -24,9 +24,13 @@ test("it finds what the command does, follows a new index, and drops what the li
   await library.index();
   for (const text of ["bargaining pleas", '"plea bargain"', "566 U.S. 156", "absent"]) {
     const { documents } = JSON.parse(String(await library.command("search", "--text", text, "--json")));
+    const listed = (near: string | null) =>
+      (documents as { name: string; near: string | null }[]).filter((hit) => hit.near === near).map(({ name }) => name);
+    assert.deepEqual(await found({ text }), listed(null));
+    const { near = [] } = await reader.searchText({ text }, listing);
     assert.deepEqual(
-      await found({ text }),
-      documents.map(({ name }: { name: string }) => name),
+      [near.map(({ name }) => name), documents.length - listed(null).length],
+      [listed("words"), text === '"plea bargain"' ? 1 : 0],
     );
   }
   assert.deepEqual(await found({ text: "plea" }), ["lafler", "§ brief"]);
