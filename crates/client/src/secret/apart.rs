@@ -29,7 +29,8 @@ pub struct SecretHalf {
 pub struct Retrieval {
     order: Option<Order>,
     openers: Vec<Opener>,
-    is_text: bool,
+    /// For each opener. Attempts may have pinned different snapshots, and any of them may be the one that is answered.
+    are_texts: Vec<bool>,
     replies: PostedReplies,
     plain: Vec<PlainFolds>,
 }
@@ -90,17 +91,18 @@ impl Retrieval {
     /// Step 4 of a retrieval. Uses the order up, and returns the aim.
     pub fn aim(&mut self, wish: &Wish) -> Result<Bytes, Malformed> {
         let order = self.order.take().ok_or(Malformed)?;
-        let mut locations = wish.own.find(&order);
+        let (mut locations, mut is_text) = (wish.own.find(&order), false);
         if let Some((second_part, text)) = wish.if_long.as_ref().filter(|_| order.part == 0) {
             let stripes = order.index.stripes_at(order.head.id).ok().flatten().ok_or(Malformed)?;
             let is_present = |location: Location| location.slot.0 < order.scheme.slot(stripes, 0).0;
             let (own, text) = (locations[0], text.find(&order)[0]);
             let wants_text = is_present(second_part.find(&order)[0]) & is_present(text);
             locations[0] = Location::select(wants_text, text, own);
-            self.is_text = wants_text & (text.slot.0 != own.slot.0);
+            is_text = wants_text & (text.slot.0 != own.slot.0);
         }
         let (aim, opener) = aim(order, locations);
         self.openers.push(opener);
+        self.are_texts.push(is_text);
         Ok(aim)
     }
 
@@ -139,7 +141,7 @@ impl Retrieval {
         }
         match is_found.then(|| unpack(self.openers[0].scheme.slot_bytes, &slots)) {
             None => Ok(Opened::Missing { snapshot }),
-            Some(Ok(bytes)) => Ok(Opened::Found { snapshot, bytes, is_text: self.is_text }),
+            Some(Ok(bytes)) => Ok(Opened::Found { snapshot, bytes, is_text: self.are_texts[self.replies[0].0] }),
             Some(Err(UnpackError::Long)) => Ok(Opened::Long { snapshot, parts: parts_of(&slots[0]) }),
             Some(Err(UnpackError::Damaged)) => Err(Error::Verification(Mismatch::Packing)),
         }
