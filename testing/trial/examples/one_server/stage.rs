@@ -205,7 +205,13 @@ impl Drop for ServerProcess {
 impl Service for Peer {
     async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
-            Request::GetStatus(_) => GetStatus::reply(Ok(Status { head: Some(self.0), ..Status::default() })),
+            // They have run on, or the server would wait for a librarian.
+            Request::GetStatus(_) => GetStatus::reply(Ok(Status {
+                head: Some(self.0),
+                state: State::Ready,
+                applied: 1,
+                ..Status::default()
+            })),
             // A server is not ready until it knows that nothing is staged, and removes only what others have replaced.
             Request::GetHoldings(_) => GetHoldings::reply(Ok(Holdings { whole_since: Some(0), staged: Vec::new() })),
             _ => Err(Refusal::Missing),
