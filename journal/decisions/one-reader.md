@@ -36,20 +36,21 @@ A `get` of 256 KB among 96 documents, on loopback, with both readers following t
 | Firefox, all up | 48, **69**, 103 | 53, **62**, 75 |
 | Firefox, 6 down | 86, **115**, 150 | 60, **76**, 104 |
 | A visit's first, all up, in Chromium and Firefox | 65 and 62 | 66 and 65 |
-| Lines of TypeScript | 9,804 | 2,465, and 1,687 of Rust in `crates/wasm` |
+| Lines of TypeScript | 9,804 | 2,470, and 1,687 of Rust in `crates/wasm` |
 | Download for reading and searching | 0.38 MB with gzip | 1.11 MB with Brotli, 1.46 MB with gzip |
 
 The aim was 1.3 MB. With gzip the module was 1.20 MB until other work joined it, among it the tables that guess a file's encoding, which the viewer's module has too.
 The built-in host now sends Brotli. The settings for nginx still send gzip, and so miss the aim.
 
-At 400,000 names, in Node on the same busy machine, indexing takes 2.8 s, and starting from the kept index (112 MB) 0.6 s.
-Over 228 keys, a search took 22 ms at the median and 55 at worst, where the aim was 50. That build was not optimised across crates, and it has not been measured on a quiet machine.
+At 400,000 names, in Node on the same busy machine, indexing takes 2.1 s, and starting from the kept index (112 MB) 0.35 s.
+Over 228 keys, a search took about 21 ms at the median and 53 at worst, where the aim was 50. That leaves out drawing, and has not been measured on a quiet machine.
 
 ## Constant time
 
 An engine may compile WebAssembly's `select` to a branch. V8 on x86-64 does not: both of its compilers gave a conditional move. We could not look at other engines or processors, so selections by a secret
 are now arithmetic under a mask that the compiler cannot see through ([`select.rs`](../../crates/protocol/src/catalog/select.rs)).
 Reading the module then showed one more: LLVM had turned the scan of the index, which was written as `index & mask`, back into a `select` for every slot. It now hides the shift that makes the mask.
+The pause for opening was fitted to the old reader. How long this one takes within it has not been measured, so bug 360 stays open.
 
 ## What went wrong on the way
 

@@ -34,6 +34,7 @@ impl Upkeep {
 
     pub async fn run(self: Rc<Self>, every_ms: f64) {
         let look_ms = (every_ms / LOOKS_IN_A_ROUND).max(in_ms(WATCH_PAUSE));
+        let mut next_look = now();
         loop {
             if self.is_held.get() {
                 sleep(roughly(OUTAGE_RETRY_MS.min(every_ms))).await;
@@ -44,8 +45,8 @@ impl Upkeep {
                 let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS };
                 let wait = if self.half.apart.has_listing().await { wait } else { FIRST_LISTING_RETRY_MS };
                 self.next_round.set(now() + roughly(wait.min(every_ms)));
-            } else if self.is_listing_behind() {
-                self.check_listing().await;
+            } else if now() >= next_look && self.is_listing_behind() && !self.check_listing().await {
+                next_look = now() + roughly(OUTAGE_RETRY_MS.min(every_ms));
             }
             drop(turn);
             tokio::select! {

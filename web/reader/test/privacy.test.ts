@@ -147,4 +147,9 @@ test("neither half imports the other, and the secret half has no way out", () =>
     readFileSync(secret, "utf8"),
     /network\/(?!waiting)|NetworkHalf|\bfetch\(|indexedDB|"idb"|"node:|console\./,
   );
+  // Its binding imports no function of JavaScript's, and of its own crate only what converts values.
+  assert.doesNotMatch(
+    readFileSync(new URL("../../../crates/wasm/src/secret.rs", import.meta.url), "utf8"),
+    /extern "C"|crate::(?!values)|super::|web_sys|global\(|Function|lanternfold_net/,
+  );
 });
