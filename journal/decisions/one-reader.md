@@ -45,6 +45,8 @@ The built-in host now sends Brotli. The settings for nginx still send gzip, and 
 At 400,000 names, in Node on the same busy machine, indexing takes 2.1 s, and starting from the kept index (112 MB) 0.35 s.
 Over 228 keys, a search took about 21 ms at the median and 53 at worst, where the aim was 50. That leaves out drawing, and has not been measured on a quiet machine.
 
+The page's hash was the same from two folders. The decoders' mutation tests pass at 32 bits, compiled for i686 and not as WebAssembly.
+
 ## Constant time
 
 An engine may compile WebAssembly's `select` to a branch. V8 on x86-64 does not: both of its compilers gave a conditional move. We could not look at other engines or processors, so selections by a secret

@@ -34,7 +34,7 @@ impl Upkeep {
 
     pub async fn run(self: Rc<Self>, every_ms: f64) {
         let look_ms = (every_ms / LOOKS_IN_A_ROUND).max(in_ms(WATCH_PAUSE));
-        let mut next_look = now();
+        let (mut next_catch_up, mut gap_ms) = (f64::NEG_INFINITY, look_ms);
         loop {
             if self.is_held.get() {
                 sleep(roughly(OUTAGE_RETRY_MS.min(every_ms))).await;
@@ -45,8 +45,12 @@ impl Upkeep {
                 let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS };
                 let wait = if self.half.apart.has_listing().await { wait } else { FIRST_LISTING_RETRY_MS };
                 self.next_round.set(now() + roughly(wait.min(every_ms)));
-            } else if now() >= next_look && self.is_listing_behind() && !self.check_listing().await {
-                next_look = now() + roughly(OUTAGE_RETRY_MS.min(every_ms));
+            } else if now() >= next_catch_up && self.is_listing_behind() {
+                // Each costs a pin, for every open page. So while writes or failures go on, they thin out to one a round.
+                let was_calm = now() - next_catch_up > every_ms;
+                gap_ms = if was_calm { look_ms } else { (2.0 * gap_ms).min(every_ms) };
+                self.check_listing().await;
+                next_catch_up = now() + roughly(gap_ms);
             }
             drop(turn);
             tokio::select! {

@@ -257,7 +257,8 @@ export class Reader {
 
   /**
    * Refreshes the index, the listing and the status now and about every `everyMs`, and the listing after each write, or
-   * within seconds of hearing of another's. Call it once. Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
+   * within seconds of hearing of another's, though ever less often while those go on. Call it once.
+   * Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
    */
   keepCurrent(everyMs: number, onCheck: (check: Check) => void): Promise<void> {
     this.#onCheck = onCheck;
