@@ -26,6 +26,7 @@ All on the simulated clock, with the stories' own seeds.
 | Story | Before | After | By which rule |
 | --- | --- | --- | --- |
 | Three reads at once at 600 kbit/s (48) | Refused | Complete | Bytes due are the device's |
+| A write's proof meets an outage (491) | In doubt after 5.46 s | Within 5 s | A proof that lacks servers is no silence |
 | Eight at once, or 16 slots, at 1 Mbit/s | Not tried | Complete, with no query sent twice | The same |
 | Every node takes 2 s over every call (243) | Refused | Completes | No deadline |
 | A hostile server holds up a newcomer (494), or an old replica a command (730) | Refused | Complete | No deadline |
@@ -79,3 +80,6 @@ A review made within the project attacked it on paper.
 
 An offer speaks for a share, not for a cell, and does not say that its server is ready. So a hostile relay can hide an outage of one slice, or servers that are loading, until the cap.
 Bugs [464](../bugs/bug-464-a-distant-server-left-liars-uncorrected.md) and [715](../bugs/bug-715-keys-changed-faster-than-a-long-line.md) did not come from the deadline.
+The first needs a longer wait at every direct read, since a distant server looks like a paused one. In the second every try fails, however many there are, until keys outlive a restart.
+Of [244](../bugs/bug-244-a-starved-device-waits-without-limit.md), a device's own work no longer counts against a relay or the read. But one that needs half a second for a set outlasts its snapshot while writes land, as a slow line does.
+Sealing all the sets before the pin would end that, and was not built.

@@ -438,3 +438,20 @@ fn an_outage_of_all_servers_is_refused_in_time_however_many_relays_there_are() {
         });
     }
 }
+
+#[test]
+fn a_roll_call_and_the_attempt_after_it_are_the_same_calls_for_any_name() {
+    holds(with_relays(2), async |load| {
+        let mut visits = Vec::new();
+        for name in [load.name(0), load.name(1), lanternfold_client::Name::new("absent").unwrap()] {
+            let accuse = |_, _| refuse(Refusal::Unavailable("7 servers are down".into()));
+            let reader = Reader::new(load, "relay-0", move |request, reply| on_queries(request, reply, accuse));
+            reader.client.get(&name).await.unwrap();
+            assert_eq!((reader.count("relay-1", "Pin"), reader.count("relay", "Retrieve")), (2, 2));
+            let mut calls = reader.calls.lock().clone();
+            calls.sort();
+            visits.push(calls);
+        }
+        assert!(visits.iter().all(|visit| *visit == visits[0]), "{visits:?}");
+    });
+}
