@@ -111,11 +111,14 @@ fn claim(status: &Status, is_librarian: bool) -> Seen {
 async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<Instant>) -> Seen {
     loop {
         let admission = async {
-            let Some(from) = status_counts_from else { return Ok(()) };
+            if status_counts_from.is_none() && members.roster.scheme.slices == 1 {
+                return Ok(());
+            }
             let is_librarian = members.role_of(&relay.node.key) == Some(Role::Librarian);
             match relay.call(GetStatus).await.map(|status| claim(&status, is_librarian)) {
                 Ok(Seen::Enough) => Ok(()),
-                Ok(_) if Instant::now() < from => Err(None),
+                _ if status_counts_from.is_none() => Err(None),
+                Ok(_) if Some(Instant::now()) < status_counts_from => Err(None),
                 claimed => Err(Some(claimed.unwrap_or(Seen::Nothing))),
             }
         };
@@ -185,5 +188,10 @@ async fn look(members: &Members, limit: Duration) -> Seen {
             _ => Seen::Nothing,
         }
     };
-    join_all((0..scheme.slices).map(look_at_slice)).await.into_iter().max().unwrap_or(Seen::TooFew)
+    let slices = join_all((0..scheme.slices).map(look_at_slice)).await;
+    match slices.iter().max() {
+        // One slice's servers answer, so the silence of another's is not our link's.
+        Some(Seen::Nothing) if slices.contains(&Seen::Enough) => Seen::TooFew,
+        worst => worst.copied().unwrap_or(Seen::TooFew),
+    }
 }
