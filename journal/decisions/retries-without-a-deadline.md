@@ -74,6 +74,7 @@ A review made within the project attacked it on paper.
 - **That a relay which is cut off has nothing to report.** When most servers are down every honest relay takes itself to be cut off. A seed then tried three relays and the servers in turn, and was refused after 5.04 s.
 - **That a relay which had served since the attempt began was working off a queue.** It had served that very attempt, whose pin then failed, and so kept the reader from the servers for 3 s.
 - **That 34 offers refute any status.** After a power cut one slice came back before the other. Its offers refuted the relay's true word, and a seed was refused after 5.7 s. With several slices the relay's status must now agree.
+- **That any bytes may put off the cap.** Servers that wait for a librarian after a blackout refuse each call for a pin, and those refusals held a read for two minutes. Bytes now count only after a pin, and 2 s without one have the roll called.
 - **That a third relay may be tried when two are full and the servers are idle.** It would find a sound relay behind two that feign overload, but adds half again to the load when the relays are the bottleneck, and an older test forbids it.
   Such a read is refused as overload. The next begins with another relay, and after 10 s of that the two are passed over.
 

@@ -455,3 +455,20 @@ fn a_roll_call_and_the_attempt_after_it_are_the_same_calls_for_any_name() {
         assert!(visits.iter().all(|visit| *visit == visits[0]), "{visits:?}");
     });
 }
+
+/// They answer every call for a pin, but only to say that they are still starting.
+#[test]
+fn servers_that_wait_for_a_librarian_after_a_blackout_are_an_outage() {
+    for relays in 0..=2 {
+        holds(with_relays(relays), async |load| {
+            let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
+            let (servers, librarians) = (library.cells().concat(), library.machines_of(&library.roster().librarians));
+            servers.iter().chain(&librarians).for_each(|node| inject(library, node, MachineFault::Kill));
+            servers.iter().for_each(|server| crate::faults::restore(library, server));
+            sleep(3 * SECOND).await;
+            let (outcome, took) = reader.timed_get(load).await;
+            let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
+            assert!(is_outage && took < 5 * SECOND, "{relays} relays: {outcome:?} after {took:?}");
+        });
+    }
+}

@@ -159,6 +159,8 @@ impl Retries {
         }
         let allowed = (time_for(self.due, SLOWEST_LINE) + self.downloading).min(LONGEST_DOWNLOAD);
         let latest = self.deadline.saturating_add(allowed.min(now));
+        // Before a pin nothing is due, however many refusals the servers send.
+        let bytes = if self.attempts.iter().any(|attempt| attempt.has_pinned) { bytes } else { 0 };
         self.end = self.end.saturating_add(time_for(bytes, SLOWEST_LINE)).min(latest);
     }
 
@@ -322,6 +324,12 @@ impl Retries {
 
     pub fn has_pinned(&self, number: usize) -> bool {
         self.attempts[number].has_pinned
+    }
+
+    /// Whether nothing has pinned, though an attempt is trying to, or one `by_the_servers` themselves.
+    pub fn lacks_a_pin(&self, by_the_servers: bool) -> bool {
+        let is_pinning = |it: &Attempt| it.phase == Phase::Pinning && (it.is_direct || !by_the_servers);
+        self.attempts.iter().any(is_pinning) && self.attempts.iter().all(|it| !it.has_pinned)
     }
 
     pub fn is_late(&self, number: usize) -> bool {

@@ -12,10 +12,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
-use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout, timeout_at};
-use lanternfold_protocol::timing::{
-    BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, ROLL_CALL_LIMIT, WATCH_PAUSE,
-};
+use lanternfold_protocol::runtime::{Instant, sleep, timeout, timeout_at};
+use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, ROLL_CALL_LIMIT, WATCH_PAUSE};
 use lanternfold_protocol::trust::{KeyOffer, Role, SealingKeys};
 use lanternfold_protocol::{Members, Peer, Refusal};
 
@@ -70,10 +68,9 @@ impl NetworkHalf {
         }
     }
 
-    /// An honest route would by now have reported an outage. The relays in turn are asked, in case ours keeps it to itself.
+    /// Asks the relays in turn, in case ours keeps an outage to itself. A lone one is asked only if the operation `lacks_a_pin`.
     /// One that is cut off counts too, since that is how it looks when most servers are down.
-    pub(super) async fn until_a_relay_is_blocked(&self, began: Instant) {
-        sleep_until(began + OUTAGE_REFUSAL_DUE).await;
+    pub(super) async fn until_a_relay_is_blocked(&self, lacks_a_pin: bool) {
         let watch = async |relay: Arc<Peer>| loop {
             if relay.call(GetStatus).await.is_ok_and(|status| status.state == State::Blocked) {
                 break;
@@ -81,7 +78,7 @@ impl NetworkHalf {
             sleep(WATCH_PAUSE).await;
         };
         let relays = self.relays.in_order(&self.members(), 0);
-        if self.options.direct || relays.len() < 2 {
+        if self.options.direct || relays.len() < if lacks_a_pin { 1 } else { 2 } {
             return pending().await;
         }
         FuturesUnordered::from_iter(relays.into_iter().take(IN_TURN).map(watch)).next().await;
