@@ -58,6 +58,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [replacing-the-root-key](decisions/replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
 | [revoking-a-librarian](decisions/revoking-a-librarian.md) † | How can a stolen key lose its force, when the newest head bears its signature? |
 | [epochs](decisions/epochs.md) | Who may say that writes are lost, and how does a device go on afterwards? |
+| [certified-heads](decisions/certified-heads.md) | Should 34 servers certify a snapshot before a device remembers it? It was built, and is not in the product. |
 | [operators-mistakes](decisions/operators-mistakes.md) | Can a step that is left out, or done twice, lose documents? |
 | [doctor](decisions/doctor.md) | How does trouble show, when any node may lie about it? |
 | [versions](decisions/versions.md) | How do they upgrade one at a time, and go back? |
@@ -79,6 +80,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 
 | Entry | The question that it answers |
 | --- | --- |
+| [one-reader](decisions/one-reader.md) | Why does the page run the Rust client as WebAssembly, and what does that cost? |
 | [reader-in-typescript](decisions/reader-in-typescript.md) † | How can a web page be the whole reader, and what does that cost? |
 | [front-and-sign-in](decisions/front-and-sign-in.md) † | How does a page reach the library and sign a person in, without giving a relay a token that it could use? |
 | [page](decisions/page.md) † | How does a page show PDFs and search 400,000 names without loading anything on demand, and what can a relay still time? |
@@ -182,7 +184,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Open |
 | 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Partly fixed |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
-| 744 | [A frozen tab that holds the store stops the other tabs](bugs/bug-744-a-frozen-tab-holds-the-store.md) | Open |
 | 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bugs/bug-761-a-listing-ran-ahead-of-a-read.md) | Partly fixed |
 | 801 | [A distant device never learned of a new librarian](bugs/bug-801-a-distant-device-never-got-the-roster.md) | Partly fixed |
 | 802 | [A large roster never arrives over a slow line](bugs/bug-802-a-large-roster-on-a-slow-line.md) | Open |
@@ -429,6 +430,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 741 | [A tab that was suspended during an upload stored a PDF under the old title, or without its text](bugs/bug-741-a-suspended-tab-stored-a-pdf-without-its-title.md) | Fixed |
 | 742 | [After a revocation, an open tab went back behind what another had read](bugs/bug-742-an-open-tab-missed-a-revocation.md) | Fixed |
 | 743 | [Paging skipped near misses once a full match was added](bugs/bug-743-paging-lost-its-near-misses.md) | Fixed |
+| 744 | [A frozen tab that holds the store stops the other tabs](bugs/bug-744-a-frozen-tab-holds-the-store.md) | Fixed |
 | 760 | [In an outage, `doctor` exited with 0 if nobody read its output](bugs/bug-760-doctor-hid-an-outage-from-a-closed-pipe.md) | Fixed |
 | 762 | [The TypeScript reader was refused when two relays restarted in turn](bugs/bug-762-relays-restarted-in-turn.md) | Fixed |
 | 780 | [A dissent headed "Opinion by" was quoted with no remark](bugs/bug-780-a-dissent-headed-opinion-by.md) | Fixed |
@@ -436,6 +438,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 790 | [`publish` added a cell whose roster too few servers could store](bugs/bug-790-room-for-the-wrong-roster.md) | No longer applies |
 | 800 | [A direct read failed verification because it had just learned the new roster](bugs/bug-800-a-roster-that-had-just-come.md) | Fixed |
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
+| 804 | [A commit gave up on servers that had healed](bugs/bug-804-a-commit-gave-up-on-servers-that-had-healed.md) | Fixed |
 
 ## Words that the entries use
 

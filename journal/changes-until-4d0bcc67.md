@@ -5,7 +5,7 @@ This was the changelog of `4d0bcc67`, which has wire version 5 and library forma
 ## Before you upgrade
 
 - **A library in format 1 or 2, such as `88e7430` and `8ac5056` make, cannot be upgraded in place.** This version refuses its data and changes none of it.
-  [Export it and import it](../docs/tenants.md#formats) into a new library. Everyone needs a new profile, and old and new programs cannot talk to each other.
+  [Export it and import it](../docs/upgrading.md#formats) into a new library. Everyone needs a new profile, and old and new programs cannot talk to each other.
 - **The wire version is 5, and neither 3 nor 4 is kept.** If you run a build with one of those, such as `91614a8` or `5221925`, stop every node and upgrade them, the page and the readers together. The data is read as it is.
   **There is no going back to such a build,** with or without copies of `data`: it cannot read the new manifests, and refuses a server's folder, which is now in format 4.
 - **The root key is encrypted, and can be [replaced](../docs/disasters.md).** `tenant init` also makes recovery keys. The tenant's commands that sign ask for a passphrase,
@@ -94,7 +94,7 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 - **580.** `--since` refuses a time in another zone also if it has a fraction of a second, where it took that for UTC.
 - **1, 2.** **Servers remove a piece only when 34 say that they hold what replaces it,** and a replaced disk takes up the commits that are staged before it is `ready`. A librarian stages again a commit
   that has waited and lost pieces. New request `GetHoldings` (part of version 3). Replaced pieces stay 1 to 2 s longer, and for as long as fewer than 34 servers are whole, which can take as much disk again.
-- **3.** An admin's new `lanternfold give-up` [names the documents of stripes that are lost](../docs/tenants.md#give-up-what-is-lost), and with `--yes` goes on without them.
+- **3.** An admin's new `lanternfold give-up` [names the documents of stripes that are lost](../docs/lost-disks.md#give-up-what-is-lost), and with `--yes` goes on without them.
   It adds the request `GetLacking`, the change `GiveUp`, and a mark in the log where pages were lost (part of version 3). A log with such a mark is verified only from there on.
   The text of a lost PDF goes with it, and `restore` brings that back as a document of its own. `--read-all` also finds volumes of the archive that were coded wrongly.
   Every read of a volume checks its coding, which costs about as much as coding it.
@@ -166,7 +166,7 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 - **39.** What `node join` and `recover-register` write when they are run as root belongs to the owner of the node's folder.
 - **40.** An `export` that cannot read a stripe ends, takes what it can from earlier stripes, names what is missing and writes `index.partial.jsonl`.
 - **41, 104.** A tenant's command says when it waits for another. A reader gives up on a folder that another process keeps for 15 s. `node wait --for` takes any time.
-- **42.** No command calls the files of a library in format 2 damaged, and the guide's way to [move one](../docs/tenants.md#formats) keeps its details.
+- **42.** No command calls the files of a library in format 2 damaged, and the guide's way to [move one](../docs/upgrading.md#formats) keeps its details.
 - **42.** A page whose stored catalog is in an earlier format downloads it anew, where it failed at every visit.
 - **43.** Reads go on between the two rosters of `replace-root --stolen`, also if it is interrupted and repeated.
 - **44.** Readers report an outage only if no relay finds enough servers. To find out, they ask every relay for its status, and the Rust reader asks the servers if a relay is slow to say.
@@ -319,7 +319,7 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 - One reader, even with a server's help, can no longer keep others from a relay. Servers that are still loading are reported as an outage.
 - With 6 servers down, relays ask the rest for 4.5 MB a retrieval in place of 3 MB, so that one late server costs no second round trip.
 - `tenant publish` replaces servers only while 34 others hold the documents, and the new `node discard` deletes a disk only then. **Follow the new order of
-  [Replace a machine](../docs/tenants.md#replace-a-machine) and [Go back](../docs/tenants.md#go-back):** the old recipes could lose documents.
+  [Replace a machine](../docs/machines.md#replace-a-machine) and [Go back](../docs/upgrading.md#go-back):** the old recipes could lose documents.
 - `tenant init`, `tenant sign` and `node init` refuse a folder that has lost a file, and a tenant's folder from an old backup cannot undo later rosters.
 - Nodes ask for the congestion control BBR. The setting `congestion_control` [chooses another](../docs/monitoring.md).
 - A server with up to 4 cores no longer falls silent while it builds a checkpoint.
@@ -338,11 +338,11 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 
 ## Privacy and security
 
-- A relay can no longer [time what a page draws](../docs/threat-model.md#who-can-time-a-page) by pinging it, through another tab, or by its refreshes.
+- A relay can no longer [time what a page draws](../docs/privacy-in-a-browser.md#who-can-time-a-page) by pinging it, through another tab, or by its refreshes.
   A PDF of nested patterns no longer hangs the page.
 - Of two files with one name that are dropped on the page together, the second no longer replaces the first without asking.
 - A relay or server that hangs up can no longer [time the Rust reader's decoding](decisions/a-busy-pause.md). A retrieval now keeps one core busy for its pause.
-- Nothing that a [revoked librarian](../docs/tenants.md#replace-a-librarian) signed is accepted any more, and servers and devices that stored a forged head
+- Nothing that a [revoked librarian](../docs/machines.md#replace-a-librarian) signed is accepted any more, and servers and devices that stored a forged head
   recover by themselves (but see [bug 661](bugs/bug-661-a-displaced-head-outlasts-a-revocation.md) for a device whose honest head the thief displaced). Revoking is also how a dead librarian leaves the roster, and writers follow its successor.
 - The page signs in through a window of its own, always asks who is there, and stores no key or token, so a reload signs the person out. Signing out revokes the refresh token.
   Nodes refuse a token with several audiences and no `azp`, or with an old `auth_time`. Readers' pages no longer call librarians.
@@ -350,14 +350,14 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 - A search result that the library does not know by the typed citation says so: in the page, on standard error, and as `unconfirmed` in JSON.
 - Details that a writer gave outlast a plain `put`; `--clear-details` drops them. A long PDF that a short one has just replaced opens, and finding and copying cross soft hyphens.
 - Both readers refuse the [same forks](../docs/vectors/README.md#forks), also after a fresh start or an interrupted catch-up.
-- The reader is now [two halves](../docs/threat-model.md#the-two-halves-of-a-reader) that share no thread, so a peer that times the reader's
+- The reader is now [two halves](../docs/privacy-argument.md#the-two-halves-of-a-reader) that share no thread, so a peer that times the reader's
   reactions, for example by hanging up, cannot time its decoding.
 - A reader takes no single relay's refusal, stall or slow reply as final. Servers sign their load, so a lone relay cannot feign overload while they are idle.
 - A relay's probes now look like readers' retrievals, and it leaves a server out only on proof that it answered wrongly. `status` says which relays do so.
 - A reader without a relay corrects wrong answers with the same work for every document and error. Multiplication in the field no longer uses masks,
   which the compiler could turn into branches on secrets.
 - A node keeps a file that it cannot read until it has a checked copy, and refuses a folder in another format.
-- One server or one writer can no longer stall the others. The threat model lists [what is still not defended](../docs/threat-model.md#what-is-not-defended).
+- One server or one writer can no longer stall the others. The threat model lists [what is still not defended](../docs/hostile-parties.md#what-is-not-defended).
 - A server that joins a share gets none of its earlier sealing keys, so a thief of the root key cannot open past queries. A new cell is ready about 8 s later for it.
   [A hostile review](../testing/audit/results/hostile-review-d7075b0.md) found this and nine lesser faults.
 - Builds from `fb8d425` up to but not including `72c18d0`, none of which was a release, let a relay [learn about the document asked for](measurements/hostile-review.md). Do not run them.
@@ -365,7 +365,7 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 ## Added
 
 - **[Searching the text](../docs/search.md#searching-the-text)** privately: `search --text`, `search --citing`, the page, and both readers' packages. The tenant
-  [runs an indexer](../docs/tenants.md#index-the-text), with `index` or the unit `lanternfold-indexer`. `up` runs one by itself, unless given `--no-indexer`.
+  [runs an indexer](../docs/importing.md#index-the-text), with `index` or the unit `lanternfold-indexer`. `up` runs one by itself, unless given `--no-indexer`.
 - `tenant invite`, `node init --invitation` and `tenant enrol`, so that the tenant need not compare each card by hand.
 - The library can hold [an index of its text](../docs/protocol.md#the-index-of-the-text), whose blocks readers fetch privately. A credential with the new role `indexer`
   may read everything and replace that index, and nothing else. Each server runs a second, small scan for it. A search counts as 4 retrievals against a credential's rate.
@@ -378,7 +378,7 @@ The numbers are those of the [journal's entries](README.md), which say how each 
 - **[Details and search](../docs/search.md).** Documents have a title, citations, a docket number, a court and a date, given at upload or read from their
   headings. Search covers them, with filters and pages, and export and import keep them.
 - **Versions.** Nodes settle on a wire version, or say who must upgrade. `--version`, `status` and the metric `lanternfold_build_info` name the build.
-  Operators can [upgrade](../docs/tenants.md#upgrade) and [go back](../docs/tenants.md#go-back) one at a time.
+  Operators can [upgrade](../docs/upgrading.md#upgrade) and [go back](../docs/upgrading.md#go-back) one at a time.
 - **A [Debian package](../docs/operators.md#set-up)** with the unit, manual pages, completions and the page.
 - **[The protocol](../docs/protocol.md)** is written down, with [known answers](../docs/vectors/README.md) for whole retrievals.
 

@@ -18,7 +18,7 @@ On real processes the first case, with disks replaced one at a time, now loses 0
 since a librarian repeats a swap only while it reaches the servers. With the register set by hand instead, the commit is on 23 disks and is not published: 0 of 47 are lost, and retrievals work.
 
 **Cost.** The request `GetHoldings` (part of version 3). A server is ready one round of calls later, or 2 s later if something is staged and a peer is silent. A takeover takes one more round of calls.
-If more disks than the code can spare lose a staged commit *at once*, that commit is lost. Writes then stop until an operator [recovers the register](../../docs/tenants.md#recover-the-register), or, if its head was already out,
+If more disks than the code can spare lose a staged commit *at once*, that commit is lost. Writes then stop until an operator [recovers the register](../../docs/register.md#recover-the-register), or, if its head was already out,
 retrievals stop as for any lost stripe. What it was to replace stays on disk.
 
 **Tried again.** A review made within the project, apart from the code, read the taking up of staged commits for a start that races a commit or a head, for liars and for replicas, and ran the stories. It found no way to lose an acknowledged write.

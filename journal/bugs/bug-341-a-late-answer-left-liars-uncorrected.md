@@ -11,6 +11,6 @@ The simulation fails in the same way with one honest server a second late. The f
 
 **Cost.** A read without a relay is as slow as its slowest live server, by up to 1.5 s. One that shows signs of life and never answers adds all of that.
 
-**The limit.** A server that is later still, or silent for 0.5 s ([bug 464](bug-464-a-distant-server-left-liars-uncorrected.md)), counts as down, and 39 answers correct two liars. The read then fails with an error, as [the threat model](../../docs/threat-model.md#servers-that-answer-wrongly) says.
+**The limit.** A server that is later still, or silent for 0.5 s ([bug 464](bug-464-a-distant-server-left-liars-uncorrected.md)), counts as down, and 39 answers correct two liars. The read then fails with an error, as [the threat model](../../docs/hostile-parties.md#servers-that-answer-wrongly) says.
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It found bug 464.

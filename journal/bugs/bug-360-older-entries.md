@@ -7,7 +7,7 @@
 | **A12.** On 628 machines, reads were refused as 6 shares died | Not reproduced on one machine. Never repeated at that size | See below |
 | **A13.** At full size with 6 paused, up to 1,667 of 36,000 reads were refused | Gone on one machine | See below |
 | **A15.** Readers without a relay completed 56 to 74% of the capacity [in overload](../decisions/overload.md#what-is-still-wrong) | **Reproduced,** and worse: [bug 700](bug-700-overload-without-a-relay-collapses.md) | `three_times_the_capacity_keeps_95_per_cent_of_it_without_a_relay` and `a_burst_is_refused_nothing_without_a_relay` pass in the simulation. But real servers that answered 150 a second answered 29 when they were offered 450 |
-| **A16.** A reader without a relay never leaves a liar out | Still so, and it must be | Whom it asks may not depend on how decoding went, and [the other ways](../../docs/threat-model.md#servers-that-answer-wrongly) fail too. It gets an error and never wrong bytes. `a_reader_without_a_relay_corrects_and_names_…` shows 3 liars corrected with all up, and the error at one more |
+| **A16.** A reader without a relay never leaves a liar out | Still so, and it must be | Whom it asks may not depend on how decoding went, and [the other ways](../../docs/hostile-parties.md#servers-that-answer-wrongly) fail too. It gets an error and never wrong bytes. `a_reader_without_a_relay_corrects_and_names_…` shows 3 liars corrected with all up, and the error at one more |
 | **A17.** With three silent librarians a write was refused after over 5 s | Gone | The stories of `prompt.rs` pass, with up to three of four librarians silent, and one that wakes ([bug 54](bug-54-writes-refused-wrongly-or-late.md)). On real processes the audit's `outage_and_librarians` has two, and was not run again for this entry |
 | **A18.** Writes were refused while etcd held an election, after a partition had healed | Reproduced. The cause is a setting of etcd | See below |
 | **A20.** A library that is restored whole from old disks stops | Still so, and it must be | Acknowledged writes are then on no disk, so any answer would break promise 4. `a_library_from_old_copies_refuses_everyone_…` shows the refusal and what `status` says. The guide offered `give-up`, which refuses if the newest catalog is lost too. It now says so. The way out is an export |
@@ -15,7 +15,7 @@
 | **A25.** `recover-register` cannot see a head that only unheard nodes have | Reproduced. No wrong answer and no loss, but reads fail for half a second | [Bug 363](bug-363-a-forgotten-head-surfaces.md) |
 | **A26.** Writes are refused while a new cell fetches the catalog | Not at 400,000 names on a usual line. Reproduced on a slow one | [Bug 362](bug-362-writes-wait-for-a-new-cell.md) |
 | **A27.** `status` could not call a server `lying` once most relays used other cells | **Fixed** | See below |
-| **A28.** Ways to time a page that were never measured | **Open,** and still not measured | [The threat model](../../docs/threat-model.md#who-can-time-a-page) lists them. They are fine timings of a device's processors, which a busy machine cannot measure and no dependable test can show. What leaves the reader is the same for every document, as promise 1 says |
+| **A28.** Ways to time a page that were never measured | **Open,** and still not measured | [The threat model](../../docs/privacy-in-a-browser.md#who-can-time-a-page) lists them. They are fine timings of a device's processors, which a busy machine cannot measure and no dependable test can show. What leaves the reader is the same for every document, as promise 1 says |
 
 **A12.** One run at `0c7ccfc` on a quiet machine of 32 cores, with 160 servers in 2 slices and 2 replicas, 4 relays and 2 librarians. At 100 reads a second, 6 shares were killed in every cell, and later 6 others and a relay were cut off.
 None of 7,107 operations was refused, and the slowest read took 0.9 s. That run had no power cut.

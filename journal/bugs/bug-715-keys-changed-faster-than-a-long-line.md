@@ -22,7 +22,7 @@ This rests on refusals and the clock alone.
 **Tests.** "keys that change twice in a read…" in [`keys.test.ts`](../../web/reader/test/keys.test.ts) failed without the fix. The two after it show that a relay which always says so is left for another, and that the read ends if there is none. They do not show how soon.
 
 **Still open.** If more than 8 servers are down or restart within every round trip, every try fails, however many there are. That takes keys that outlive a process, and they are in memory alone so that
-a stolen disk opens no recorded query. [The guide](../../docs/tenants.md#restart-in-turn) now asks for a pause, which is no fix.
+a stolen disk opens no recorded query. [The guide](../../docs/upgrading.md#restart-in-turn) now asks for a pause, which is no fix.
 `known_bug_715_a_reader_on_a_long_line_is_refused_nothing_while_servers_restart_in_quick_turn` shows it, and the same story passes at one restart a second.
 
 The Rust reader is unchanged. It leaves the relay as early, but then asks the servers itself until its deadline, and was refused nothing while they were near. With the servers 600 ms away too,

@@ -85,5 +85,5 @@ fails if the limit on a picture's size is raised. It is not guided by coverage, 
 
 ## What is not defended
 
-- Floods of handshakes, rates across nodes and a full queue of writes: see [the threat model](../../docs/threat-model.md#what-is-not-defended).
+- Floods of handshakes, rates across nodes and a full queue of writes: see [the threat model](../../docs/hostile-parties.md#what-is-not-defended).
 - etcd is trusted: its replies are neither bounded nor fuzzed.

@@ -99,7 +99,7 @@ That is 1.65 times at the median, and 1.53 in the worst pair. **The target of 1.
 
 ## Direct readers and liars
 
-A reader without a relay still asks every server. [The threat model](../../docs/threat-model.md#servers-that-answer-wrongly) says why. Not built: asking every server for all six sums would correct
+A reader without a relay still asks every server. [The threat model](../../docs/hostile-parties.md#servers-that-answer-wrongly) says why. Not built: asking every server for all six sums would correct
 4 liars among 40 and 1 among 35, with no choice at all, but triples a direct read's bytes.
 
 ## Not changed

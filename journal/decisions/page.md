@@ -74,7 +74,7 @@ It does so for the opening itself, and for a second tab whose pin the relay hold
 The first row shows nothing, although 20 samples would miss a difference of a few milliseconds. **The second is probably a leak.** No thread is
 shared: a test blocks the page's thread and sees the queries leave. We take the cause to be the processors, which drawing a PDF uses more than
 showing a text does, and which had no time to spare. It needs a person who opens documents in two tabs within seconds, and it tells a kind of
-document and not a name. It is not mended, and the [threat model](../../docs/threat-model.md#readers-in-a-browser) lists it.
+document and not a name. It is not mended, and the [threat model](../../docs/privacy-in-a-browser.md#readers-in-a-browser) lists it.
 
 One run at `6253562` on the quiet EPYC, with 30 openings of each kind, did not settle it:
 

@@ -64,4 +64,4 @@ A manifest that names roster 2^60 no longer stops writes once its librarian is r
 before it takes the old pieces, which servers drop after 8 s. They would have to keep the last snapshot that was whole until a later one is, across restarts, and the
 tenant would have to name it. Even then a thief could commit well-formed rubbish, so the export stays the last defence.
 
-The other limits are in [the threat model](../../docs/threat-model.md#what-is-not-defended).
+The other limits are in [the threat model](../../docs/hostile-parties.md#what-is-not-defended).

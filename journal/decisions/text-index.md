@@ -4,7 +4,7 @@
 
 "ineffective assistance plea bargain" found nothing among 598 opinions, and a caseworker who cannot find a case here asks a site that is not private.
 [A search can fetch 16 blocks of 64 KiB](index-blocks.md), whatever is typed. This entry is about what goes into them. The target was that 90% of the first ten results agree with plain BM25
-on real opinions. [The guide](../../docs/search.md#how-the-text-is-searched) describes what was built.
+on real opinions. [The guide](../../docs/search-internals.md#how-the-text-is-searched) describes what was built.
 
 All figures are measured, with the commit "Build the index on all of the processors" or the three after it, in the optimised dev profile. The machine was an AMD EPYC virtual machine
 that was very busy with other work. So sizes and agreement are exact, and times are rough.

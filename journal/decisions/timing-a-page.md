@@ -72,4 +72,4 @@ the relay, that nothing is sent in the quiet. Against `8ac5056`, in Chromium, th
 drew, no refresh left while its thread was held, a link's title was laid out first, and the nested patterns hung the page until the test was stopped.
 
 We did not measure what remains: drawing that outlasts the quiet, a provider that pings, and `lanternfold open`, whose process holds the connections on the reader's own device.
-[The threat model](../../docs/threat-model.md#who-can-time-a-page) lists them.
+[The threat model](../../docs/privacy-in-a-browser.md#who-can-time-a-page) lists them.

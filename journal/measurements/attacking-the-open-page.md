@@ -27,7 +27,7 @@ The other waited a second for each of 300 writes to settle.
 
 ## What was left
 
-These were found by reading, and are in [the threat model](../../docs/threat-model.md#readers-in-a-browser).
+These were found by reading, and are in [the threat model](../../docs/privacy-in-a-browser.md#readers-in-a-browser).
 
 - A tab that outlives `lanternfold open` trusts whoever listens at that address next. Ending the page at its first failed call would not do, since the
   other user can be listening by then. The room would have to sign its replies with a secret that is in no request.

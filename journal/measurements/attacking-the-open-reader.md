@@ -33,7 +33,7 @@ accomplice can answer last. Charging for the calls themselves leaves nothing to 
 
 ## What was found and left
 
-The [threat model](../../docs/threat-model.md#what-is-not-defended) now says both.
+The [threat model](../../docs/hostile-parties.md#what-is-not-defended) now says both.
 
 - **A thief can still end a library.** It had one server apply a commit with a stripe that exists nowhere and a roster version of 2⁶⁰. The others
   followed, the tenant endorsed it, and a minute later every read and write was still refused. Without that roster version, reads worked again after the

@@ -18,7 +18,7 @@ All are in the TypeScript reader or the page. The first four have tests that fai
 The test of the second first compared all of a search's calls, and failed when one page made one more request for manifests before its queries. The librarian erases the old index about a second
 after a switch, which would explain that. It now compares them from the first query on, since nothing earlier can depend on an answer.
 
-Back and Forward draw without a quiet, and a search can wait for the thread that draws. Neither was measured or changed, and [the threat model](../../docs/threat-model.md#who-can-time-a-page) now says so.
+Back and Forward draw without a quiet, and a search can wait for the thread that draws. Neither was measured or changed, and [the threat model](../../docs/privacy-in-a-browser.md#who-can-time-a-page) now says so.
 
 ## Attacks that failed
 

@@ -18,7 +18,7 @@ the largest server grew from 167 to 229 MiB. That is the allocator and not a lea
 - **Outage.** About every 17 s one of the six comes back, and 5 s after it is ready another is paused or killed. So for a third of the time only five are out.
   Every 4 minutes one is wiped instead, and counts until it has rebuilt. Half of the servers are never restarted, so that a creep can show.
 - **A liar** begins every 10 minutes. It is one of the six, since relays must leave it out. Until they do, reads fail their verification, which
-  [the threat model](../../docs/threat-model.md#servers-that-answer-wrongly) allows for 30 s. The trial counts those as violations of `completion`. The script excuses them, and no other failure.
+  [the threat model](../../docs/hostile-parties.md#servers-that-answer-wrongly) allows for 30 s. The trial counts those as violations of `completion`. The script excuses them, and no other failure.
 - **Keys** change every 10 minutes, not every hour. Every 30 s a piece on some disk is damaged.
 
 The script's exit code judges answers and failures. Whether something creeps is read from `bench/long-day-plot`.

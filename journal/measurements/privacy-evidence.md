@@ -104,3 +104,12 @@ as the command does, which costs 300 ms or more when a server stalls. Through a 
 
 The wiretap uses one cell, one coalition and the default two axes. It sees frames, not TCP segments. Nothing measures
 timing below a tenth of a millisecond, or the scan's time against its coefficients.
+
+## Figures that the threat model gave until `4d0bcc67`
+
+- **A sleeping decoder.** While the decoder slept through its pause, a peer that hung up 400 µs after its last byte told a compressed megabyte from a missing document in 238 of 300 rounds as a relay, and in 206 as a server.
+  With [a busy pause](../decisions/a-busy-pause.md) the same test found nothing: its most uneven measure was 164 of 300, and it would catch a guess that is right 73 times in 100. That was for a reader confined to one core of one busy virtual machine.
+- **Pinging a browser.** A relay that held an HTTP/2 connection told a PDF from a text 60 times in 60.
+- **Drawing, with PDF.js.** The first page of 30 real opinions took at most 0.3 s, and up to 1.3 s on a processor slowed four times. Without the quiet, a relay that timed the next request saw a difference of 8 ms.
+- **Ranking, in TypeScript.** At 400,000 documents the worst words took up to 0.4 s under Node.
+- **The wiretap's full run** made 12,096 visits: 6 pairs of targets, under 9 conditions directly and 12 through the relay, 48 rounds each. That was 2,760 tests.

@@ -258,7 +258,7 @@ At `49ffdea`, four more TypeScript reads were refused after 17 to 23 s on an ove
    were refused while every relay was down or in trouble. That is [an open bug](../bugs/bug-55-page-needs-a-relay.md).
 2. **Reads complete with 6 down only within the library's [capacity](../../docs/capacity.md),** which is lower then. A server [counts among the 6 until it has caught up](../bugs/bug-53-an-outage-that-moves.md).
 3. **A library restored whole from copies of its disks stops** once a reader who saw a newer snapshot reads from it.
-   [The tenant's guide](../../docs/tenants.md#if-most-disks-are-lost) gives a way out. Until then, if no librarian knows better either, nothing is left that could tell it from the real one.
+   [The tenant's guide](../../docs/lost-disks.md#if-most-disks-are-lost) gives a way out. Until then, if no librarian knows better either, nothing is left that could tell it from the real one.
    A cell that starts all at once [answers nobody until it has heard from the other cells](../bugs/bug-14-replica-from-old-copies.md), or they are retired.
 4. **While the library is being written, a long document may be refused on a line slower than about 5 Mbit/s,** in either reader ([bug 49](../bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md)). Servers keep a snapshot for 8 s after the next.
    In the audit a TypeScript reader that was starved of processor lost its snapshot too, at 2 to 4 slots a second. Such a device now seals its queries first, for up to two minutes, and begins again ([bug 106](../bugs/bug-106-a-very-slow-device.md)).

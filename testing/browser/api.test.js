@@ -15,7 +15,7 @@ const TOKEN = "a-token-that-never-changes";
 const room = await library.room("writer", { env: { LANTERNFOLD_ROOM_TOKEN: TOKEN } });
 await until(async () => (await fetch(`${room.address}v1/search`)).ok);
 
-const guide = readFileSync(new URL("../../docs/reading-room.md", import.meta.url), "utf8");
+const guide = readFileSync(new URL("../../docs/local-api.md", import.meta.url), "utf8");
 const example = (language) => guide.split(`\`\`\`${language}\n`)[1].split("```")[0];
 const asUser = { cwd: library.dir, env: { ...process.env, ROOM: room.address, no_proxy: "*" } };
 

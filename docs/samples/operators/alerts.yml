@@ -1,4 +1,4 @@
-# Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/tenants.md.
+# Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/upgrading.md and docs/machines.md.
 # The limits are those of `lanternfold doctor`, which says what to do.
 groups:
   - name: lanternfold

@@ -1,4 +1,4 @@
-//! A shell that follows docs/tenants.md.
+//! A shell that follows the rehearsal, which begins in docs/tenants.md.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -13,7 +13,18 @@ use tempfile::TempDir;
 
 use crate::{PROGRAM, turn};
 
-const GUIDE: &str = include_str!("../../../../docs/tenants.md");
+/// The pages, in the rehearsal's order.
+const GUIDE: &str = concat!(
+    include_str!("../../../../docs/tenants.md"),
+    include_str!("../../../../docs/credentials.md"),
+    include_str!("../../../../docs/importing.md"),
+    include_str!("../../../../docs/revoking.md"),
+    include_str!("../../../../docs/monitoring.md"),
+    include_str!("../../../../docs/upgrading.md"),
+    include_str!("../../../../docs/machines.md"),
+    include_str!("../../../../docs/register.md"),
+    include_str!("../../../../docs/backups.md"),
+);
 pub const DISASTERS: &str = include_str!("../../../../docs/disasters.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
 const UNDOING: &str = include_str!("../../../../docs/undoing.md");
