@@ -256,7 +256,7 @@ impl Service for Librarian {
             Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(GetProof { snapshot }) => GetProof::reply(self.prove(account, snapshot).await),
-            Request::ReadRegister(_) => ReadRegister::reply(self.readings.fresh().await),
+            Request::ReadRegister(_) => ReadRegister::reply(self.reading().await),
             Request::GetAncestry(wanted) => GetAncestry::reply(self.ancestry(account, wanted).await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
             Request::GetPiece(GetPiece { root, share }) => {

@@ -8,9 +8,21 @@ use lanternfold_protocol::timing::REGISTER_LIMIT;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::Librarian;
 use crate::register::Register;
 
 type Reading = Result<Option<SnapshotId>, Refusal>;
+
+impl Librarian {
+    /// A register that is behind what we have signed is an old copy, and shows no more than an empty one.
+    pub(crate) async fn reading(&self) -> Reading {
+        // Before the reading: whatever we have signed was in the register by then.
+        let signed = self.status.lock().head;
+        let signed = signed.filter(|head| self.membership.members().verify(head).is_ok()).map(|head| head.id);
+        let is_sound = |held: &SnapshotId| signed.is_none_or(|signed| *held == signed || held.number > signed.number);
+        Ok(self.readings.fresh().await?.filter(is_sound))
+    }
+}
 
 pub struct Readings {
     register: Arc<dyn Register>,
@@ -24,7 +36,7 @@ impl Readings {
     }
 
     /// What the register held at some moment after this call began.
-    pub async fn fresh(&self) -> Reading {
+    async fn fresh(&self) -> Reading {
         let asked = Instant::now();
         let mut last = self.last.clone().lock_owned().await;
         if let Some((_, reading)) = last.as_ref().filter(|(began, _)| *began > asked) {
