@@ -121,7 +121,7 @@ async fn is_given_up(members: &Members, newest: SnapshotId, ahead: SnapshotId) -
 struct Surveyed {
     /// The newest snapshot that anyone has a head for.
     newest: SnapshotId,
-    /// Whether more shares than can lie have made sure that they are current.
+    /// Whether more shares have made sure that they are current than can have missed a write since, or lie.
     is_current: bool,
     /// Who gave no head.
     unheard: Vec<String>,
@@ -152,7 +152,8 @@ async fn survey(members: &Members) -> Result<Surveyed, RecoveryError> {
     let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
     unheard.extend(silent(Role::Librarian, members.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
     let running = |cell: &[Option<(_, State)>]| cell.iter().flatten().filter(|(_, it)| *it != State::Starting).count();
-    let is_current = replies[..of_servers.len()].chunks(scheme.servers).any(|cell| running(cell) > scheme.colluders);
+    let mut cells = replies[..of_servers.len()].chunks(scheme.servers);
+    let is_current = cells.any(|cell| running(cell) > scheme.silent + scheme.colluders);
     Ok(Surveyed { newest: signed.unwrap_or(on_servers), is_current, unheard })
 }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::Options;
+use lanternfold_librarian::RecoveryError;
 use lanternfold_protocol::messages::{GetPiece, OfferRoster, State};
 use lanternfold_protocol::trust::{Digest, Role, Roster};
 use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::sleep;
 
+use crate::declared_losses::recover;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{status, tell};
 use crate::load::Load;
@@ -143,6 +145,53 @@ fn a_register_that_is_lost_or_older_than_the_disks_shows_nothing() {
             assert!(is_served(load).await);
         });
     }
+}
+
+#[test]
+fn a_librarian_that_ran_on_does_not_vouch_for_a_register_that_went_back_with_the_disks() {
+    tell(2, shape(), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let copy = || (Vec::from_iter(servers.iter().map(|it| it.drive.files())), library.register.lock().value);
+        let put_back = async |(disks, register): (Vec<_>, _)| {
+            kill(load, servers);
+            servers.iter().zip(disks).for_each(|(server, files)| server.drive.replace(files));
+            library.register.lock().value = register;
+            start(load, servers).await;
+        };
+        let older = copy();
+        correct(load).await;
+        let newer = copy();
+        put_back(older).await;
+        assert_waits(load, "the register is empty or older").await;
+        put_back(newer).await;
+        assert!(is_served(load).await);
+    });
+}
+
+#[test]
+fn servers_that_ran_on_but_missed_a_write_do_not_let_a_register_be_recovered_from_copies() {
+    tell(2, shape(), async |load| {
+        let (library, librarian) = (&load.library, [load.library.machine("librarian-0")]);
+        let servers = &library.cells()[0];
+        let (paused, rest) = servers.split_at(library.shape.scheme.silent);
+        let copies = Vec::from_iter(rest.iter().map(|server| server.drive.files()));
+        paused.iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        sleep(30 * SECOND).await;
+        correct(load).await;
+        kill(load, rest);
+        kill(load, &librarian);
+        let true_disks = Vec::from_iter(rest.iter().map(|server| server.drive.files()));
+        rest.iter().zip(copies).for_each(|(server, files)| server.drive.replace(files));
+        let register = library.register.lock().value.take();
+        start(load, &library.nodes()).await;
+        assert!(matches!(recover(library).await, Err(RecoveryError::NotShownCurrent)));
+
+        kill(load, rest);
+        rest.iter().zip(true_disks).for_each(|(server, files)| server.drive.replace(files));
+        library.register.lock().value = register;
+        start(load, rest).await;
+        assert!(is_served(load).await);
+    });
 }
 
 #[test]
