@@ -54,6 +54,20 @@ fn old_copies_serve_only_on_the_tenants_word_and_a_device_that_saw_more_is_told(
 }
 
 #[test]
+fn a_second_loss_cannot_keep_what_the_first_gave_up_and_the_library_goes_on() {
+    let mut shell = with_old_copies();
+    shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.run(&patient("If the library goes back to a backup"));
+    shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.refuses("tenant declare-loss", 4, "an earlier loss gave up");
+
+    shell.run(&format!("{SWAP_DISKS}; for node in server-*; do lanternfold node wait $node; done"));
+    shell.run("lanternfold tenant publish; lanternfold node wait librarian");
+    shell.run("lanternfold --profile clerk.toml put iqbal.txt");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Corrected.");
+}
+
+#[test]
 fn declaring_a_loss_where_there_is_none_loses_nothing() {
     let mut shell = with_old_copies();
     shell.run(&patient("If the library goes back to a backup").replace("put cases", "put iqbal.txt"));

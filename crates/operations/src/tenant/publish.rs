@@ -77,6 +77,13 @@ impl Tenant {
                  brought back, add --gone --accept-losses, which drops every write that only it holds",
             ))
         })?;
+        // No node would take that roster, nor any that follows it.
+        let why = format!(
+            "the servers hold snapshot {}, which an earlier loss gave up for good. Put back the disks that the library \
+             went on with, and run `lanternfold tenant publish`",
+            held.id.number
+        );
+        ensure!(!roster.has_lost(held.id, held.committed_under), crate::unavailable(why));
         let head = Head::sign_for(&self.library(), held.id, held.committed_under, self.key());
         self.draft(&roster.endorsing(head, self.next_version()?))
     }
