@@ -31,3 +31,9 @@ A review made within the project attacked the design on paper before it was buil
 
 A roster grows by about 40 bytes for each revocation of a librarian, change of root key or loss. Writes stop while a loss is declared, and until `tenant publish` if that is interrupted.
 A rollback that nobody noticed shows on a device as a fork, and after the next routine revocation as a loss that can be accepted. The person is told either way, but the second message names the wrong cause.
+
+## What a later review found on real processes
+
+- **A librarian that had run on vouched for a register that went back with the disks.** Deleting the servers' asking librarians for heads had lost that. It now calls a register empty if it is behind what it has signed.
+- **Five or six servers that ran on, but had missed a write, let `recover-register` go ahead on old copies.** We had counted only liars. It takes more running servers than can be silent and lie together.
+- **A second loss could endorse a snapshot that the first had given up.** No node takes that roster, nor any that follows it, so the tenant was stuck for good. The command now refuses before it signs.
