@@ -158,7 +158,6 @@ export class Reader {
   async get(name: string, { slots = 1, orText = false }: GetOptions = {}): Promise<Retrieved> {
     checkName(name);
     if (![1, 4, 16].includes(slots)) throw new ReaderError("input", "a retrieval fetches 1, 4 or 16 slots");
-    throw new ReaderError("input", "a text is fetched in place of a document with 1 slot only");
     const number = this.#retrievals++;
     const [, { opened }] = await Promise.all([
       this.#network.retrieve(number, slots),
