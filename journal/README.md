@@ -439,6 +439,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 800 | [A direct read failed verification because it had just learned the new roster](bugs/bug-800-a-roster-that-had-just-come.md) | Fixed |
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 | 804 | [A commit gave up on servers that had healed](bugs/bug-804-a-commit-gave-up-on-servers-that-had-healed.md) | Fixed |
+| 805 | [A roll call counted servers across cells](bugs/bug-805-a-roll-call-counted-across-cells.md) | Fixed |
 
 ## Words that the entries use
 

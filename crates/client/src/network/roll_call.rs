@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
 use lanternfold_protocol::runtime::{Instant, sleep, timeout, timeout_at};
 use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, ROLL_CALL_LIMIT, WATCH_PAUSE};
@@ -151,42 +150,48 @@ async fn ask_servers(members: &Members, is_patient: bool) -> Seen {
     seen
 }
 
-/// What the servers of the worst slice show, when we ask them ourselves.
+/// What the servers of the worst slice show, when we ask them ourselves. A share may come from any replica, but a pin takes
+/// the servers of one cell.
 async fn look(members: &Members, limit: Duration) -> Seen {
     let (scheme, until) = (members.roster.scheme, Instant::now() + limit);
-    let look_at_slice = async |slice| {
-        let cells = members.replicas(slice);
-        let servers = |share: usize| Vec::from_iter(cells.iter().map(|&cell| &members.cells[cell][share]));
-        let ask = |share| {
-            any_of(servers(share), BEAT, async |server| {
-                let mut refused = 0;
-                let state = loop {
-                    match server.call(GetStatus).await {
-                        // One connection that is reset or refused does not show that its server is out.
-                        Err(Refusal::Broken) => {}
-                        Err(Refusal::Unreachable) if refused < 2 => refused += 1,
-                        status => break status?.state,
-                    }
-                    sleep(BEAT / 2).await;
-                };
-                if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
-            })
-        };
-        let mut replies: FuturesUnordered<_> = (0..scheme.servers).map(ask).collect();
-        let (mut up, mut heard) = (0, 0);
-        while up < scheme.write_quorum()
-            && let Ok(Some(reply)) = timeout_at(until, replies.next()).await
-        {
-            (up, heard) = (up + usize::from(reply.is_ok()), heard + 1);
-        }
-        match up {
-            _ if up >= scheme.write_quorum() => Seen::Enough,
-            _ if heard >= scheme.servers / 2 => Seen::TooFew,
-            _ => Seen::Nothing,
+    let is_up = async |server: &Peer| {
+        let mut refused = 0;
+        loop {
+            match server.call(GetStatus).await {
+                // One connection that is reset or refused does not show that its server is out.
+                Err(Refusal::Broken) => {}
+                Err(Refusal::Unreachable) if refused < 2 => refused += 1,
+                status => break status.is_ok_and(|status| matches!(status.state, State::Ready | State::CatchingUp)),
+            }
+            sleep(BEAT / 2).await;
         }
     };
-    let slices = join_all((0..scheme.slices).map(look_at_slice)).await;
+    let look_at_slice = async |slice| {
+        let ask = async |cell: usize, share: usize| (cell, share, is_up(&members.cells[cell][share]).await);
+        let cells = members.replicas(slice);
+        let seats = cells.iter().flat_map(|&cell| (0..scheme.servers).map(move |share| (cell, share)));
+        let mut replies: FuturesUnordered<_> = seats.map(|(cell, share)| ask(cell, share)).collect();
+        let (mut up, mut heard, mut up_in_cell) = (BTreeSet::new(), BTreeSet::new(), vec![0; members.cells.len()]);
+        let mut can_pin = false;
+        while (up.len() < scheme.write_quorum() || !can_pin)
+            && let Ok(Some((cell, share, is_up))) = timeout_at(until, replies.next()).await
+        {
+            heard.insert(share);
+            if is_up {
+                up.insert(share);
+                up_in_cell[cell] += 1;
+                can_pin |= up_in_cell[cell] >= scheme.pin_quorum();
+            }
+        }
+        match up.len() {
+            up if up >= scheme.write_quorum() => (Seen::Enough, can_pin),
+            _ if heard.len() >= scheme.servers / 2 => (Seen::TooFew, can_pin),
+            _ => (Seen::Nothing, can_pin),
+        }
+    };
+    let (slices, can_pin): (Vec<_>, Vec<_>) = join_all((0..scheme.slices).map(look_at_slice)).await.into_iter().unzip();
     match slices.iter().max() {
+        Some(Seen::Enough) if !can_pin.contains(&true) => Seen::TooFew,
         // One slice's servers answer, so the silence of another's is not our link's.
         Some(Seen::Nothing) if slices.contains(&Seen::Enough) => Seen::TooFew,
         worst => worst.copied().unwrap_or(Seen::TooFew),
