@@ -156,6 +156,8 @@ Every review and audit here was made within the project, by someone who had not 
 | [attacking-the-open-reader](measurements/attacking-the-open-reader.md) | What can a relay, a reader or a thief do with following, settling and a revocation? |
 | [attacking-the-open-page](measurements/attacking-the-open-page.md) | How could a relay get around the page's quiet, and which fork did following let back in? |
 | [attacking-the-search](measurements/attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |
+| [checking-the-one-reader](measurements/checking-the-one-reader.md) | What did the move to WebAssembly and the new retries break, and which tests became weaker? |
+| [breaking-the-history](measurements/breaking-the-history.md) | What broke cold starts and declared losses on real processes, and what held? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
 | [a-second-reading](measurements/a-second-reading.md) | And where did the next one, after the crates were split? |
 
