@@ -52,7 +52,8 @@ The page's hash was the same from two folders. The decoders' mutation tests pass
 An engine may compile WebAssembly's `select` to a branch. V8 on x86-64 does not: both of its compilers gave a conditional move. We could not look at other engines or processors, so selections by a secret
 are now arithmetic under a mask that the compiler cannot see through ([`select.rs`](../../crates/protocol/src/catalog/select.rs)).
 Reading the module then showed one more: LLVM had turned the scan of the index, which was written as `index & mask`, back into a `select` for every slot. It now hides the shift that makes the mask.
-The pause for opening was fitted to the old reader. How long this one takes within it has not been measured, so bug 360 stays open.
+The pause for opening was fitted to the old reader. In 700 retrievals in Node (`reactions.ts`), a relay's timings told no kind of document from a full one: |z| was at most 2.8, and 6.8 for a control of 2 ms.
+That is few, on a busy machine and in no browser, so bug 360 stays open.
 
 ## What went wrong on the way
 
