@@ -109,8 +109,10 @@ fn releases_with_no_version_in_common_say_who_must_upgrade() {
     assert_eq!(nodes_with(&mut shell, caller), 1);
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
 
-    shell.run("for node in server-* relay; do stop $node; PATH=$NEW:$PATH start $node; done");
+    // No server runs on that the new ones can speak to, so they wait for a librarian of their own release.
+    shell.run("for node in server-* relay librarian; do stop $node; PATH=$NEW:$PATH start $node; done");
     shell.run("for node in server-* relay; do $NEW/lanternfold node wait $node; done");
+    shell.run("stop librarian; rm librarian/log; start librarian; until grep -q 'must upgrade' librarian/log; do sleep 0.1; done");
     shell.refuses("--profile ada.toml get iqbal.txt", 4, caller);
     shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
     shell.refuses("--profile clerk.toml put cases", 4, "must upgrade");
