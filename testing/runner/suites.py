@@ -18,10 +18,13 @@ WITH_PROCESSES = f"kind(test) & rdeps(=lanternfold-testbed) & not ({SIMULATION})
 CORES = [
     # These time a reader to a fraction of a millisecond, with a core for each of 4 readers and 4 taps.
     (r"(hangs_up_after_its|hang_up_after_the)_last_byte", 12),
-    (r"four_servers_and_the_relay|within_one_class", 8),
+    (r"four_servers_and_the_relay", 12),
+    (r"within_one_class", 8),
     (r"trial::(privacy|discretion) ", 4),
     # Several cells, or a dozen small libraries at a time.
     (r" cells::| mistakes::no_slip", 6),
+    # These put a library under a steady load, and then allow no refusal.
+    (r" space::| upgrade::every_operator| changes::machines_are_replaced| disasters::what_a_thief", 4),
     (r"trial::processes |^(chromium|firefox) ", 3),
     (r"", 2),
 ]
