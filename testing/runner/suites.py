@@ -76,10 +76,11 @@ class Suites:
     def __init__(self, machine: Machine, target: Path, chosen: str) -> None:
         self._machine = machine
         self._chosen = chosen
-        self._rust = Built("", target, {})
+        # A script that is not told of the page builds it anew, and so takes it from under the browsers.
+        self._page = {"LANTERNFOLD_PAGE": str(Path("web/room/dist").resolve())}
+        self._rust = Built("", target, self._page)
         planted = target / "planted"
         self._planted = Built("planted ", planted, {"LANTERNFOLD": f"{planted}/target/debug/lanternfold"})
-        self._page = {"LANTERNFOLD_PAGE": str(Path("web/room/dist").resolve())}
         self._on_a_quiet_machine: list[Job] = []
 
     def run(self) -> None:
@@ -116,7 +117,7 @@ class Suites:
             Job("simulation", rust.nextest("run", SIMULATION, "--profile=idle"), is_last=True),
             Job("crates", rust.nextest("run", f"not ({WITH_PROCESSES} | {SIMULATION})"), cores=4),
             Job("examples in comments", ["cargo", "test", "--locked", "--workspace", "--doc", "--quiet"]),
-            Job("the page is reproducible", ["scripts/page", "reproduce"]),
+            Job("the page is reproducible", ["scripts/page", "reproduce", "--built"]),
             Job("the page's parts", shell("npm --prefix web run check; npm --prefix web test --workspace room")),
             Job("known answers", ["docs/vectors/generate.py", "--check"]),
             Job("time limits", ["scripts/limits", "check"]),
