@@ -50,7 +50,7 @@ pub enum EntryError {
     #[error("the date {0:?} {1}")]
     Date(String, DateError),
     #[error(
-        "the docket number {0:?} is a date that a spreadsheet has made of it; format the column as text, and type it again"
+        "the docket number {0:?} is a date or number that a spreadsheet has made of it; format the column as text, and type it again"
     )]
     DocketAsDate(String),
     #[error(
@@ -116,7 +116,7 @@ impl Row {
     }
 }
 
-/// Those that mean something and are not empty. Of two that mean the same, the plainer heading comes first.
+/// Those that mean something and are not empty. Of two that mean the same, the preferred heading comes first.
 fn cells(entry: &Entry) -> Vec<(Column, &Value)> {
     let filled = entry.iter().filter(|(_, value)| text_of(value).is_some_and(|text| !text.is_empty()));
     let mut cells: Vec<_> = filled.filter_map(|(heading, value)| Some((Column::headed(heading)?, value))).collect();
@@ -129,9 +129,19 @@ pub(super) fn date_habits(entries: &[Entry]) -> DateHabits {
     DateHabits::shown_by(dates.filter_map(|(_, value)| value.as_str()))
 }
 
+/// Those that mean nothing, and those whose value lost to another in a column of the same meaning.
 pub(super) fn unread_columns(entries: &[Entry]) -> Vec<String> {
-    let headings: BTreeSet<_> = entries.iter().flat_map(Entry::keys).collect();
-    headings.into_iter().filter(|heading| Column::headed(heading).is_none()).cloned().collect()
+    let mut unread = BTreeSet::new();
+    for entry in entries {
+        let cells = cells(entry);
+        let has_lost = |column, value| {
+            let rivals = || cells.iter().filter(|(other, _)| *other == column).map(|&(_, value)| value);
+            column != Column::Citations && rivals().next() != Some(value) && rivals().any(|rival| rival == value)
+        };
+        let is_unread = |heading, value| Column::headed(heading).is_none_or(|(column, _)| has_lost(column, value));
+        unread.extend(entry.iter().filter(|&(heading, value)| is_unread(heading, value)).map(|(heading, _)| heading));
+    }
+    unread.into_iter().cloned().collect()
 }
 
 /// A path as this disk spells it. Windows parts it with backslashes, and macOS takes accents off their letters.

@@ -55,7 +55,7 @@ const HEADINGS: [(Column, &str); 10] = [
     (Column::Citations, "citations citation cite cites parallelcitation parallelcitations neutralcitation"),
     (Column::Docket, "docket docketnumber docketno docketnum docketnos casenumber caseno"),
     (Column::Court, "court courtname"),
-    (Column::Date, "date datedecided decided decisiondate dateofdecision opiniondate datefiled filed filingdate year"),
+    (Column::Date, "datedecided decided decisiondate dateofdecision opiniondate date datefiled filed filingdate year"),
 ];
 
 impl Column {
@@ -149,9 +149,10 @@ fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)> 
 }
 
 fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
-    static MONTH: LazyLock<Regex> = LazyLock::new(|| {
+    static RETYPED: LazyLock<Regex> = LazyLock::new(|| {
         let month = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
-        Regex::new(&format!(r"^(?:\d\d?-{month}|{month}-\d+)$")).expect("it is valid")
+        Regex::new(&format!(r"^(?:\d\d?-{month}|{month}-\d+|\d\d?/\d\d?/\d{{4}}|\d[.,]\d+E\+\d+)$"))
+            .expect("it is valid")
     });
     if cells.last().is_some_and(|cell| cell.ends_with(END)) {
         return Err(EntryError::OpenQuote);
@@ -168,7 +169,7 @@ fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
         let value = match Column::headed(heading).map(|(column, _)| column) {
             Some(Column::Name) => cell.replace('\\', "/"),
             Some(column) if column.tells_the_document() => cell.into(),
-            Some(Column::Docket) if MONTH.is_match(cell) => return Err(EntryError::DocketAsDate(cell.into())),
+            Some(Column::Docket) if RETYPED.is_match(cell) => return Err(EntryError::DocketAsDate(cell.into())),
             Some(_) if cell.contains("\\\"") || cell.ends_with('\\') => return Err(EntryError::Backslash(cell.into())),
             _ if NOTHING.contains(&&*cell.to_lowercase()) => String::new(),
             _ => cell.into(),

@@ -96,6 +96,8 @@ fn a_table_that_may_be_misread_is_refused_with_the_line_the_value_and_the_fix() 
         ),
         ("a,A,,8/9/1952", r#"line 3 (entry 1): the date "8/9/1952" may be 1952-08-09 or 1952-09-08; write"#),
         ("a,A,Oct-21,", r#"line 3 (entry 1): the docket number "Oct-21" is a date"#),
+        ("a,A,10/1/2021,", r#"line 3 (entry 1): the docket number "10/1/2021" is a date"#),
+        ("a,A,2.01901E+11,", r#"line 3 (entry 1): the docket number "2.01901E+11" is a date or number"#),
         ("a,Oak, Inc. v. Elm,,1999", r#"line 3 (entry 1): it has more cells than the heading, the last being "1999""#),
         ("a,\"Oak v. Elm,,\nb,B,,", "line 3 (entry 1): a double quote opens a value"),
         ("a,Oak\\, Inc.,,", r#"line 3 (entry 1): "Oak\\" has a backslash"#),
@@ -105,4 +107,13 @@ fn a_table_that_may_be_misread_is_refused_with_the_line_the_value_and_the_fix() 
     }
     assert!(details_from("ruling,title\na,A").unwrap_err().contains("no heading with a column `name`"));
     assert!(details_from(b"PK\x03\x04\x14\0\x06\0").unwrap_err().contains("CSV UTF-8"));
+}
+
+#[test]
+fn the_day_of_decision_beats_a_bare_date_and_a_column_that_loses_is_named() {
+    let table = "name,Title,Case Name,Date,Date Decided,Year,Clerk\na,Roe v. Ash,Roe v. Ash,2024-01-20,2019-02-13,,Jo";
+    let entries = Vec::from_iter(super::table::entries(table).unwrap().into_iter().map(|(_, entry)| entry));
+    let row = super::row::Row::read(&entries[0], "list".as_ref(), super::row::date_habits(&entries)).unwrap();
+    assert_eq!(row.fields.date.unwrap().to_string(), "2019-02-13");
+    assert_eq!(super::row::unread_columns(&entries), ["Clerk", "Date"]);
 }
