@@ -148,6 +148,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [a-long-search](measurements/a-long-search.md) | What did a hundred thousand further seeds find? |
 | [privacy-evidence](measurements/privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](measurements/checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
+| [cores-for-tests](decisions/cores-for-tests.md) | Why does each test library have cores of its own, and what keeps a run from 20 minutes? |
 | [test-times](measurements/test-times.md) | Where do the tests' minutes go, and why did some fail now and then? |
 | [audit](measurements/audit.md) † | What did seven rounds of checking the promises from outside find? |
 | [verdicts-until-4d0bcc67](measurements/verdicts-until-4d0bcc67.md) | What was the last verdict on each of the 91 promises, and on what evidence? |
@@ -159,6 +160,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [checking-the-one-reader](measurements/checking-the-one-reader.md) | What did the move to WebAssembly and the new retries break, and which tests became weaker? |
 | [breaking-the-history](measurements/breaking-the-history.md) | What broke cold starts and declared losses on real processes, and what held? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
+| [a-newcomers-day](measurements/a-newcomers-day.md) | Which wrong answers did fresh citations, phrases, lists and headings still get? |
 | [a-second-reading](measurements/a-second-reading.md) | And where did the next one, after the crates were split? |
 
 ## Bugs

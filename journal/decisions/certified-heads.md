@@ -1,6 +1,6 @@
 # Servers certify a head before a device goes by it
 
-**Built, and not in the product.** It is on the branch `servers-certificates`, and [the last section](#why-it-is-not-in-yet) says why. Only the rule by which a revocation chooses its snapshot is in.
+**Built, and not in the product.** It is on the branch `servers-certificates`, and in [a patch](certified-heads.patch) against `d34e53d7`, and [the last section](#why-it-is-not-in-yet) says why. Only the rule by which a revocation chooses its snapshot is in.
 Until the rest is, a device that has seen a thief's head which the revocation drops is [told so](epochs.md), and bugs 572, 661 and 761 stay open.
 
 ## The problem

@@ -100,3 +100,8 @@ freed, no copy when the buffers grow, and new slots shown to old snapshots.
 The software driver compiles a kernel when it first runs, which held one pass up for 1.4 s. So every kernel runs once before the server listens.
 
 A lost card and a full one are only imitated in the tests. Neither has been seen on real hardware.
+
+## Still no card
+
+After `4d0bcc67` we asked for an H200 six more times, with this scan's benchmarks and a kernel for the one-bit matrix instruction built beforehand, and got none.
+One fault was mended on the software driver: a server counted its archive as part of its shard, and so refused to start on a card that was large enough.

@@ -1,5 +1,7 @@
 # How long the tests take, and why some failed now and then
 
+This is about the suites as they were run before [each test had cores of its own](../decisions/cores-for-tests.md).
+
 ## The problem
 
 `scripts/test` should take at most 12 minutes on 32 cores, with no test dropped or loosened, and pass on 2. A whole `.ci/run` took 21 minutes at
