@@ -25,7 +25,7 @@ pub enum CardError {
     Unsupported(String),
     /// The shard does not fit, even with the card to itself.
     #[error(
-        "{name} is too small: this shard needs {} MB of it, and it can give {} MB; use a larger card, more slices or \
+        "{name} is too small: this shard needs {} MB of it, and it can give {} MB; use a larger card, workers or \
          the processor",
         needed / 1_000_000,
         available / 1_000_000
@@ -38,6 +38,9 @@ pub enum CardError {
         /// In bytes.
         available: usize,
     },
+    /// The card has room, but the shard must be dealt out to more buffers.
+    #[error("the shard has outgrown its buffers on the graphics card, which is filled afresh")]
+    Outgrown,
     /// The card refused memory that it has in principle.
     #[error("the graphics card's memory is full; stop what else uses it, or use a larger card")]
     Full,

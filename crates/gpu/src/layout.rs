@@ -1,4 +1,4 @@
-//! Where each piece lies on the card. No I/O, and every lane is laid out alike.
+//! Where each piece lies on the card. No I/O, and every lane, or strip of one, is laid out alike.
 //!
 //! An answer's columns are cut into *bands* of 1 KiB, and what one lane of a piece has in one band is a *tile*. A narrow
 //! piece has few tiles, so it costs about its own bytes, in memory and in time. Tiles of one band are gathered in

@@ -39,13 +39,15 @@ pub struct Memory {
     bands: usize,
     /// The most bytes of the card that may be used.
     allowance: usize,
-    /// The pages that the lanes have room for, and those that the last layout used.
+    /// The pages that the strips have room for, and those that the last layout used.
     capacity: usize,
     pages: usize,
     /// One more than the highest label in that layout.
     slots: usize,
-    lanes: Vec<Lane>,
-    /// For `store`: the place of each tile in the lanes' `plain`.
+    /// A lane's are side by side.
+    strips: Vec<Strip>,
+    strips_in_a_lane: usize,
+    /// For `store`: the place of each tile in the strips' `plain`.
     places: HostBuffer,
     /// These are named as in the kernels.
     sizes: Input,
@@ -56,8 +58,8 @@ pub struct Memory {
     stripes: Input,
 }
 
-/// Each lane has buffers of its own, because no buffer can pass 4 GB.
-struct Lane {
+/// No buffer can pass 4 GB. So a lane's tiles are dealt out in turn to one or more strips, with buffers of their own.
+struct Strip {
     tiles: Buffer,
     parts: Buffer,
     plain: HostBuffer,
@@ -86,10 +88,19 @@ pub struct Terms<'a> {
 impl Memory {
     /// Compiles every kernel, and takes the memory that the settings' shard will need.
     pub fn open(settings: &CardSettings) -> Result<Self, CardError> {
-        let (device, bands) = (Device::open(settings.driver)?, settings.answer_bytes.div_ceil(TILE));
+        Self::on(Device::open(settings.driver)?, settings)
+    }
+
+    pub fn on(device: Device, settings: &CardSettings) -> Result<Self, CardError> {
+        let (device, tiles_in_an_answer) = (Arc::new(device), settings.answer_bytes.div_ceil(TILE));
+        let pages_in_a_lane = settings.shard_bytes.div_ceil(settings.lanes * PAGE * TILE);
+        // With room to grow by a quarter before the card must be filled afresh.
+        let enough = (pages_in_a_lane + pages_in_a_lane / 4).div_ceil(most_pages_in_a_strip(&device));
+        let bands = (tiles_in_an_answer / enough.max(1)).max(1);
+        let strips_in_a_lane = tiles_in_an_answer.div_ceil(bands);
         let tiles_in_a_load = TILES_IN_A_LOAD.max(bands);
-        let lane = |_| {
-            Ok(Lane {
+        let strip = |_| {
+            Ok(Strip {
                 tiles: Buffer::new(&device, 0)?,
                 parts: Buffer::new(&device, 0)?,
                 plain: HostBuffer::new(&device, tiles_in_a_load * TILE)?,
@@ -110,7 +121,8 @@ impl Memory {
             capacity: 0,
             pages: 0,
             slots: 0,
-            lanes: (0..settings.lanes).map(lane).collect::<Result<_, CardError>>()?,
+            strips: (0..settings.lanes * strips_in_a_lane).map(strip).collect::<Result<_, CardError>>()?,
+            strips_in_a_lane,
             places: HostBuffer::new(&device, 4 * tiles_in_a_load)?,
             sizes: Input::new(&device, 0)?,
             selectors: Input::new(&device, 0)?,
@@ -123,14 +135,14 @@ impl Memory {
         let selectors = built!("selectors");
         memory.selectors.fill(&device, selectors.len())?.copy_from_slice(selectors);
         // Each band's last page is partly empty.
-        memory.make_room(settings.shard_bytes.div_ceil(settings.lanes * PAGE * TILE) + bands)?;
+        memory.make_room((pages_in_a_lane * bands).div_ceil(tiles_in_an_answer) + bands)?;
         memory.warm_up()?;
         Ok(memory)
     }
 
     /// Some drivers compile a kernel only when it first runs, which takes a second.
     fn warm_up(&mut self) -> Result<(), CardError> {
-        let (mut layout, coefficients) = (Layout::new(self.bands), vec![Vec::new(); self.lanes.len()]);
+        let (mut layout, coefficients) = (Layout::new(self.bands), vec![Vec::new(); self.strips.len()]);
         let places = layout.place(1, 1);
         self.set_layout(&layout)?;
         self.store(&places, |_, _| {})?;
@@ -145,11 +157,21 @@ impl Memory {
         &self.device.name
     }
 
+    /// Tile t of lane l lies in strip `l * n + t % n`, and there in band `t / n`.
+    pub fn strips_in_a_lane(&self) -> usize {
+        self.strips_in_a_lane
+    }
+
+    /// In each strip.
+    pub fn bands(&self) -> usize {
+        self.bands
+    }
+
     /// The bytes of the card's own memory that are taken.
     pub fn bytes(&self) -> usize {
-        let lanes = self.lanes.iter().flat_map(|lane| [&lane.tiles, &lane.parts, &lane.coefficients.card]);
+        let strips = self.strips.iter().flat_map(|strip| [&strip.tiles, &strip.parts, &strip.coefficients.card]);
         let inputs = [&self.selectors, &self.page_lengths, &self.labels, &self.pages_by_band, &self.stripes];
-        lanes.chain(inputs.map(|input| &input.card)).map(Buffer::bytes).sum()
+        strips.chain(inputs.map(|input| &input.card)).map(Buffer::bytes).sum()
     }
 
     /// Makes room for a layout, and has later passes follow it.
@@ -168,14 +190,14 @@ impl Memory {
         self.places.buffer.bytes() / 4
     }
 
-    /// Puts tiles into these places of every lane. `fill` is given each lane's number, and room for its tiles.
+    /// Puts tiles into these places of every strip. `fill` is given each strip's number, and room for its tiles.
     pub fn store(&mut self, places: &[u32], mut fill: impl FnMut(usize, &mut [u8])) -> Result<(), CardError> {
         assert!(places.iter().all(|&place| (place as usize) < self.pages * PAGE), "the layout has these places");
         let mut list = self.commands.record()?;
         write_words(&mut self.places.contents_mut()[..4 * places.len()], places);
-        for (number, lane) in self.lanes.iter_mut().enumerate() {
-            fill(number, &mut lane.plain.contents_mut()[..places.len() * TILE]);
-            let buffers = [&lane.plain.buffer, &self.places.buffer, &lane.tiles];
+        for (number, strip) in self.strips.iter_mut().enumerate() {
+            fill(number, &mut strip.plain.contents_mut()[..places.len() * TILE]);
+            let buffers = [&strip.plain.buffer, &self.places.buffer, &strip.tiles];
             // SAFETY: the two slices above show that the inputs are long enough, and the places were checked.
             unsafe { list.dispatch(&self.store, &buffers, [places.len(), 1]) };
         }
@@ -192,14 +214,14 @@ impl Memory {
         let mut list = self.commands.record()?;
         let shared = [&mut self.sizes, &mut self.selectors, &mut self.stripes];
         let layout = [&mut self.page_lengths, &mut self.labels, &mut self.pages_by_band];
-        let coefficients = self.lanes.iter_mut().map(|lane| &mut lane.coefficients);
+        let coefficients = self.strips.iter_mut().map(|strip| &mut strip.coefficients);
         shared.into_iter().chain(layout).chain(coefficients).for_each(|input| input.send(&mut list));
         list.barrier();
 
         // The fewest packs, and then the smallest.
         let pack = batch.len().div_ceil(batch.len().div_ceil(LARGEST_PACK));
         let blocks = (self.pages * batch.len().div_ceil(pack)).div_ceil(TEAMS_IN_A_BLOCK);
-        for Lane { coefficients, tiles, parts, .. } in &self.lanes {
+        for Strip { coefficients, tiles, parts, .. } in &self.strips {
             let inputs = [&self.sizes, &self.selectors, &self.page_lengths, &self.labels, &self.stripes, coefficients];
             let buffers = [&inputs.map(|input| &input.card)[..], &[tiles, parts]].concat();
             // SAFETY: `make_room` sized the tiles and parts for the layout's pages, every label has its entry in
@@ -207,8 +229,8 @@ impl Memory {
             unsafe { list.dispatch(&self.scans[pack - 1], &buffers, [blocks, 1]) };
         }
         list.barrier();
-        for lane in &self.lanes {
-            let buffers = [&self.sizes.card, &self.pages_by_band.card, &lane.parts, &lane.running_sums.buffer];
+        for strip in &self.strips {
+            let buffers = [&self.sizes.card, &self.pages_by_band.card, &strip.parts, &strip.running_sums.buffer];
             // SAFETY: the layout lists only its own pages, and the sums have room for the largest pass.
             unsafe { list.dispatch(&self.add_up, &buffers, [self.bands, batch.len()]) };
         }
@@ -219,13 +241,13 @@ impl Memory {
     /// Waits for the pass that was started.
     pub fn finish(&mut self) -> Result<(), CardError> {
         self.commands.wait()?;
-        self.lanes.iter_mut().for_each(|lane| std::mem::swap(&mut lane.running_sums, &mut lane.finished_sums));
+        self.strips.iter_mut().for_each(|strip| std::mem::swap(&mut strip.running_sums, &mut strip.finished_sums));
         Ok(())
     }
 
-    /// One lane of one query of the last pass that finished, in whole bands.
-    pub fn sum(&self, query: usize, lane: usize) -> &[u8] {
-        &self.lanes[lane].finished_sums.contents()[query * self.bands * TILE..][..self.bands * TILE]
+    /// One strip of one query of the last pass that finished, in whole bands.
+    pub fn sum(&self, query: usize, strip: usize) -> &[u8] {
+        &self.strips[strip].finished_sums.contents()[query * self.bands * TILE..][..self.bands * TILE]
     }
 
     fn write_terms(&mut self, batch: &[Terms]) -> Result<(), CardError> {
@@ -240,12 +262,13 @@ impl Memory {
 
         let longest = batch.iter().flat_map(|terms| terms.coefficients).map(Vec::len).max().unwrap_or(0);
         let length = (longest + 1).next_multiple_of(4);
-        for (number, lane) in self.lanes.iter_mut().enumerate() {
-            lane.coefficients.reserve(&self.device, LARGEST_PASS * length)?;
-            let lists = lane.coefficients.fill(&self.device, batch.len() * length)?;
+        for (number, strip) in self.strips.iter_mut().enumerate() {
+            strip.coefficients.reserve(&self.device, LARGEST_PASS * length)?;
+            let lists = strip.coefficients.fill(&self.device, batch.len() * length)?;
             for (list, terms) in lists.chunks_exact_mut(length).zip(batch) {
-                let (given, zeros) = list.split_at_mut(terms.coefficients[number].len());
-                given.copy_from_slice(&terms.coefficients[number]);
+                let coefficients = &terms.coefficients[number / self.strips_in_a_lane];
+                let (given, zeros) = list.split_at_mut(coefficients.len());
+                given.copy_from_slice(coefficients);
                 zeros.fill(0);
             }
         }
@@ -260,38 +283,41 @@ impl Memory {
         self.sizes.set(&self.device, &sizes.map(|size| size as u32))
     }
 
-    /// Grows one lane at a time, so that only one is ever there twice.
+    /// Grows one strip at a time, so that only one is ever there twice.
     fn make_room(&mut self, pages: usize) -> Result<(), CardError> {
         if pages <= self.capacity {
             return Ok(());
         }
-        let (page_bytes, most) = (self.lanes.len() * (PAGE + LARGEST_PASS) * TILE, self.most_pages());
+        let page_bytes = self.strips.len() * (PAGE + LARGEST_PASS) * TILE;
+        let most = most_pages_in_a_strip(&self.device).min(self.allowance / page_bytes);
         if pages > most {
-            let name = self.device.name.clone();
-            return Err(CardError::TooSmall { name, needed: pages * page_bytes, available: most * page_bytes });
+            let (name, needed) = (self.device.name.clone(), pages * page_bytes);
+            return Err(match needed <= self.allowance && self.bands > 1 {
+                true => CardError::Outgrown,
+                false => CardError::TooSmall { name, needed, available: most * page_bytes },
+            });
         }
         let capacity = most.min(pages + pages / HEADROOM);
-        for lane in &mut self.lanes {
+        for strip in &mut self.strips {
             let larger = Buffer::new(&self.device, (capacity * PAGE + AHEAD) * TILE)?;
             let mut list = self.commands.record()?;
-            list.copy(&lane.tiles, &larger, self.pages * PAGE * TILE);
+            list.copy(&strip.tiles, &larger, self.pages * PAGE * TILE);
             // SAFETY: neither buffer is the host's, and both outlast the wait.
             unsafe { list.submit()? };
             self.commands.wait()?;
-            lane.tiles = larger;
-            lane.parts = Buffer::new(&self.device, capacity * LARGEST_PASS * TILE)?;
+            strip.tiles = larger;
+            strip.parts = Buffer::new(&self.device, capacity * LARGEST_PASS * TILE)?;
         }
         self.capacity = capacity;
         tracing::info!(card = self.name(), bytes = self.bytes(), "took memory on the graphics card");
         Ok(())
     }
+}
 
-    fn most_pages(&self) -> usize {
-        let by_memory = self.allowance / (self.lanes.len() * (PAGE + LARGEST_PASS) * TILE);
-        let by_buffer = (self.device.largest_buffer / TILE - AHEAD) / PAGE;
-        let by_blocks = self.device.most_blocks / (LARGEST_PASS / LARGEST_PACK) * TEAMS_IN_A_BLOCK;
-        by_memory.min(by_buffer).min(by_blocks)
-    }
+fn most_pages_in_a_strip(device: &Device) -> usize {
+    let by_buffer = (device.largest_buffer / TILE - AHEAD) / PAGE;
+    let by_blocks = device.most_blocks / (LARGEST_PASS / LARGEST_PACK) * TEAMS_IN_A_BLOCK;
+    by_buffer.min(by_blocks)
 }
 
 #[cfg(test)]

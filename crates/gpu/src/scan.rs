@@ -179,6 +179,8 @@ impl<P: Scannable> Shared<P> {
                 Ok(Err(fault)) => fault.to_string(),
                 Err(fault) => fault.to_string(),
             };
+            // Opened at its present size, the shard need not grow, which takes spare room and may be what failed.
+            let shard_bytes = opened.as_ref().map_or(0, Shard::bytes).max(settings.shard_bytes);
             tracing::error!(fault, "the processor scans until the graphics card is tried again");
             self.state.lock().close();
             // Only now, since a card that is in trouble may take long to let go.
@@ -190,7 +192,7 @@ impl<P: Scannable> Shared<P> {
                 return;
             }
             drop(state);
-            opened = Shard::open(&settings);
+            opened = Shard::open(&CardSettings { shard_bytes, ..settings });
             if opened.is_ok() {
                 tracing::info!("scanning on the graphics card again");
                 self.state.lock().is_open = true;

@@ -54,19 +54,22 @@ pub struct Query<P> {
 
 impl<P: Scannable> Shard<P> {
     pub fn open(settings: &CardSettings) -> Result<Self, CardError> {
-        let bands = settings.answer_bytes.div_ceil(TILE);
-        Ok(Self {
-            memory: Memory::open(settings)?,
+        Ok(Self::within(Memory::open(settings)?, settings))
+    }
+
+    pub fn within(memory: Memory, settings: &CardSettings) -> Self {
+        Self {
+            layout: Layout::new(memory.bands()),
+            memory,
             lanes: settings.lanes,
             answer_bytes: settings.answer_bytes,
-            layout: Layout::new(bands),
             pieces: HashMap::new(),
             free_slots: Vec::new(),
             views: HashMap::new(),
-            fingerprinter: Fingerprinter::new(bands),
+            fingerprinter: Fingerprinter::new(settings.answer_bytes.div_ceil(TILE)),
             fingerprints: vec![vec![0; NO_SLOT as usize + 1]; settings.lanes],
             bytes: 0,
-        })
+        }
     }
 
     /// The bytes of pieces that a pass reads.
@@ -91,7 +94,7 @@ impl<P: Scannable> Shard<P> {
             stripes[slot as usize] = stripe as u32;
         }
         self.memory.set_layout(&self.layout)?;
-        for load in arrivals.chunks(self.memory.tiles_in_a_load() / self.answer_bytes.div_ceil(TILE)) {
+        for load in arrivals.chunks(self.memory.tiles_in_a_load() / self.memory.bands()) {
             self.store(load)?;
         }
         self.views.insert(address(view), (Arc::downgrade(view), stripes));
@@ -127,8 +130,12 @@ impl<P: Scannable> Shard<P> {
     pub fn read(&self, query: usize, expected: &[Fingerprint], answer: &mut Vec<u8>) -> Result<(), CardError> {
         answer.clear();
         answer.reserve(self.lanes * self.answer_bytes);
+        let strips = self.memory.strips_in_a_lane();
         for (lane, &expected) in expected.iter().enumerate() {
-            answer.extend_from_slice(&self.memory.sum(query, lane)[..self.answer_bytes]);
+            for tile in 0..self.answer_bytes.div_ceil(TILE) {
+                let sum = self.memory.sum(query, lane * strips + tile % strips);
+                answer.extend_from_slice(&sum[tile / strips * TILE..][..TILE.min(self.answer_bytes - tile * TILE)]);
+            }
             if self.fingerprinter.of(&answer[lane * self.answer_bytes..]) != expected {
                 return Err(CardError::WrongSum);
             }
@@ -156,7 +163,7 @@ impl<P: Scannable> Shard<P> {
             self.slots() as u32 - 1
         });
         let width = row(piece.lanes(), self.lanes, 0, self.answer_bytes).len();
-        let places = self.layout.place(slot, width.div_ceil(TILE));
+        let places = self.layout.place(slot, width.div_ceil(TILE * self.memory.strips_in_a_lane()));
         let held = Held { piece: Arc::downgrade(piece), slot, places: places.clone(), bytes: self.lanes * width };
         self.bytes += held.bytes;
         self.pieces.insert((stripe, address(piece)), held);
@@ -165,13 +172,19 @@ impl<P: Scannable> Shard<P> {
 
     fn store(&mut self, load: &[Arrival]) -> Result<(), CardError> {
         let places: Vec<u32> = load.iter().flat_map(|arrival| arrival.places.iter().copied()).collect();
-        self.memory.store(&places, |lane, mut tiles| {
+        let strips = self.memory.strips_in_a_lane();
+        self.memory.store(&places, |strip, mut tiles| {
+            let (lane, first) = (strip / strips, strip % strips);
+            tiles.fill(0);
             for arrival in load {
                 let row = row(arrival.bytes, self.lanes, lane, self.answer_bytes);
                 let own = tiles.split_off_mut(..arrival.places.len() * TILE).expect("there is a tile for each place");
-                own[..row.len()].copy_from_slice(row);
-                own[row.len()..].fill(0);
-                self.fingerprints[lane][arrival.slot as usize] = self.fingerprinter.of(row);
+                for (room, tile) in own.chunks_mut(TILE).zip(row.chunks(TILE).skip(first).step_by(strips)) {
+                    room[..tile.len()].copy_from_slice(tile);
+                }
+                if first == 0 {
+                    self.fingerprints[lane][arrival.slot as usize] = self.fingerprinter.of(row);
+                }
             }
         })
     }

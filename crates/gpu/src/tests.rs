@@ -10,9 +10,10 @@ use lanternfold_server::scan::{Scan, Scannable, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-use crate::geometry::{PAGE, TILE};
-use crate::memory::LARGEST_PASS;
+use crate::geometry::{AHEAD, PAGE, TILE};
+use crate::memory::{LARGEST_PASS, Memory};
 use crate::shard::{Query, Shard};
+use crate::vulkan::Device;
 use crate::{CardError, CardScan, CardSettings, Driver};
 
 /// A pause that outlasts any test.
@@ -89,6 +90,13 @@ impl Library {
         let mut shard = Shard::open(&self.settings).unwrap();
         shard.hold(&self.view).unwrap();
         shard
+    }
+
+    /// An empty card, none of whose buffers takes more than so many pages.
+    fn shard_in_buffers_of(&self, pages: usize) -> Shard<Piece> {
+        let mut device = Device::open(self.settings.driver).unwrap();
+        device.largest_buffer = (pages * PAGE + AHEAD) * TILE;
+        Shard::within(Memory::on(device, &self.settings).unwrap(), &self.settings)
     }
 
     fn scan(&self) -> CardScan<Piece> {
@@ -291,6 +299,33 @@ async fn a_card_that_fills_up_costs_no_answer() {
     assert_the_card_did_it_all(&scan);
     library.commit(4 * PAGE, 0);
     check_all(&scan, &library.questions(5)).await;
+    assert_eq!(scan.totals().card_faults, 1);
+}
+
+#[test]
+fn a_lane_that_no_buffer_could_hold_is_dealt_out_to_several() {
+    let mut library = Library::new(2, 6 * TILE + 320, 2 * PAGE);
+    library.settings.shard_bytes = 2 * 7 * TILE * 2 * PAGE;
+    for (pages, strips) in [(12, 3), (6, 4), (3, 7)] {
+        let mut shard = library.shard_in_buffers_of(pages);
+        assert_eq!(shard.memory.strips_in_a_lane(), strips);
+        let earlier = library.question();
+        library.commit(2 * PAGE, 20);
+        check_pass(&mut shard, &[earlier, library.question()]);
+    }
+}
+
+#[tokio::test]
+async fn a_shard_that_outgrows_its_buffers_goes_back_to_the_card() {
+    let mut library = Library::new(2, 4 * TILE, 4 * PAGE);
+    assert!(matches!(library.shard_in_buffers_of(5).hold(&library.view), Err(CardError::Outgrown)));
+    let scan = CardScan::start(library.shard_in_buffers_of(5), library.settings, Duration::from_millis(20));
+    let question = library.question();
+    eventually(async || {
+        question.check(&scan).await;
+        scan.totals().card_bytes > 0
+    })
+    .await;
     assert_eq!(scan.totals().card_faults, 1);
 }
 

@@ -7,8 +7,6 @@ mod buffer;
 mod commands;
 mod kernel;
 
-use std::sync::Arc;
-
 use ash::khr::push_descriptor;
 use ash::vk;
 pub use buffer::{Buffer, HostBuffer};
@@ -54,7 +52,7 @@ struct Candidate {
 }
 
 impl Device {
-    pub fn open(driver: Driver) -> Result<Arc<Self>, CardError> {
+    pub fn open(driver: Driver) -> Result<Self, CardError> {
         let instance = Instance::new(driver)?;
         let chosen = choose(instance.candidates(), driver)?;
         let unsupported = || CardError::Unsupported(chosen.name.clone());
@@ -81,7 +79,7 @@ impl Device {
             other => other.map_err(CardError::from),
         }?;
         let limits = chosen.properties.limits;
-        Ok(Arc::new(Self {
+        Ok(Self {
             memory_bytes: chosen.memory_bytes(),
             largest_buffer: limits.max_storage_buffer_range as usize,
             most_blocks: limits.max_compute_work_group_count[0] as usize,
@@ -91,7 +89,7 @@ impl Device {
             queue_family,
             memory: chosen.memory,
             _instance: instance,
-        }))
+        })
     }
 
     /// Called before anything is destroyed, so that nothing goes while the card uses it. A lost card uses nothing.
