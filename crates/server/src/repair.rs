@@ -57,9 +57,7 @@ impl Server {
                     Err(refusal) => {
                         failures += 1;
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
-                        if let Some(gap) = self.inventory.lock().gaps.get_mut(&root) {
-                            (gap.due, gap.has_failed) = (Instant::now() + RETRY_PAUSE, true);
-                        }
+                        self.inventory.lock().gaps.note_failure(root);
                     }
                 }
             }
@@ -67,13 +65,7 @@ impl Server {
     }
 
     fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
-        let (inventory, now) = (self.inventory.lock(), Instant::now());
-        let urgent = inventory.gaps.iter().filter(|(_, gap)| gap.urgent);
-        let wanted = urgent.chain(leisure.then(|| inventory.current_gaps()).into_iter().flatten());
-        let mut due = wanted.filter(|(root, gap)| gap.due <= now && !started.contains(root)).peekable();
-        // Pieces that are lost are always due again, and must not keep the others from being rebuilt.
-        let first = *due.peek()?;
-        Some(*due.find(|(_, gap)| !gap.has_failed).unwrap_or(first).0)
+        self.inventory.lock().gaps.next(started, leisure)
     }
 
     /// Our piece under `root`, checked, and the bytes that it took to get it. After `failures`, other cells have their turn.

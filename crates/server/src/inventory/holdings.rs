@@ -74,14 +74,16 @@ impl Inventory {
 
     /// The newest commit that may have written something of `snapshot` that is not on disk here.
     fn newest_lacking(&self, snapshot: &Snapshot) -> Option<u64> {
-        let gaps = self.gaps.iter().filter(|(root, gap)| gap.is_in(root, &snapshot.view));
-        let files = gaps.map(|(&root, _)| File::Piece(root)).chain(self.volumes.lacking().map(File::Volume));
+        let files = self.volumes.lacking().map(File::Volume);
         let written = files.chain(self.unsaved.iter().copied()).map(|file| match file {
             File::Manifest(id) => id.number,
             _ => self.leftovers.seen_at(file),
         });
         let written = written.chain(self.being_staged.iter().map(|id| id.number));
-        written.filter(|&number| number <= snapshot.id.number).max()
+        written
+            .filter(|&number| number <= snapshot.id.number)
+            .max()
+            .max(self.gaps.newest_of(&snapshot.view, snapshot.id.number))
     }
 
     fn has(&self, file: File) -> bool {

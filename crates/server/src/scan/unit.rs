@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use lanternfold_field::{Coefficients, multiply_into};
 
+use crate::scan::block::{BLOCK, Block};
 use crate::scan::shape::{Answer, Shape};
-use crate::scan::view::{BLOCK, Block};
 use crate::scan::{Scannable, View};
 
 /// One query on its way through the scan.
@@ -30,7 +30,7 @@ impl<P> Job<P> {
 /// Writes one unit's part of the answer of every job. Returns the bytes of the shard that it read.
 pub(crate) fn scan<P: Scannable>(shape: Shape, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
     let (lane, columns) = shape.lane_and_columns(unit);
-    let rows = Rows::of(batch, |piece| row(piece.lanes(), shape.lanes, lane, &columns));
+    let rows = Rows::of(batch, |piece| row(piece, shape.lanes, lane, &columns));
     let lists: Vec<&[u8]> = batch.iter().map(|job| &job.coefficients[lane][..]).collect();
     let matrix = rows.disputed_coefficients(batch, lane);
     let coefficients =
@@ -63,8 +63,8 @@ struct Rows<'a, P> {
     disputed: Vec<(usize, &'a Arc<P>)>,
 }
 
-impl<'a, P> Rows<'a, P> {
-    fn of(batch: &'a [Arc<Job<P>>], row: impl Fn(&'a P) -> Option<&'a [u8]>) -> Self {
+impl<'a, P: Scannable> Rows<'a, P> {
+    fn of(batch: &'a [Arc<Job<P>>], row: impl Fn(&'a [u8]) -> Option<&'a [u8]>) -> Self {
         let mut views: Vec<&View<P>> = batch.iter().map(|job| &*job.view).collect();
         keep_distinct(&mut views, |&view| std::ptr::from_ref(view).addr());
         let stripes = views.iter().map(|view| view.stripes()).max().unwrap_or(0);
@@ -74,19 +74,20 @@ impl<'a, P> Rows<'a, P> {
         for block in 0..stripes.div_ceil(BLOCK) {
             let mut versions: Vec<Option<&Arc<Block<P>>>> = views.iter().map(|view| view.blocks.get(block)).collect();
             keep_distinct(&mut versions, |&version| address(version));
-            for stripe in block * BLOCK..stripes.min((block + 1) * BLOCK) {
-                let mut pieces = versions.iter().map(|&version| version?[stripe % BLOCK].as_ref());
-                let first = pieces.next().flatten();
-                if pieces.clone().all(|piece| address(piece) == address(first)) {
-                    if let Some(row) = first.and_then(|piece| row(piece)) {
+            // The longest view has one, and the lack of one sorts first.
+            let Some((&Some(last), others)) = versions.split_last() else { continue };
+            for ((stripe, lanes), own) in (block * BLOCK..stripes).zip(last.lanes()).zip(last.pieces()) {
+                let pieces = others.iter().map(|&version| version?.pieces()[stripe % BLOCK].as_ref());
+                if pieces.clone().all(|piece| address(piece) == address(own.as_ref())) {
+                    if let Some(row) = row(lanes) {
                         bytes.push(row);
                         common.push(stripe as u32);
                     }
                     continue;
                 }
-                let mut pieces: Vec<&Arc<P>> = pieces.flatten().chain(first).collect();
+                let mut pieces: Vec<&Arc<P>> = pieces.flatten().chain(own).collect();
                 keep_distinct(&mut pieces, |&piece| address(Some(piece)));
-                for (piece, row) in pieces.into_iter().filter_map(|piece| Some((piece, row(piece)?))) {
+                for (piece, row) in pieces.into_iter().filter_map(|piece| Some((piece, row(piece.lanes())?))) {
                     disputed_bytes.push(row);
                     disputed.push((stripe, piece));
                 }

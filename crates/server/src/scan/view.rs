@@ -1,9 +1,6 @@
 use std::sync::Arc;
 
-/// Stripes in a block: the part of a view that a commit copies.
-pub(crate) const BLOCK: usize = 1024;
-
-pub(crate) type Block<P> = [Option<Arc<P>>; BLOCK];
+use crate::scan::block::{BLOCK, Block};
 
 /// A piece as the scan sees it.
 pub trait Scannable: Send + Sync + 'static {
@@ -25,25 +22,25 @@ impl<P> View<P> {
 
     /// The piece of this stripe, unless the stripe is empty.
     pub fn get(&self, stripe: usize) -> Option<&Arc<P>> {
-        self.blocks.get(stripe / BLOCK)?[stripe % BLOCK].as_ref()
+        self.blocks.get(stripe / BLOCK)?.pieces()[stripe % BLOCK].as_ref()
     }
 
     /// The pieces of the stripes that are not empty, in order.
     pub fn pieces(&self) -> impl Iterator<Item = &Arc<P>> {
-        self.blocks.iter().flat_map(|block| block.iter().flatten())
+        self.blocks.iter().flat_map(|block| block.pieces().iter().flatten())
     }
 
     /// Does nothing for a stripe beyond the end.
     pub fn set(&mut self, stripe: usize, piece: Option<Arc<P>>) {
         if stripe < self.stripes {
-            Arc::make_mut(&mut self.blocks[stripe / BLOCK])[stripe % BLOCK] = piece;
+            Arc::make_mut(&mut self.blocks[stripe / BLOCK]).set(stripe % BLOCK, piece);
         }
     }
 
     /// Adds empty stripes at the end, or drops the last ones.
     pub fn resize(&mut self, stripes: usize) {
         (stripes..self.stripes).for_each(|stripe| self.set(stripe, None));
-        self.blocks.resize_with(stripes.div_ceil(BLOCK), || Arc::new([const { None }; BLOCK]));
+        self.blocks.resize_with(stripes.div_ceil(BLOCK), Arc::default);
         self.stripes = stripes;
     }
 }
