@@ -1,5 +1,7 @@
 # Bug 572: a device that has seen a head which never spread cannot list
 
+**Closed:** [a device lists only at a certified head](../decisions/certified-heads.md), so no later pin misses it, and no device offers its head to the servers.
+
 **Fixed,** in both readers, but a fault of the fix is partly open. It came with the fix of [bug 560](bug-560-a-lost-list-passed-for-the-newest.md), which we keep, since that was a wrong answer.
 Found by a tester of that fix, in a review made within the project, apart from the code, on real processes.
 

@@ -1,6 +1,6 @@
 # Bug 661: a displaced head outlasts a revocation
 
-**Eased:** the revocation now begins [an epoch](../decisions/epochs.md), so such a device reports a loss, and goes on once that is accepted.
+**Closed:** [a device lists only at a certified head](../decisions/certified-heads.md) or reads at one, and a revocation keeps every such head.
 
 **Open,** in both readers. It is old in the Rust reader, and came to the TypeScript reader with a fix of [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md).
 Found by a tester, in a review made within the project, apart from the code, on real processes.

@@ -1,5 +1,7 @@
 # Bug 761: at `settling_ms = 0`, a listing showed a write that a later read did not have
 
+**Closed within a slice:** [a device lists only at a certified head](../decisions/certified-heads.md). With several slices and `settling_ms = 0`, the votes may all be of another slice's cell.
+
 **Partly fixed,** in both readers. Found by a tester, in a review made within the project, apart from the code, on real processes.
 
 **How it showed.** One cell, and no node failed. The librarian was near one server and 250 ms from the others. One device's `ls` showed a new name, and another's `get`, begun afterwards, found no such document, for about 5 writes of 15.

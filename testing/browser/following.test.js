@@ -48,6 +48,7 @@ test("besides news, the traffic is the same for a PDF and a text, short and long
   const page = await enterReady();
   await page.evaluate(() => void (window.print = () => (window.printed = true)));
   const records = [];
+  const certifiedBefore = proxy.exchanges.filter(({ kind }) => kind === "Certify").length;
   for (const [typed, where, shown, use] of OPENINGS) {
     if (typed === "pruitt") {
       // The page still lists it.
@@ -63,7 +64,12 @@ test("besides news, the traffic is the same for a PDF and a text, short and long
     await use?.(page);
     await linger();
     // The pin and the aim leave together, so either may arrive first.
-    const sent = besideNews(proxy.exchanges.slice(from)).sort((one, other) => `${one.kind}`.localeCompare(other.kind));
+    // A head is certified once, whatever is opened at it.
+    const certified = proxy.exchanges.filter(({ kind }) => kind === "Certify").map(({ request }) => request.toString("hex"));
+    const own = certified.slice(certifiedBefore);
+    assert.equal(new Set(own).size, own.length, typed);
+    const others = besideNews(proxy.exchanges.slice(from)).filter(({ kind }) => kind !== "Certify");
+    const sent = others.sort((one, other) => `${one.kind}`.localeCompare(other.kind));
     assert.deepEqual(sent.map(({ kind }) => kind), ["Pin", "Prepare", "Retrieve"], `${typed}: ${shown}`);
     records.push(sent.map(shape));
     assert.deepEqual(records.at(-1), records[0], `${typed}: ${shown}`);

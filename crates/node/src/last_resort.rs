@@ -59,7 +59,7 @@ impl Service for RelayingLibrarian {
                 page => page,
             },
             Pin(_) | Retrieve(_) | GetNews(_) | GetCatchUp(_) | GetOutline(_) | GetBlob(_) | GetAncestry(_)
-            | OfferHead(_) | GetSurvey(_) => self.relay().handle_for(account, request).await,
+            | Certify(_) | GetSurvey(_) => self.relay().handle_for(account, request).await,
             request => librarian.handle_for(account, request).await,
         }
     }

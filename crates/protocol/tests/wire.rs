@@ -59,7 +59,7 @@ fn requests_keep_their_bytes() {
         (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
         (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
-        (OfferHead(head).into(), &format!("1f {HEAD}")),
+        (Certify(head).into(), &format!("1f {HEAD}")),
         (ReadRegister.into(), "20"),
         (GetAncestry { earlier: 9, later: SnapshotId { number: 300, manifest: digest } }.into(), "21 09 ac02 aa*32"),
         (GetTile(digest).into(), "22 aa*32"),

@@ -103,6 +103,13 @@ impl Scheme {
         self.servers - self.silent
     }
 
+    /// Shares whose votes certify a snapshot. As few as decode, so that a retrieval waits for no more servers than it did,
+    /// unless it takes more for the honest voters to be most of any write quorum.
+    pub fn vote_quorum(&self) -> usize {
+        let sure_majority = self.write_quorum() / 2 + 1 + self.silent + self.colluders;
+        sure_majority.min(self.write_quorum()).max(self.fewest_answers())
+    }
+
     /// Replies of one cell among which some honest server knows the newest head that anyone has acted on.
     /// The least that would do is raised to a majority, for slack.
     pub fn pin_quorum(&self) -> usize {

@@ -51,7 +51,10 @@ export function shapes(sent, askedAt) {
     if (!signsOfLife.has(url)) signsOfLife.set(url, shape(exchange));
     return isDeepStrictEqual(shape(exchange), signsOfLife.get(url));
   };
-  return sent.filter((exchange) => !isExcused(exchange)).map(shape);
+  // The request for a certificate leaves together with the queries, so either may arrive first.
+  const isCertify = ({ kind }) => kind === "Certify";
+  const ordered = [...sent.filter(isCertify), ...sent.filter((exchange) => !isCertify(exchange))];
+  return ordered.filter((exchange) => !isExcused(exchange)).map(shape);
 }
 
 /**

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Head, Shelf};
-use lanternfold_protocol::messages::OfferHead;
+use lanternfold_protocol::messages::GetVote;
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::File;
 use tokio::time::sleep;
@@ -77,7 +77,7 @@ fn reads_go_on_when_servers_restart_with_a_head_that_has_not_spread() {
         let head = Head::sign_for(&library.key(), library.truth.lock().newest().id(), 1, &librarian.key);
         let network = library.network_of(Role::Reader).1;
         for server in ahead {
-            Peer::new(server.node(), network.clone()).call(OfferHead(head)).await.unwrap();
+            Peer::new(server.node(), network.clone()).call(GetVote(head)).await.unwrap();
         }
         assert!(before != Some(head) && rest.iter().all(|server| status(server).head == before));
         ahead.iter().chain([&librarian]).for_each(|machine| inject(library, machine, MachineFault::Kill));

@@ -61,7 +61,8 @@ impl Reader {
     pub async fn assert_one_round_trip(&self, load: &Load) {
         let (course, kinds) = self.get(load).await;
         assert!(!course.pinned_first && course.sent_ahead && course.sent.is_zero(), "{course:?}");
-        assert_eq!(kinds, ["Pin", "Retrieve"]);
+        // A head that is new to it is certified meanwhile.
+        assert!(kinds == ["Pin", "Retrieve"] || kinds == ["Pin", "Certify", "Retrieve"], "{kinds:?}");
     }
 
     pub fn count(&self, kind: &str) -> usize {
@@ -316,7 +317,7 @@ fn a_reader_that_has_been_away_gets_its_manifests_beside_its_pin() {
         for _ in 0..40 {
             load.write(&writer, load.name(0), true).await;
         }
-        assert_eq!(reader.get(load).await.1, ["Pin", "Retrieve"]);
+        assert_eq!(reader.get(load).await.1, ["Pin", "Certify", "Retrieve"]);
     });
 }
 

@@ -300,8 +300,7 @@ fn a_read_has_what_another_device_has_listed_where_writes_do_not_settle() {
 }
 
 #[test]
-#[should_panic(expected = "a read lacks what was listed before it")]
-fn known_bug_761_a_read_has_what_was_listed_however_slowly_its_head_spreads() {
+fn a_read_has_what_was_listed_however_slowly_its_head_spreads() {
     list_and_then_read_while_a_head_spreads(3 * SECOND);
 }
 

@@ -544,14 +544,12 @@ fn nor_does_it_stop_the_writes_of_one_whose_backup_has_it_staged_everywhere() {
 }
 
 #[test]
-#[should_panic(expected = "a listing stopped the writes")]
-fn known_bug_572_nor_does_it_while_no_librarian_is_in_reach() {
+fn nor_does_it_while_no_librarian_is_in_reach() {
     list_what_the_backup_has_staged(10, Librarian::Down);
 }
 
 #[test]
-#[should_panic(expected = "a listing stopped the writes")]
-fn known_bug_572_nor_does_it_while_the_librarian_answers_but_is_not_ready() {
+fn nor_does_it_while_the_librarian_answers_but_is_not_ready() {
     list_what_the_backup_has_staged(10, Librarian::WithoutItsRegister);
 }
 

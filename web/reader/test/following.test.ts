@@ -62,7 +62,8 @@ async function assertSendsTheSame(always: Tap["conduct"]) {
     relay.conduct = { ...always, ...conduct };
     await reader.get(name).catch(({ kind }) => assert.ok(conduct && kind === "verification"));
     await untilReady(relay);
-    const calls = relay.seen.slice(from).filter(({ kind }) => kind !== "GetNews" && kind !== "alive");
+    // A certificate follows from a commit, such as a librarian's tidying, as news does.
+    const calls = relay.seen.slice(from).filter(({ kind }) => !["GetNews", "Certify", "alive"].includes(kind));
     sent.add(String(calls.map(({ kind, body }) => `${kind} ${body.length}`).sort()));
   }
   assert.equal(sent.size, 1);

@@ -55,14 +55,14 @@ for (const who of ["this reader", "the command", "the command without a relay"])
   });
 }
 
-test("where writes do not settle, a refresh pins again if one server alone has shown its head", async (t) => {
+test("a refresh takes a head that one server alone has shown only with its certificate", async (t) => {
   const library = await Library.start(["--relays", "1", "--settling-ms", "0"]);
   t.after(() => library.closeReaders().then(() => library.stop()));
   const { reader, relays } = await library.reader("reader", { deadlineMs: 60_000 });
   const before = await reader.refresh();
   // The servers sign one nonce before a write and after it.
   relays[0].conduct.Pin = async (exchange) => {
-    relays[0].conduct.Pin = (again) => again.refuse("Busy");
+    delete relays[0].conduct.Pin;
     exchange.hold();
     const old = await exchange.honest();
     await library.put("new", noise(10));
@@ -70,7 +70,7 @@ test("where writes do not settle, a refresh pins again if one server alone has s
     const behind = old.pinned.attestations.filter(([share]: [number]) => share !== ahead[0]);
     exchange.reply({ ...old, pinned: { ...old.pinned, attestations: [ahead, ...behind] } });
   };
-  const pins = relays[0].count("Pin");
-  assert.ok((await reader.refresh()) > before, "and it goes on if that pin fails");
-  assert.ok(relays[0].count("Pin") > pins + 1);
+  const certificates = relays[0].count("Certify");
+  assert.ok((await reader.refresh()) > before);
+  assert.equal(relays[0].count("Certify"), certificates + 1);
 });

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use lanternfold_net::gather::certify;
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_protocol::catalog::{Ancestry, Head, Manifest};
-use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests};
+use lanternfold_protocol::messages::{Certify, GetAncestry, GetBlob, GetManifests};
 use lanternfold_protocol::runtime::timeout;
 use lanternfold_protocol::timing::WRITER_SHORT_PATIENCE;
 use lanternfold_protocol::{Peer, Refusal};
@@ -16,25 +17,67 @@ use super::route::Route;
 use super::{Marks, NetworkHalf};
 use crate::{Doubt, Error, Mismatch};
 
+/// A head that a quorum of servers has voted for, or that is the device's mark already.
+pub(super) struct Certified(Head);
+
+impl From<Objection> for AttemptError {
+    fn from(objection: Objection) -> Self {
+        match objection {
+            Objection::Unproven(refusal) => of_history(refusal),
+            Objection::Final(error) => Self::Final(error),
+        }
+    }
+}
+
 impl NetworkHalf {
-    /// The head to read or list at: the later of `offered` and the device's mark, which it then is.
-    pub(super) async fn admit(&self, marks: &Marks, route: &Route, offered: Head) -> Result<Head, AttemptError> {
+    /// Fails unless `head` is proved to lie in one history with all that the device has seen. The marks stay.
+    pub(super) async fn check(&self, marks: &Marks, route: &Route, head: Head) -> Result<(), AttemptError> {
         let (members, source) = (self.members(), self.history(route, false));
         // Our roster is newer than the pin's, or than the news.
-        if offered.is_void(&members.roster) {
+        if head.is_void(&members.roster) {
             return Err(AttemptError::Afresh);
         }
-        self.keep_roster().await;
-        match marks.admit(offered, Evidence { roster: &members.roster, source: &source }).await {
-            // No server would take that one from us.
-            Ok(mark) if mark != offered && members.verify(&mark).is_err() => Err(lacking(mark.number())),
-            Ok(head) => Ok(head),
-            Err(Objection::Unproven(refusal)) => Err(of_history(refusal)),
-            Err(Objection::Final(error)) => Err(AttemptError::Final(error)),
+        Ok(marks.check(head, Evidence { roster: &members.roster, source: &source }).await?)
+    }
+
+    /// Has the servers' word that no revocation will drop `head`, unless the device has gone by it already. That depends on
+    /// no name.
+    pub(super) async fn certify(&self, marks: &Marks, route: &Route, head: Head) -> Result<Certified, AttemptError> {
+        let members = self.members();
+        if marks.newest(&members.roster).await.map_err(AttemptError::Final)?.is_some_and(|mark| mark.id == head.id) {
+            return Ok(Certified(head));
+        }
+        let Some(relay) = route.relay() else {
+            let mut cells = Vec::from_iter(0..members.cells.len());
+            cells.rotate_left(self.options.home % members.cells.len());
+            certify(&members, &cells, head).await?;
+            return Ok(Certified(head));
+        };
+        let (certificate, members) = (relay.call(Certify(head)).await?, self.members());
+        match certificate.verify(&members.library, &members.roster, head.id) {
+            Ok(()) => Ok(Certified(head)),
+            // One of us is about to learn that some of the voters were replaced.
+            Err(_) if certificate.roster != members.roster.version => Err(AttemptError::Afresh),
+            Err(forged) => Err(Refusal::from(forged).into()),
         }
     }
 
-    /// The head that [`Self::admit`] is likely to return. Nothing is proved yet, so nothing may be shown at it.
+    /// Makes a head the device's mark, unless that has meanwhile moved on in the same history.
+    pub(super) async fn admit(
+        &self,
+        marks: &Marks,
+        route: &Route,
+        Certified(head): Certified,
+    ) -> Result<(), AttemptError> {
+        let (members, source) = (self.members(), self.history(route, false));
+        self.keep_roster().await;
+        match marks.admit(head, Evidence { roster: &members.roster, source: &source }).await? {
+            mark if mark.id == head.id => Ok(()),
+            _ => self.check(marks, route, head).await,
+        }
+    }
+
+    /// The head to read or list at. Nothing is proved yet, so nothing may be shown at it.
     pub(super) async fn no_earlier_than_the_mark(&self, marks: &Marks, offered: Head) -> Result<Head, AttemptError> {
         let members = self.members();
         match marks.newest(&members.roster).await.map_err(AttemptError::Final)? {

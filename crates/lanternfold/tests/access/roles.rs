@@ -39,7 +39,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
             &[Reader, Writer, Admin, Relay, Librarian],
         ),
         (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay, Librarian]),
-        (OfferHead(head).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (GetVote(head).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (Certify(head).into(), &[Reader, Writer, Admin]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
             Retrieve {

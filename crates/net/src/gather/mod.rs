@@ -17,9 +17,10 @@ pub mod quorum;
 mod records;
 mod spoiled;
 mod survey;
+mod votes;
 
 pub use answers::{Breadth, Gathered, Gathering};
-pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, offer_head, verify_pin};
+pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, verify_pin};
 pub use held::{newest_held, newest_held_by_any_cell};
 pub use keys::{fresh_offers, keeps_up, learn_keys};
 pub use loss::{is_lost, scarce_roots};
@@ -29,3 +30,4 @@ pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};
 pub use survey::survey;
+pub use votes::certify;

@@ -6,6 +6,7 @@
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
 mod archive;
+mod certificate;
 mod checkpoint;
 mod date;
 mod details;
@@ -25,6 +26,7 @@ mod volume;
 mod whole;
 
 pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
+pub use certificate::{Certificate, Vote};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use date::{Date, DateError, DateHabits};
 pub use details::{Details, DetailsError, EarlierDetails, Fields, Heading};

@@ -70,6 +70,7 @@ impl HostileRelay {
             | Request::GetManifests(_)
             | Request::GetBlob(_)
             | Request::GetAncestry(_)
+            | Request::Certify(_)
             | Request::GetNews(_)
             | Request::GetCatchUp(_)
                 if has(Trick::Garble) =>

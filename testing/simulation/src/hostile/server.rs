@@ -86,6 +86,7 @@ impl HostileServer {
             | Request::GetBlob(_)
             | Request::GetAncestry(_)
             | Request::GetTile(_)
+            | Request::GetVote(_)
             | Request::GetPiece(_)
             | Request::AwaitPiece(_)
                 if has(Trick::Garble) =>

@@ -1,4 +1,5 @@
-//! A device that has been away asks for a proof of its last snapshot. That must not show how its last retrieval ended.
+//! A device that has been away asks for a proof of its last snapshot, and a certificate of the next. Neither must show
+//! how its last retrieval ended.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,5 +44,39 @@ fn a_mark_that_depends_on_the_outcome_shows_in_the_next_request_for_a_proof() {
     with_stage(|stage| {
         let _bug = plant(MARK_ONLY_IF_FOUND);
         assert!(proofs_asked(stage).len() > 1);
+    });
+}
+
+/// Over visits that each follow one for another target: whether a certificate was asked for exactly if the head was new.
+fn certificates_follow_the_head(stage: &Stage) -> bool {
+    let (bench, names) = (Bench::new(stage, Route::Relayed, 0).unwrap(), &stage.names);
+    let mut last = None;
+    let mut visit = |(name, is_spoiled)| {
+        let script = Condition::Healthy.script(stage.scheme, Route::Relayed, is_spoiled);
+        let visit = bench.visit(std::slice::from_ref(name), script).unwrap();
+        let calls =
+            || visit.events.iter().filter(|event| event.post == Post::Relay).filter_map(|event| event.request());
+        let head = calls().find_map(|call| if let Request::Retrieve(it) = call { Some(it.head.id) } else { None });
+        let is_asked = calls().any(|call| matches!(call, Request::Certify(_)));
+        let earlier = std::mem::replace(&mut last, head);
+        earlier.is_none() || is_asked == (earlier != head)
+    };
+    let targets = [(&names.first, false), (&names.missing, false), (&names.first, true), (&names.last, false)];
+    let is_quiet = targets.into_iter().all(&mut visit);
+    stage.pass_a_checkpoint().unwrap();
+    is_quiet && visit((&names.missing, false))
+}
+
+#[test]
+fn a_certificate_is_asked_for_at_a_new_head_and_only_then_however_the_last_retrieval_ended() {
+    with_stage(|stage| assert!(certificates_follow_the_head(stage)));
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn a_mark_that_depends_on_the_outcome_shows_in_the_next_request_for_a_certificate() {
+    with_stage(|stage| {
+        let _bug = plant(MARK_ONLY_IF_FOUND);
+        assert!(!certificates_follow_the_head(stage));
     });
 }

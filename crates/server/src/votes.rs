@@ -1,0 +1,44 @@
+//! What a server says of the history that it holds: to readers in votes, and to a tenant who is choosing a snapshot to keep.
+//! The two must agree, so that the tenant keeps every snapshot that was certified.
+
+use std::sync::Arc;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, Vote};
+use lanternfold_protocol::messages::Held;
+
+use crate::Server;
+
+impl Server {
+    /// Returns once `head` is on disk, or a later one, and is in the history that has been applied.
+    pub(crate) async fn vote(self: &Arc<Self>, head: Head) -> Result<Vote, Refusal> {
+        self.soon(|inventory| inventory.doubt.is_none().then_some(())).await?;
+        self.learn(head).await?;
+        self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
+        let members = self.members();
+        let (roster, inventory) = (&members.roster, self.inventory.lock());
+        // Applying a snapshot has dropped its rivals.
+        let is_applied = inventory.applied().is_some_and(|applied| applied.number >= head.number());
+        let manifest = inventory.manifest(head.id).filter(|_| is_applied).ok_or(Refusal::Missing)?;
+        // The tenant may be about to give up whatever comes after what it was told.
+        let may_be_given_up = head.signer_is_revoked(roster) || roster.is_declaring_a_loss();
+        let is_untold =
+            inventory.told.is_some_and(|(version, held)| version == roster.version && held < manifest.number);
+        if may_be_given_up && is_untold && roster.awaits_endorsement() || head.is_void(roster) {
+            return Err(Refusal::Behind);
+        }
+        members.role_of(&self.key.public()).ok_or(Refusal::Retired)?;
+        Ok(Vote::sign(&members.library, head.id, self.cell, &self.key))
+    }
+
+    pub(crate) fn held(&self) -> Result<Held, Refusal> {
+        // The roster first: whatever was acknowledged before it came is then among what is held.
+        let (roster, mut inventory) = (self.members().roster.version, self.inventory.lock());
+        // A new replica may have settled more than it has applied so far.
+        let is_behind = inventory.applied().is_some_and(|applied| applied.number < inventory.settled);
+        let manifest = inventory.held().filter(|_| !is_behind).ok_or(Refusal::Behind)?;
+        inventory.told = inventory.told.filter(|&(version, _)| version >= roster).or(Some((roster, manifest.number)));
+        let is_running = inventory.doubt.is_none() && inventory.applied().is_some();
+        Ok(Held { id: manifest.id(), committed_under: manifest.roster, roster, is_running })
+    }
+}
