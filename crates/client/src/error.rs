@@ -146,8 +146,7 @@ pub enum Mismatch {
     match .epoch.cause {
         EpochCause::Migration => "it was moved to a new format as of an earlier snapshot",
         EpochCause::Loss => "its newest changes were lost",
-        EpochCause::StolenRoot => "its root key was replaced",
-        EpochCause::RevokedLibrarian => "a librarian's key is revoked",
+        EpochCause::StolenRoot => "its root key was replaced, and a roster which this device followed is undone",
     },
     .seen.number
 )]

@@ -24,7 +24,7 @@ impl Server {
         let may_be_given_up = head.signer_is_revoked(roster) || roster.is_declaring_a_loss();
         let is_untold =
             inventory.told.is_some_and(|(version, held)| version == roster.version && held < manifest.number);
-        if may_be_given_up && is_untold && roster.awaits_endorsement() || head.is_void(roster) {
+        if may_be_given_up && is_untold && roster.awaits_endorsement() || !members.upholds(&head) {
             return Err(Refusal::Behind);
         }
         members.role_of(&self.key.public()).ok_or(Refusal::Retired)?;

@@ -10,7 +10,7 @@ import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { rosterIn } from "./support/wire.ts";
 
-test("a device holds to a head that was lost before a revocation, until it is told to accept the loss", async (t) => {
+test("a device holds to a head that was lost before a revocation, until the tenant declares the loss", async (t) => {
   const library = await Library.start(["--relays", "1", "--librarians", "2"]);
   t.after(() => library.stop());
   const [backup, state, tenant] = ["backup", "device", "tenant"].map((name) => join(library.dir, name));
@@ -37,12 +37,13 @@ test("a device holds to a head that was lost before a revocation, until it is to
   execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", other.key]);
 
   // The commit under a new roster may or may not have taken the lost snapshot's number by now.
-  const kind = /loss|verification|unavailable|deadline|overload/;
+  const kind = /verification|unavailable|deadline|overload/;
   for (const when of ["as it hears of the revocation", "when it is opened again"]) {
     await assert.rejects((await device()).get("lost"), { kind }, when);
   }
-  // A revocation begins an epoch, which keeps only what the servers hold.
   await library.put("later", noise(10));
+  await assert.rejects((await device()).acceptLoss(), { kind: "verification" });
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "declare-loss"]);
   const accepting = await device();
   await assert.rejects(accepting.get("lost"), { kind: "loss" });
   await accepting.acceptLoss();

@@ -9,7 +9,7 @@ use lanternfold_protocol::catalog::{Ancestry, Head, Manifest};
 use lanternfold_protocol::messages::{Certify, GetAncestry, GetBlob, GetManifests};
 use lanternfold_protocol::runtime::timeout;
 use lanternfold_protocol::timing::WRITER_SHORT_PATIENCE;
-use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 
 use super::failover::AttemptError;
 use super::marks::{Evidence, Objection};
@@ -32,11 +32,7 @@ impl From<Objection> for AttemptError {
 impl NetworkHalf {
     /// Fails unless `head` is proved to lie in one history with all that the device has seen. The marks stay.
     pub(super) async fn check(&self, marks: &Marks, route: &Route, head: Head) -> Result<(), AttemptError> {
-        let (members, source) = (self.members(), self.history(route, false));
-        // Our roster is newer than the pin's, or than the news.
-        if head.is_void(&members.roster) {
-            return Err(AttemptError::Afresh);
-        }
+        let (members, source) = (self.members_upholding(&head)?, self.history(route, false));
         Ok(marks.check(head, Evidence { roster: &members.roster, source: &source }).await?)
     }
 
@@ -69,12 +65,17 @@ impl NetworkHalf {
         route: &Route,
         Certified(head): Certified,
     ) -> Result<(), AttemptError> {
-        let (members, source) = (self.members(), self.history(route, false));
+        let (members, source) = (self.members_upholding(&head)?, self.history(route, false));
         self.keep_roster().await;
         match marks.admit(head, Evidence { roster: &members.roster, source: &source }).await? {
             mark if mark.id == head.id => Ok(()),
             _ => self.check(marks, route, head).await,
         }
+    }
+
+    /// Our roster may have become newer than the pin's, or than the news.
+    fn members_upholding(&self, head: &Head) -> Result<Arc<Members>, AttemptError> {
+        Some(self.members()).filter(|members| members.upholds(head)).ok_or(AttemptError::Afresh)
     }
 
     /// The head to read or list at. Nothing is proved yet, so nothing may be shown at it.
@@ -91,9 +92,6 @@ impl NetworkHalf {
     /// Whether the index may follow a relay's news. Nothing is shown at that head, so the mark stays.
     pub(super) async fn check_news(&self, marks: &Marks, head: Head, source: &dyn Source) -> Result<(), Refusal> {
         let roster = &self.members().roster;
-        if head.is_void(roster) {
-            return Err(Refusal::Behind);
-        }
         match marks.check(head, Evidence { roster, source }).await {
             Ok(()) => Ok(()),
             Err(Objection::Unproven(refusal)) => Err(refusal),

@@ -135,8 +135,7 @@ impl Marks {
 
     /// Fails unless the two are proved to lie in one history, or the tenant has given the mark up and a person has accepted that.
     async fn compare(&self, mark: Mark, head: Head, evidence: Evidence<'_>) -> Result<Standing, Objection> {
-        let mark = mark.dated();
-        let since = || evidence.roster.epochs.iter().filter(|epoch| epoch.since > mark.roster);
+        let (since, mark) = (|| evidence.roster.epochs_over(mark.roster), mark.dated());
         let lost = |epoch: &Epoch| match self.accepted.lock().contains(&mark.id) {
             true => Ok(Standing::Earlier),
             false => Err(Error::Verification(DeclaredLoss { seen: mark.id, epoch: *epoch }.into()).into()),
@@ -149,7 +148,7 @@ impl Marks {
             return if epoch.drops(&mark) { lost(epoch) } else { Ok(Standing::Earlier) };
         }
         // Otherwise the proof comes first, since honest commits may have raced past what the tenant kept.
-        if let Some(epoch) = evidence.roster.epoch_that_drops(&mark).filter(|_| mark.number() > head.number()) {
+        if let Some(epoch) = since().find(|epoch| epoch.drops(&mark) && mark.number() > head.number()) {
             return lost(epoch);
         }
         match self.lineage.are_related(mark.id, head.id, evidence.source).await.map_err(Objection::Unproven)? {
@@ -173,13 +172,12 @@ impl Marks {
 }
 
 fn newest_of(marks: &[Mark], roster: &Roster) -> Option<Head> {
-    marks.iter().filter(|mark| !is_given_up(&mark.dated(), roster)).map(|mark| mark.head).max_by_key(Head::number)
+    marks.iter().filter(|mark| !is_given_up(mark, roster)).map(|mark| mark.head).max_by_key(Head::number)
 }
 
 /// Whether its number says nothing about today's snapshots.
-fn is_given_up(mark: &Head, roster: &Roster) -> bool {
-    let has_moved = |epoch: &Epoch| epoch.cause == EpochCause::Migration && epoch.since > mark.roster;
-    roster.epoch_that_drops(mark).is_some() || roster.epochs.iter().any(has_moved)
+fn is_given_up(mark: &Mark, roster: &Roster) -> bool {
+    roster.epochs_over(mark.roster).any(|epoch| epoch.cause == EpochCause::Migration || epoch.drops(&mark.dated()))
 }
 
 impl From<Error> for Objection {

@@ -60,5 +60,6 @@ fn the_device_is_still_told_after_the_librarian_has_been_replaced() {
     write_past_the_loss(&mut shell);
     assert_told(&mut shell, FORK);
     shell.follow("Replace a librarian");
-    assert_told(&mut shell, "snapshot");
+    assert_told(&mut shell, FORK);
+    shell.refuses("--profile clerk.toml --state state-away accept-loss", 5, FORK);
 }

@@ -41,8 +41,14 @@ impl Head {
         Self { id, roster, signer: key.public(), signature: key.sign(&Committed(library, id, roster)) }
     }
 
-    /// Checks that the root key or one of the roster's librarians signed it, or that the tenant endorses what it says.
+    /// Checks its signature, and that it [stands](Self::stands).
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
+        if self.stands(library, roster) && self.is_of(library) { Ok(()) } else { Err(Forged) }
+    }
+
+    /// Whether its signer is the root key or one of the roster's librarians, or the tenant endorses what it says, and it has
+    /// not been declared lost. That is all that a new roster can change about a head that has been verified.
+    pub fn stands(&self, library: &PublicKey, roster: &Roster) -> bool {
         // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed,
         // or one that was committed under a thief's roster. Readers have no other.
         let endorsed_era = roster.endorsement.map_or(0, |it| Charters::era_of(it.since));
@@ -50,10 +56,7 @@ impl Head {
         let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) >= endorsed_era;
         let is_disowned = !is_recent && roster.charters.disown(self.roster);
         let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);
-        if (!has_standing || is_disowned) && !self.is_endorsed(roster) || roster.has_lost(self.id, self.roster) {
-            return Err(Forged);
-        }
-        self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
+        (has_standing && !is_disowned || self.is_endorsed(roster)) && !roster.has_lost(self.id, self.roster)
     }
 
     /// Whether it was signed for this library, by whatever key.
@@ -73,14 +76,6 @@ impl Head {
         let is_root = roster.charters.last().is_some_and(|charter| charter.root == self.signer);
         let is_usurper = roster.charters.era() > 0 && !is_root && !self.signer_is_listed(roster);
         roster.revoked.contains(&self.signer) || is_usurper || roster.charters.disown(self.roster)
-    }
-
-    /// Whether it once verified and never will again. It may be forged or lost, so whoever stored it must let it go.
-    pub fn is_void(&self, roster: &Roster) -> bool {
-        // Until a new root key has endorsed a snapshot, there is nothing to fall back to.
-        let is_out = roster.charters.disown(self.roster) || !self.signer_is_listed(roster);
-        let is_shut_out = self.signer_is_revoked(roster) && is_out && !roster.has_a_new_root();
-        is_shut_out && !self.is_endorsed(roster) || roster.has_lost(self.id, self.roster)
     }
 
     /// The snapshot's number.

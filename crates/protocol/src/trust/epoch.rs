@@ -23,10 +23,9 @@ pub enum EpochCause {
     Migration,
     /// The disks that held later snapshots are gone.
     Loss,
-    /// The root key was replaced, and later snapshots may have been made by a thief of the old one.
+    /// The root key was replaced. This gives up only what a device saw under a roster that the new key disowns, since a
+    /// thief's own servers may have certified that.
     StolenRoot,
-    /// A librarian was revoked, and later snapshots may have been made by a thief of its key.
-    RevokedLibrarian,
 }
 
 impl Epoch {

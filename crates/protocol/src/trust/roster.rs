@@ -206,11 +206,10 @@ impl Roster {
         credential.charters.follow(&self.charters) || self.kept_credentials.contains(&credential.digest())
     }
 
-    /// The first epoch that gave `head` up, if any did. Honest librarians go on committing while a key is shut out, so of
-    /// the heads that follow such an epoch's snapshot only the void are given up.
-    pub fn epoch_that_drops(&self, head: &Head) -> Option<&Epoch> {
-        let is_for_all = |epoch: &Epoch| matches!(epoch.cause, EpochCause::Migration | EpochCause::Loss);
-        self.epochs.iter().find(|epoch| epoch.drops(head) && (is_for_all(epoch) || head.is_void(self)))
+    /// The epochs that may give up what a device saw under this version of the roster.
+    pub fn epochs_over(&self, seen_under: u64) -> impl DoubleEndedIterator<Item = &Epoch> {
+        let applies = move |epoch: &Epoch| epoch.cause != EpochCause::StolenRoot || self.charters.disown(seen_under);
+        self.epochs.iter().filter(move |epoch| epoch.since > seen_under && applies(epoch))
     }
 
     /// Whether a snapshot that was committed under this version of the roster has been declared lost.
@@ -249,14 +248,11 @@ impl Roster {
     }
 
     /// The second of those rosters, in which the tenant's `head` stands in for all that the keys which were shut out signed.
-    /// It begins an epoch, so a device that has seen more is told.
+    /// Revoking a librarian begins no epoch, since that keeps every snapshot that was certified.
     pub fn endorsing(mut self, head: Head, version: u64) -> Self {
-        let cause = match self.epochs.pop_if(|epoch| epoch.kept == Epoch::UNDECIDED) {
-            Some(loss) => loss.cause,
-            None if self.has_a_new_root() => EpochCause::StolenRoot,
-            None => EpochCause::RevokedLibrarian,
-        };
-        self.epochs.push(Epoch { since: version, kept: head.id, cause });
+        let loss = self.epochs.pop_if(|epoch| epoch.kept == Epoch::UNDECIDED).map(|loss| loss.cause);
+        let cause = loss.or(self.has_a_new_root().then_some(EpochCause::StolenRoot));
+        self.epochs.extend(cause.map(|cause| Epoch { since: version, kept: head.id, cause }));
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }

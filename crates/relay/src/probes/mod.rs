@@ -162,7 +162,7 @@ impl Relay {
     }
 
     async fn prepare_visit(&self, visit: &[Timing], pinned: Option<Head>) -> Result<Vec<Probe>, Refusal> {
-        self.probes.pace.lock().forget_void_heads(&self.membership.members().roster);
+        self.probes.pace.lock().keep_valid_heads(&self.membership.members());
         let heads = self.probes.pace.lock().heads_for(visit, pinned).ok_or(Refusal::Behind)?;
         let keys = self.probes.readers_keys.lock().clone().filter(|_| self.probes.is_readers_turn.fetch_not(Relaxed));
         let keys = keys.unwrap_or_else(|| self.own_keys());

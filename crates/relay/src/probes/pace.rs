@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{LONG_CATCH_UP, WATCH_PAUSE};
-use lanternfold_protocol::trust::{PublicKey, Roster};
+use lanternfold_protocol::trust::PublicKey;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -132,8 +133,8 @@ impl ProbeRate {
     }
 
     /// A forged head would otherwise be the newest for ever.
-    pub fn forget_void_heads(&mut self, roster: &Roster) {
-        self.heads.retain(|head| !head.is_void(roster));
+    pub fn keep_valid_heads(&mut self, members: &Members) {
+        self.heads.retain(|head| members.upholds(head));
     }
 
     /// Some reader's visit, for lone probes to replay.

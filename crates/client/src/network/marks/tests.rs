@@ -2,7 +2,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use lanternfold_protocol::trust::SigningKey;
+use lanternfold_protocol::trust::{Charter, Charters, Recovery, SigningKey};
 
 use super::histories::{Histories, library, roster};
 use super::*;
@@ -130,12 +130,34 @@ async fn an_epoch_excuses_no_mark_that_came_after_it_whatever_roster_a_thief_has
         Head::sign_for(&library(), Histories::new(0).head(name).id, roster, &SigningKey::from_seed([0; 32]))
     };
     device.process().admit(signed_under("4", u64::MAX), device.evidence()).await.unwrap();
-    device.declare(EpochCause::StolenRoot, "3");
+    device.declare(EpochCause::Loss, "3");
     assert_eq!(device.read("5b").await, "loss");
 
     device.state = State::in_memory();
     device.process().admit(signed_under("4", 2), device.evidence()).await.unwrap();
     assert_eq!(device.read("5b").await, "fork");
+}
+
+#[tokio::test]
+async fn revoking_a_librarian_does_not_turn_a_fork_into_a_loss() {
+    let mut device = Device::having_read("5").await;
+    device.roster = roster().endorsing(device.histories.head("4b"), 3);
+    assert_eq!([device.read("5b").await, device.read("6b").await], ["fork"; 2]);
+}
+
+#[tokio::test]
+async fn a_new_root_key_gives_up_only_what_was_seen_under_a_roster_that_it_disowns() {
+    for (seen_under, outcome) in [(1, "fork"), (2, "loss")] {
+        let mut device = Device::having_read("2").await;
+        device.roster.version = seen_under;
+        device.read("5").await;
+
+        let charter = Charter { root: library(), after: 1, recovery: Recovery { keys: vec![library()], threshold: 1 } };
+        let add = |to: Charters| to.then(&library(), charter.clone(), &[SigningKey::from_seed([0; 32])]).unwrap();
+        let charters = add(add(Charters::default()));
+        device.roster = Roster { charters, ..roster() }.endorsing(device.histories.head("4b"), Charters::VERSIONS + 2);
+        assert_eq!(device.read("6b").await, outcome);
+    }
 }
 
 #[tokio::test]
