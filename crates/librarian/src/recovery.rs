@@ -161,7 +161,7 @@ async fn survey(members: &Members) -> Result<Surveyed, RecoveryError> {
 async fn is_held(members: &Members, snapshot: SnapshotId) -> bool {
     let above = snapshot.number.saturating_sub(1);
     let holds = async |server: &Peer| {
-        let has_parent = server.call(GetHeld).await.is_ok_and(|held| held.id.number >= above);
+        let has_parent = server.call(GetHeld::NEWEST).await.is_ok_and(|held| held.id.number >= above);
         has_parent && server.call(GetManifests { newest: snapshot, above }).await.is_ok()
     };
     let of_cell = async |cell: &Vec<Arc<Peer>>| {

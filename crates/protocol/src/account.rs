@@ -125,9 +125,9 @@ impl Account {
         self.id
     }
 
-    /// Whether it is a person's.
-    pub fn is_a_persons(&self) -> bool {
-        self.holder.is_person()
+    /// Whether it is a person's, or a relay's, which asks on people's behalf.
+    pub fn is_for_people(&self) -> bool {
+        self.holder.is_person() || self.holder == Holder::Relay
     }
 
     /// Whether it is a server's.

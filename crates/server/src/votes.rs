@@ -31,7 +31,7 @@ impl Server {
         Ok(Vote::sign(&members.library, head.id, self.cell, &self.key))
     }
 
-    pub(crate) fn held(&self) -> Result<Held, Refusal> {
+    pub(crate) fn held(&self, at_most: u64) -> Result<Held, Refusal> {
         // The roster first: whatever was acknowledged before it came is then among what is held.
         let (roster, mut inventory) = (self.members().roster.version, self.inventory.lock());
         // A new replica may have settled more than it has applied so far.
@@ -39,6 +39,8 @@ impl Server {
         let manifest = inventory.held().filter(|_| !is_behind).ok_or(Refusal::Behind)?;
         inventory.told = inventory.told.filter(|&(version, _)| version >= roster).or(Some((roster, manifest.number)));
         let is_running = inventory.doubt.is_none() && inventory.applied().is_some();
+        let mut ancestors = std::iter::successors(Some(manifest), |one| inventory.manifest(one.parent_id()));
+        let manifest = ancestors.find(|one| one.number <= at_most).ok_or(Refusal::Missing)?;
         Ok(Held { id: manifest.id(), committed_under: manifest.roster, roster, is_running })
     }
 }

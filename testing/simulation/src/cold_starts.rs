@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternfold_client::Options;
 use lanternfold_librarian::RecoveryError;
-use lanternfold_protocol::messages::{GetPiece, OfferRoster, State};
+use lanternfold_protocol::messages::{GetManifests, GetPiece, OfferRoster, State};
 use lanternfold_protocol::trust::{Digest, Role, Roster};
 use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::sleep;
@@ -232,5 +232,23 @@ fn a_revoked_admin_stays_out_of_a_cell_that_restarts_on_full_disks() {
             assert!(matches!(read_a_piece(server).await, Some(Refusal::Denied(_))), "the key is still let in");
         }
         assert!(is_served(load).await);
+    });
+}
+
+/// Neither the servers nor the relay can know whether this key has been revoked since their disks were written.
+#[test]
+fn servers_that_wait_give_no_names_to_a_person_nor_to_a_relay_for_one() {
+    tell(1, shape(), async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (relay, network) = (library.machine("relay-0"), library.network_of(Role::Admin).1);
+        correct(load).await;
+        let wanted = GetManifests { newest: library.truth.lock().newest().id(), above: 0 };
+        let gives = async |node: &Machine| Peer::new(node.node(), network.clone()).call(wanted.clone()).await.is_ok();
+        kill(load, &library.nodes());
+        restore(library, &relay);
+        start(load, servers).await;
+        assert_eq!([gives(&servers[0]).await, gives(&relay).await], [false; 2]);
+        start(load, &library.nodes()).await;
+        assert_eq!([gives(&servers[0]).await, gives(&relay).await], [true; 2]);
     });
 }

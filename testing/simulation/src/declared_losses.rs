@@ -17,6 +17,7 @@ use crate::faults::{MachineFault, inject, publish, restore};
 use crate::late_heads::{status, tell};
 use crate::library::Library;
 use crate::load::Load;
+use crate::network::Dialer;
 use crate::register::Remote;
 use crate::run::run;
 use crate::shape::Shape;
@@ -41,10 +42,13 @@ pub async fn declare_loss(library: &Arc<Library>) {
     publish(library, first.endorsing(library.endorse(held), version + 2)).await;
 }
 
-/// What `recover-register` does. Returns the snapshot that the register then holds.
+/// What `recover-register` does, with a librarian's key. Returns the snapshot that the register then holds.
 pub async fn recover(library: &Arc<Library>) -> Result<u64, RecoveryError> {
     let process = library.machines_of(&library.roster().librarians).iter().find_map(|it| it.process()).unwrap();
-    let recovered = recover_register(&tenant(library), &Remote { library: library.clone(), process }).await?;
+    let network = Arc::new(Dialer { library: library.clone(), process: process.clone(), credential: None });
+    let roster = Signed::new(&*library.roster(), &library.root());
+    let librarian = Membership::new(library.key(), roster, network, |_| Ok(())).unwrap();
+    let recovered = recover_register(&librarian, &Remote { library: library.clone(), process }).await?;
     if recovered.was.is_some_and(|was| was.number > recovered.is.number) {
         library.truth.lock().note_lost(recovered.is);
     }

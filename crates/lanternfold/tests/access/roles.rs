@@ -29,7 +29,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetOutline(head.id).into(), EVERYONE),
         (GetAncestry { earlier: 1, later: head.id }.into(), EVERYONE),
         (GetTile(digest).into(), &[Server]),
-        (GetHeld.into(), EVERYONE),
+        (GetHeld::NEWEST.into(), EVERYONE),
         (GetHoldings(head.id).into(), EVERYONE),
         (GetErased.into(), &[Admin]),
         (Hold { id: 1, snapshot: None }.into(), &[Admin]),
