@@ -75,7 +75,7 @@ impl Apart {
     pub async fn text_index(&self) -> Result<Arc<TextIndex>, Error> {
         self.client.network.resume().await;
         let held = self.client.network.index.view().map(|index| index.text_index().clone());
-        match held.filter(|held| held.switched > 0) {
+        match held.filter(|held| held.exists()) {
             Some(held) => Ok(held),
             None => self.client.text_index().await,
         }

@@ -17,8 +17,14 @@ impl Admin<'_> {
     ///
     /// The ids of its writes follow from `fresh`, which nothing else may ever have.
     pub async fn store_generation(self, fresh: WriteId, blocks: Vec<Bytes>) -> Result<Generation, Error> {
+        self.store_generation_of(self.0.refresh().await?, fresh, blocks).await
+    }
+
+    /// The same for blocks that were made from this snapshot. After any later switch it stores nothing, and fails with
+    /// [`Error::Superseded`]. So the words of a document that has been purged meanwhile never reach the servers.
+    pub async fn store_generation_of(self, snapshot: u64, fresh: WriteId, blocks: Vec<Bytes>) -> Result<Generation, Error> {
         let nonce = u32::from_le_bytes(*fresh.0.first_chunk().expect("an id is longer than a nonce"));
-        let id = GenerationId { begun: self.0.refresh().await?, nonce };
+        let id = GenerationId { begun: snapshot, nonce };
         let write = |first: usize| {
             let blocks = blocks[first..].iter().take(WriteIndex::MOST_BLOCKS).cloned().collect();
             self.write_index(

@@ -77,7 +77,7 @@ impl Client {
         // Step 2: learn the header of the index of the text, and the listing. Step 1 was the indexer's.
         let index = self.text_index().await?;
         let listing = self.current_listing().await?;
-        if index.switched == 0 {
+        if !index.exists() {
             return Ok(None);
         }
         let header = Arc::new(Header::parse(&index.header).map_err(Outage::TextIndex)?);

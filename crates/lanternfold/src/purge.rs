@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold_client::{Catalog, Client, Error, Name, TextIndex};
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{NameTag, WriteId};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Cell;
@@ -41,15 +42,18 @@ impl Purge {
             let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
             let receipt = receipt?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
+            let why = "its words may still be in the index of the text; purge again when this is mended";
             let catalog = client.admin().catalog(None).await?;
-            if catalog.text_index().switched > 0 {
-                let why = "its words may still be in the index of the text; purge again when this is mended";
-                overtake_indexers(&client, catalog.text_index()).await.context(why)?;
+            overtake_indexers(&client, catalog.text_index()).await.context(why)?;
+            // The very first index may have come in just before.
+            let catalog = client.admin().catalog(Some(catalog)).await?;
+            if catalog.text_index().exists() {
                 crate::index::drop_removed_words(session).await.context(why)?;
                 eprintln!("Its words are out of the index of the text.");
             }
             let erased = until_erased(&client, catalog, receipt.snapshot).await?;
             report_on_servers(&client, erased).await?;
+            report_on_relays(&client, erased).await?;
 
             let was_never_there = before.is_ok_and(|(snapshot, archive)| {
                 let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
@@ -61,8 +65,8 @@ impl Purge {
     }
 }
 
-/// An indexer may be building from a catalog that had the document. Switching to the index that is in use makes its own
-/// switch fail, so those words cannot arrive later.
+/// An indexer may be building from a catalog that had the document. Switching to the index that is in use, or to none
+/// if there is none, makes its writes fail, so those words cannot arrive later.
 async fn overtake_indexers(client: &Client, index: &TextIndex) -> Result<(), Error> {
     let (header, generations) = (index.header.clone(), index.generations.clone());
     match client.admin().switch_text_index(WriteId::random(), index, header, generations).await {
@@ -110,13 +114,22 @@ impl std::fmt::Display for Remains {
     }
 }
 
-/// Waits until each server that is up says that it has erased what came before snapshot `erased`, and names the others.
-async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
-    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + RETENTION + ERASING_PATIENCE);
-    sleep(RETENTION).await;
-    let (down, late) = loop {
+/// The addresses of nodes, by whether they have erased.
+struct Erasing {
+    done: BTreeSet<String>,
+    down: Vec<String>,
+    late: Vec<String>,
+}
+
+/// Waits until each node that is up says that it has erased what came before snapshot `erased`, or takes too long.
+async fn until_all_say_so(
+    erased: u64,
+    ask: impl AsyncFn() -> Result<Vec<(String, Result<u64, Refusal>)>, Error>,
+) -> Result<Erasing> {
+    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + ERASING_PATIENCE);
+    loop {
         let (mut down, mut late) = (Vec::new(), Vec::new());
-        for (address, reply) in client.admin().erased().await? {
+        for (address, reply) in ask().await? {
             match reply {
                 _ if done.contains(&address) => {}
                 Ok(up_to) if up_to >= erased => _ = done.insert(address),
@@ -125,10 +138,22 @@ async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
             }
         }
         if late.is_empty() || Instant::now() > deadline {
-            break (down, late);
+            return Ok(Erasing { done, down, late });
         }
         sleep(Duration::from_millis(500)).await;
-    };
+    }
+}
+
+async fn report_on_relays(client: &Client, erased: u64) -> Result<()> {
+    let Erasing { down, late, .. } = until_all_say_so(erased, async || client.admin().erased_by_relays().await).await?;
+    down.iter().for_each(|at| eprintln!("The relay at {at} is down. It forgets the details as soon as it is back."));
+    let why = |at| format!("the relay at {at} still has its details in memory; restart that relay, and purge again");
+    late.first().map_or(Ok(()), |at| Err(Failure(Code::Refused, why(at)).into()))
+}
+
+async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
+    sleep(RETENTION).await;
+    let Erasing { done, down, late } = until_all_say_so(erased, async || client.admin().erased().await).await?;
     eprintln!("{} servers have erased their pieces of it.", done.len());
     down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
     late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));

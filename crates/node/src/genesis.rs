@@ -66,6 +66,12 @@ impl Genesis {
         }
     }
 
+    /// For the file that is handed round and kept, where no purge would reach the titles. A catalog that holds anything
+    /// travels with each server's pieces instead.
+    pub fn without_names(self) -> Self {
+        if self.has_pieces { Self { blobs: Vec::new(), ..self } } else { self }
+    }
+
     /// What every server's disk begins with beside its pieces. The head comes last, as it marks a disk as not empty.
     pub fn files(&self) -> Vec<(String, Bytes)> {
         let blobs = self.blobs.iter().map(|(digest, bytes)| (File::Blob(0, *digest), bytes.clone()));
@@ -136,12 +142,12 @@ impl Founders {
         Ok(genesis.has_pieces.then_some(folder))
     }
 
-    /// Gives these servers the pieces in [such a folder](Self::shard_for).
+    /// Gives these servers the pieces and the catalog in [such a folder](Self::shard_for).
     pub async fn copy_pieces(&self, shard: &Path) -> Result<()> {
         let read = |file: &DirEntry| Ok((file.file_name().to_string_lossy().into(), fs::read(file.path())?.into()));
         let mut files = fs::read_dir(shard)?.collect::<Result<Vec<_>, _>>()?;
         files.retain(|file| {
-            matches!(file.file_name().to_str().and_then(File::parse), Some(File::Piece(_) | File::Volume(_)))
+            matches!(file.file_name().to_str().and_then(File::parse), Some(File::Piece(_) | File::Volume(_) | File::Blob(..)))
         });
         for (_, _, folder) in &self.servers {
             for batch in files.chunks(PIECES_AT_ONCE) {
@@ -165,6 +171,16 @@ impl Founders {
         let name = file(pieces[0].label.root()).to_string();
         for (_, share, folder) in self.servers.iter().filter(|&&(own, ..)| own == slice) {
             folder.write_unsynced(&name, &piece_file(&pieces[*share])).context("cannot write a piece")?;
+        }
+        Ok(())
+    }
+
+    /// Writes the catalog of `genesis` into every server's folder.
+    pub fn keep_catalog(&self, genesis: &Genesis) -> Result<()> {
+        for (.., folder) in &self.servers {
+            for (digest, blob) in &genesis.blobs {
+                folder.write_unsynced(&File::Blob(0, *digest).to_string(), blob).context("cannot write the catalog")?;
+            }
         }
         Ok(())
     }

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use lanternfold_net::gather::history::{Peers, Source, page};
 use lanternfold_protocol::catalog::{Ancestry, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Outline};
-use lanternfold_protocol::timing::{ATTEMPT_LATE, LARGE_CALL, QUERY_LIFETIME};
+use lanternfold_protocol::timing::{ATTEMPT_LATE, CHORE_PAUSE, LARGE_CALL, QUERY_LIFETIME};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Recent, Refusal};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Relay;
 
@@ -21,7 +21,9 @@ const BLOB_BYTES: usize = 256 << 20;
 /// Everything in it was checked against the hash that it is kept under, so it is never stale.
 pub struct Cache {
     manifests: Mutex<Recent<SnapshotId, Arc<Manifest>>>,
-    blobs: Mutex<Recent<Digest, Bytes>>,
+    /// Each with the number of a checkpoint that has it.
+    blobs: Mutex<Recent<Digest, (u64, Bytes)>>,
+    /// It holds no history that the snapshot of this number has let go.
     forgotten_up_to: AtomicU64,
 }
 
@@ -36,22 +38,34 @@ impl Default for Cache {
 }
 
 impl Cache {
-    /// A manifest that keeps no history follows a purge, whose titles must not be served from here either. It must be the
-    /// manifest of a verified head.
-    pub fn forget_with(&self, newest: &Manifest) {
-        let start = newest.log_start();
-        if start == newest.checkpoint.number && self.forgotten_up_to.swap(start, Relaxed) != start {
-            self.manifests.lock().retain(|id, _| id.number > start);
-            self.blobs.lock().retain(|_, _| false);
-        }
+    pub fn forgotten_up_to(&self) -> u64 {
+        self.forgotten_up_to.load(Relaxed)
     }
 
     pub fn blob(&self, digest: &Digest) -> Option<Bytes> {
-        self.blobs.lock().get(digest)
+        self.blobs.lock().get(digest).map(|(_, compressed)| compressed)
+    }
+
+    fn forget_with(&self, newest: &Manifest) {
+        let start = newest.log_start();
+        self.manifests.lock().retain(|id, _| id.number > start);
+        self.blobs.lock().retain(|_, &(checkpoint, _)| checkpoint >= start);
+        self.forgotten_up_to.store(newest.number, Relaxed);
     }
 }
 
 impl Relay {
+    /// Lets go of the history that the servers do, whether or not anybody reads. After a purge that has the titles.
+    pub(crate) async fn forget_with_the_servers(&self) {
+        loop {
+            sleep(CHORE_PAUSE).await;
+            let Some(head) = self.status.lock().head else { continue };
+            if let Ok(newest) = self.manifest(&Account::own(), head.id).await {
+                self.cache.forget_with(&newest);
+            }
+        }
+    }
+
     /// As full a page as can be had in time. What is cached may end early, which would cost the reader a round trip.
     pub(crate) async fn manifests(
         &self,
@@ -103,7 +117,7 @@ impl Relay {
             return Ok(compressed);
         }
         let (blob, _) = self.peers(account, wanted.digest).fetch_blob(wanted).await?;
-        self.cache.blobs.lock().insert(blob.digest, blob.compressed.clone(), blob.compressed.len() + 128);
+        self.cache.blobs.lock().insert(blob.digest, (wanted.checkpoint, blob.compressed.clone()), blob.compressed.len() + 128);
         Ok(blob.compressed)
     }
 

@@ -23,7 +23,6 @@ impl Relay {
     ) -> Result<CatchUp, Refusal> {
         let head = self.newest_head().await?;
         let newest = self.manifest(account, head.id).await?;
-        self.cache.forget_with(&newest);
         // The manifests that nodes keep are fewer bytes than the index, so they are the shorter way wherever they reach.
         let checkpoint = (after == 0 || after < newest.log_start()).then_some(newest.checkpoint);
         let manifests = match part {

@@ -102,7 +102,7 @@ impl Relay {
         if head.number() > known {
             // Fetched before the head is given out, or every reader's call would fetch them.
             let above = known.max(head.number().saturating_sub(MOST_FETCHED_AHEAD));
-            self.cache.forget_with(&self.manifests(&Account::own(), GetManifests { newest: head.id, above }).await?[0]);
+            self.manifests(&Account::own(), GetManifests { newest: head.id, above }).await?;
             self.probes.pace.lock().note_head(head);
         }
         let later = self.newest_valid(&members).filter(|known| known.number() > head.number());

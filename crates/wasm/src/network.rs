@@ -149,7 +149,8 @@ impl NetworkHalf {
     #[wasm_bindgen(js_name = textIndex)]
     pub async fn text_index(&self) -> Outcome<JsValue> {
         let index = self.half.run(self.half.apart.text_index()).await?;
-        let plain = json!({ "switched": index.switched, "generations": index.generations });
+        let switched = if index.exists() { index.switched } else { 0 };
+        let plain = json!({ "switched": switched, "generations": index.generations });
         Ok(with_field(&plain, "header", Uint8Array::from(&index.header[..])))
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use lanternfold_client::Options;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Head, Shelf};
-use lanternfold_protocol::messages::GetVote;
+use lanternfold_protocol::messages::{GetManifests, GetOutline, GetVote};
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::File;
 use tokio::time::sleep;
@@ -36,6 +37,30 @@ fn a_removal_that_failed_is_tried_again() {
         sleep(2 * SECOND).await;
         assert_eq!(holders(load, old), 0, "the purged piece is gone");
         assert_eq!(have_erased().await, 10);
+    });
+}
+
+#[test]
+fn a_relay_that_nobody_reads_through_forgets_what_was_purged_and_says_so_no_sooner() {
+    tell(2, Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, machine) = (&load.library, load.library.machine("relay-0"));
+        let direct = |role| library.client(role, Options { direct: true, ..Options::default() });
+        direct(Role::Writer).put(load.name(0), vec![7]).await.unwrap();
+        let (admin, newest) = (direct(Role::Admin), library.truth.lock().newest().id());
+        let relay = Peer::new(machine.node(), library.network_of(Role::Reader).1);
+        let state = async |purged| {
+            let erased = admin.admin().erased_by_relays().await.unwrap().remove(0).1.unwrap();
+            (relay.call(GetManifests { newest, above: newest.number - 1 }).await.is_ok(), erased > purged)
+        };
+        relay.call(GetOutline(newest)).await.unwrap();
+
+        inject(library, &machine, MachineFault::CutFrom(&[Role::Server]));
+        let purged = admin.admin().purge(load.name(0)).await.unwrap().snapshot;
+        sleep(20 * SECOND).await;
+        assert_eq!(state(purged).await, (true, false));
+        restore(library, &machine);
+        sleep(10 * SECOND).await;
+        assert_eq!(state(purged).await, (false, true));
     });
 }
 

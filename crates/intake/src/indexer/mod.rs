@@ -250,7 +250,7 @@ impl Indexer {
     async fn publish(&mut self, catalog: &Catalog, goal: Goal, must_purge: bool) -> Result<usize, Error> {
         let current = catalog.text_index();
         let has_text = self.known.values().any(|known| known.reading.extent.words > 0 || known.reading.is_pdf);
-        if goal == Goal::Following && current.switched == 0 && !has_text {
+        if goal == Goal::Following && !current.exists() && !has_text {
             return Ok(0);
         }
         // Only who built a main part knows what is in it, and since when it has been due for purging.
@@ -266,7 +266,7 @@ impl Indexer {
         let stored = self
             .client
             .admin()
-            .store_generation(WriteId::random(), blocks.into_iter().map(Into::into).collect())
+            .store_generation_of(catalog.snapshot(), WriteId::random(), blocks.into_iter().map(Into::into).collect())
             .await?;
         let generations = kept.into_iter().chain([stored]).collect();
         let switched = self

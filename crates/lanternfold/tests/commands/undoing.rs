@@ -249,6 +249,32 @@ fn a_purge_that_succeeds_has_taken_the_title_and_the_indexed_words_too() {
 }
 
 #[test]
+fn a_purge_overtakes_whoever_is_making_the_very_first_index() {
+    use lanternfold_client::{Client, Error, Options, Profile};
+    use lanternfold_protocol::catalog::WriteId;
+
+    let user = user_with(&[]);
+    user.put("sealed", "The witness is Rumpelstiltskin.");
+    user.put("open", "The judgment is vacated.");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::forgetful()).unwrap();
+    let (indexer, words) = (client.admin(), || vec!["Rumpelstiltskin".into()]);
+    let then = runtime.block_on(indexer.catalog(None)).unwrap();
+    let store = || runtime.block_on(indexer.store_generation_of(then.snapshot(), WriteId::random(), words()));
+    let stored = store().unwrap();
+
+    user.admin(&["purge", "sealed"]).succeeds();
+    let switch = indexer.switch_text_index(WriteId::random(), then.text_index(), "header".into(), vec![stored]);
+    assert!(matches!((runtime.block_on(switch), store()), (Err(Error::Superseded), Err(Error::Superseded))));
+    let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
+    assert!(!user.disks_hold(&servers, b"Rumpelstiltskin"));
+    assert!(!runtime.block_on(indexer.catalog(None)).unwrap().text_index().exists());
+    user.admin(&["index"]).succeeds();
+    assert_eq!(user.run(&["search", "--text", "vacated"]).lines(), ["open"]);
+}
+
+#[test]
 fn a_snapshot_that_is_held_is_read_exactly_after_every_kind_of_write_until_a_purge() {
     use futures::StreamExt;
     use lanternfold_client::{Client, Options, Profile};

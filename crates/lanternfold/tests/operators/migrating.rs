@@ -6,6 +6,8 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use lanternfold_node::genesis::Genesis;
+use lanternfold_node::settings::read_binary;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Settings;
 use lanternfold_testbed::local::Plan;
@@ -138,6 +140,9 @@ fn the_guide_migrates_a_library_across_operators_with_its_credentials_and_revoca
     let (mut shell, steps) = operators();
     shell.run(&steps.concat());
     assert_whole(&mut shell);
+    // No purge reaches the file that the tenant keeps, so it has no part of the catalog.
+    let genesis: Genesis = read_binary(&shell.path("tenant/genesis")).unwrap();
+    assert!(genesis.files().iter().all(|(name, _)| !name.starts_with("checkpoint-")));
     shell.run("admin log --continues $(cat said/log-end)");
     shell.run("lanternfold profile update mallory.toml tenant/roster");
     shell.refuses("--profile mallory.toml get last.txt", 6, "revoked");

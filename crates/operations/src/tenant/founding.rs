@@ -54,13 +54,15 @@ impl Tenant {
 
     fn found(&self, mut roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
         let file = self.dir.join(GENESIS);
-        let catalog = export.found(&roster, &Founders::elsewhere(&file, &roster.scheme)?, progress)?;
+        let founders = Founders::elsewhere(&file, &roster.scheme)?;
+        let catalog = export.found(&roster, &founders, progress)?;
         let genesis = Genesis::of(&self.library, self.key(), roster.version, &catalog);
+        founders.keep_catalog(&genesis)?;
         // A root key that replaced another must have endorsed a snapshot.
         let endorsement = Endorsement { since: roster.version, head: genesis.head };
         roster.endorsement = (self.charters.era() > 0).then_some(endorsement);
         lanternfold_disk::sync_everything(&self.dir)?;
-        write_binary(&file, &genesis)?;
+        write_binary(&file, &genesis.without_names())?;
         self.release(&roster).map(|_| roster)
     }
 }

@@ -37,7 +37,7 @@ pub struct Generation {
 /// Chosen by the indexer. Later ones sort later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GenerationId {
-    /// The newest snapshot when its storing began.
+    /// The snapshot that it was made from, or a later one. After any switch beyond that, no more of it is stored.
     pub begun: u64,
     /// Random.
     pub nonce: u32,
@@ -59,6 +59,11 @@ impl TextIndex {
     pub const MOST_GENERATIONS: usize = 8;
     /// The longest header.
     pub const MOST_HEADER_BYTES: usize = 64 << 10;
+
+    /// Whether there is an index at all. A purge switches a library without one to none, which overtakes whoever is making the first.
+    pub fn exists(&self) -> bool {
+        !self.header.is_empty() || !self.generations.is_empty()
+    }
 
     /// Whether readers search this generation.
     pub fn uses(&self, id: GenerationId) -> bool {
