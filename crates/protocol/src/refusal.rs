@@ -65,6 +65,7 @@ pub enum Refusal {
     #[error("the servers' keys have changed; try again")]
     UnknownKey,
     /// The name may have been written since the snapshot that a write was decided on. No try of that write is applied.
+    /// Or there is a newer roster, which is longer than was asked for.
     #[error("it has been changed since you looked")]
     Changed,
     /// The write would displace a version, and there is no room to keep that. Trying again does not help.

@@ -37,7 +37,7 @@ fn requests_keep_their_bytes() {
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
     let known: [(Request, &str); _] = [
         (GetStatus.into(), "00"),
-        (GetRoster { newer_than: 2 }.into(), "01 02"),
+        (GetRoster::newer_than(2).into(), "01 02 00"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
         (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
         (Attest(digest).into(), "05 aa*32"),

@@ -141,7 +141,7 @@ async fn store(State(forwarder): State<Arc<Forwarder>>, request: Bytes) -> Bytes
 }
 
 async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>) -> StatusCode {
-    let nothing_new = encode(&Request::from(GetRoster { newer_than: u64::MAX }));
+    let nothing_new = encode(&Request::from(GetRoster::newer_than(u64::MAX)));
     match async { forwarder.callee(&node).await?.call(nothing_new.into()).await }.await {
         Err(Refusal::Unreachable | Refusal::Broken) => StatusCode::BAD_GATEWAY,
         _ => StatusCode::NO_CONTENT,

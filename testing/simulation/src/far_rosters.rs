@@ -114,8 +114,7 @@ fn a_roster_that_does_not_come_in_time_is_no_failure_of_verification() {
 }
 
 #[test]
-#[should_panic(expected = "the roster never came")]
-fn known_bug_802_a_roster_that_takes_a_second_to_arrive_is_fetched() {
+fn a_roster_that_takes_a_second_to_arrive_is_fetched() {
     holds(one_librarian(), async |load| {
         let library = &load.library;
         publish(library, Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) }).await;
@@ -141,8 +140,7 @@ fn servers_whose_roster_is_refused_fail_verification_also_from_far_away() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal came late")]
-fn known_bug_801_a_distant_writer_that_learns_of_a_new_librarian_in_an_outage_is_refused_in_time() {
+fn a_distant_writer_that_learns_of_a_new_librarian_in_an_outage_is_refused_in_time() {
     holds(one_librarian(), async |load| {
         replace_the_librarian(load).await;
         let down = &load.library.cells()[0][..3];

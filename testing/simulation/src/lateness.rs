@@ -14,7 +14,7 @@ use lanternfold_client::{Class, Client, Options};
 use lanternfold_protocol::messages::{GetStatus, Request, State};
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Node, Role};
+use lanternfold_protocol::trust::{Digest, Node, Role};
 use lanternfold_protocol::{Health, Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use crate::attacks::holds_once;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::regressions::holds;
+use crate::roots::replace_root;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -62,6 +63,8 @@ impl Link for LinkOverLine {
         let (Self(line, link, address), kind) = (self, decode::<Request>(&request)?);
         let is_endless = line.is_cheated.load(Relaxed) && address == "relay-0" && matches!(kind, Request::Retrieve(_));
         let drip = line.drip.lock().filter(|&(name, ..)| address == "relay-0" && name == kind.name());
+        // It does say that it has a long roster.
+        let drip = drip.filter(|_| !matches!(&kind, Request::GetRoster(wanted) if wanted.if_short));
         line.requests.lock().push(kind);
         if let Some((_, bytes_a_second, span)) = drip {
             // A second's worth comes at once.
@@ -89,7 +92,11 @@ impl Link for LinkOverLine {
 }
 
 fn reader_on_a_line(load: &Load, kilobits: u64) -> (Client, Arc<Line>) {
-    let (profile, network) = load.library.network_of(Role::Reader);
+    device_on_a_line(load, Role::Reader, kilobits)
+}
+
+fn device_on_a_line(load: &Load, role: Role, kilobits: u64) -> (Client, Arc<Line>) {
+    let (profile, network) = load.library.network_of(role);
     let (wire, received, requests, is_cheated, drip) = Default::default();
     let line =
         Arc::new(Line { network, bytes_a_second: (kilobits * 125).into(), wire, received, requests, is_cheated, drip });
@@ -115,6 +122,43 @@ fn no_second_try_begins_while_the_first_is_filling_a_slow_line() {
             assert_eq!(line.requests.lock().iter().filter(is_query).count(), slots, "at {kilobits} kbit/s");
         });
     }
+}
+
+/// The roster then has over 600 KB.
+async fn replace_the_root_of_many_credentials(load: &Load) {
+    load.library.issued.lock().extend((0..19_000u32).map(|number| Digest::of(&number.to_le_bytes())));
+    replace_root(&load.library, false).await;
+    sleep(3 * SECOND).await;
+}
+
+/// Bug 802.
+#[test]
+fn a_long_roster_comes_once_over_a_slow_line_and_the_first_read_or_write_completes() {
+    for relays in [0, 2] {
+        holds_once(Shape { relays, ..Shape::small() }, async |load| {
+            let [(reader, one), (writer, other)] = [Role::Reader, Role::Writer].map(|role| device_on_a_line(load, role, 1000));
+            replace_the_root_of_many_credentials(load).await;
+            let began = Instant::now();
+            reader.get(&load.name(0)).await.unwrap();
+            let read = began.elapsed();
+            writer.put(load.name(0), vec![7]).await.unwrap();
+            println!("with {relays} relays the read took {read:?}, and the write {:?}", began.elapsed() - read);
+            sleep(20 * SECOND).await;
+            assert_eq!(writer.members().roster.version, load.library.roster().version);
+            let received = [one, other].map(|line| line.received.load(Relaxed));
+            assert!(received.iter().all(|bytes| (608_000..2 * 608_000).contains(bytes)), "{received:?}");
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_drips_a_long_roster_does_not_keep_it_from_the_device() {
+    holds_once(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let (reader, line) = reader_on_a_line(load, 1000);
+        replace_the_root_of_many_credentials(load).await;
+        *line.drip.lock() = Some(("GetRoster", 1000, 600 * SECOND));
+        reader.get(&load.name(0)).await.unwrap();
+    });
 }
 
 #[test]

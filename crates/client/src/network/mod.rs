@@ -24,6 +24,7 @@ mod retries;
 mod retrieval;
 mod roll_call;
 mod roster;
+mod roster_fetch;
 mod route;
 mod status;
 mod upkeep;

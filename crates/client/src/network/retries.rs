@@ -24,7 +24,7 @@ pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
 /// Bytes a second. Folds that come so quickly are not asked for twice, so a relay that sends filler gains 7 s for each.
 const SLOW_LINE: u64 = 48 << 10;
 /// Bytes a second. On such a line an operation still completes.
-const SLOWEST_LINE: u64 = 16 << 10;
+pub const SLOWEST_LINE: u64 = 16 << 10;
 
 const WITNESSES: usize = 2;
 const MOST_RELAYS: usize = 5;

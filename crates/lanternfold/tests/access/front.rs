@@ -259,7 +259,7 @@ async fn strangers_with_endless_passes_displace_each_other_and_nobody_who_is_sig
     lanternfold_node::allow_many_connections();
     let attack = async |tenancy: &Tenancy, node: &Node| {
         let (mut page, mut response) = (TcpStream::connect(tenancy.front(node)).await.unwrap(), Vec::new());
-        let body = tenancy.body(&tenancy.caller(Role::Reader), node, GetRoster { newer_than: 1 });
+        let body = tenancy.body(&tenancy.caller(Role::Reader), node, GetRoster::newer_than(1));
         let mut ask = async || {
             page.write_all(&[head(body.len()), body.clone()].concat()).await.unwrap();
             response.clear();

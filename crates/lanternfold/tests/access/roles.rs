@@ -22,7 +22,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
     };
     vec![
         (GetStatus.into(), EVERYONE),
-        (GetRoster { newer_than: 0 }.into(), EVERYONE),
+        (GetRoster::newer_than(0).into(), EVERYONE),
         (OfferRoster(roster).into(), EVERYONE),
         (GetManifests { newest: head.id, above: 0 }.into(), EVERYONE),
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),

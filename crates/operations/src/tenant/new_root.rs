@@ -240,7 +240,7 @@ impl Tenant {
         );
         let version_at = |node: &Node| Some(replies.get(&node.key)?.as_ref()?.0);
         let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
-        let newer = async |peer: &Peer| peer.call(GetRoster { newer_than: ours.version }).await;
+        let newer = async |peer: &Peer| peer.call(GetRoster::newer_than(ours.version)).await;
         let mut shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
         // Servers that were declared gone never got the roster that retired them. But they have the one that added their
         // successors, who did.

@@ -192,7 +192,7 @@ impl Tenant {
     ) -> Result<BTreeSet<PublicKey>> {
         let ours = encode(ours);
         let compare = async |peer: &Peer| {
-            let held = peer.call(GetRoster { newer_than: version - 1 }).await?.ok_or(Refusal::Behind)?;
+            let held = peer.call(GetRoster::newer_than(version - 1)).await?.ok_or(Refusal::Behind)?;
             let is_ours = encode(&held) == ours;
             // What an earlier root key signed is about to be replaced, whoever held that key.
             let lowest = version.max(self.charters.era() * Charters::VERSIONS);

@@ -80,7 +80,7 @@ fn a_relay_that_withholds_a_newer_roster_gets_no_query_sealed_to_the_old_keys() 
         let bench = Bench::new(stage, Route::Relayed, 0).unwrap();
         stage.renew_roster().unwrap();
         let (events, _) = visit(stage, &bench, |request| match request {
-            Request::GetRoster(_) => Move::pass(GetRoster { newer_than: u64::MAX }.into()),
+            Request::GetRoster(_) => Move::pass(GetRoster::newer_than(u64::MAX).into()),
             other => Move::pass(other),
         });
         assert!(!events.iter().any(Event::is_query));

@@ -100,7 +100,7 @@ impl Link for Nodes {
             Request::GetStatus(_) if let Some(&(roster, _)) = own => {
                 GetStatus::reply(Ok(Status { roster, applied: 1, ..Status::default() }))
             }
-            Request::GetRoster(GetRoster { newer_than }) if let Some((version, roster)) = own => {
+            Request::GetRoster(GetRoster { newer_than, .. }) if let Some((version, roster)) = own => {
                 GetRoster::reply(Ok((*version > newer_than).then(|| roster.clone())))
             }
             Request::GetStatus(_) if is_among(&self.rebuilding) => {
