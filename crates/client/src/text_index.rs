@@ -22,7 +22,12 @@ impl Admin<'_> {
 
     /// The same for blocks that were made from this snapshot. After any later switch it stores nothing, and fails with
     /// [`Error::Superseded`]. So the words of a document that has been purged meanwhile never reach the servers.
-    pub async fn store_generation_of(self, snapshot: u64, fresh: WriteId, blocks: Vec<Bytes>) -> Result<Generation, Error> {
+    pub async fn store_generation_of(
+        self,
+        snapshot: u64,
+        fresh: WriteId,
+        blocks: Vec<Bytes>,
+    ) -> Result<Generation, Error> {
         let nonce = u32::from_le_bytes(*fresh.0.first_chunk().expect("an id is longer than a nonce"));
         let id = GenerationId { begun: snapshot, nonce };
         let write = |first: usize| {

@@ -147,7 +147,10 @@ impl Founders {
         let read = |file: &DirEntry| Ok((file.file_name().to_string_lossy().into(), fs::read(file.path())?.into()));
         let mut files = fs::read_dir(shard)?.collect::<Result<Vec<_>, _>>()?;
         files.retain(|file| {
-            matches!(file.file_name().to_str().and_then(File::parse), Some(File::Piece(_) | File::Volume(_) | File::Blob(..)))
+            matches!(
+                file.file_name().to_str().and_then(File::parse),
+                Some(File::Piece(_) | File::Volume(_) | File::Blob(..))
+            )
         });
         for (_, _, folder) in &self.servers {
             for batch in files.chunks(PIECES_AT_ONCE) {

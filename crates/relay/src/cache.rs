@@ -116,8 +116,12 @@ impl Relay {
         if let Some(compressed) = self.cache.blob(&wanted.digest) {
             return Ok(compressed);
         }
-        let (blob, _) = self.peers(account, wanted.digest).fetch_blob(wanted).await?;
-        self.cache.blobs.lock().insert(blob.digest, (wanted.checkpoint, blob.compressed.clone()), blob.compressed.len() + 128);
+        let (blob, _) = self.peers(account, wanted.digest).fetch_blob(wanted.clone()).await?;
+        self.cache.blobs.lock().insert(
+            blob.digest,
+            (wanted.checkpoint, blob.compressed.clone()),
+            blob.compressed.len() + 128,
+        );
         Ok(blob.compressed)
     }
 

@@ -136,7 +136,8 @@ async fn replace_the_root_of_many_credentials(load: &Load) {
 fn a_long_roster_comes_once_over_a_slow_line_and_the_first_read_or_write_completes() {
     for relays in [0, 2] {
         holds_once(Shape { relays, ..Shape::small() }, async |load| {
-            let [(reader, one), (writer, other)] = [Role::Reader, Role::Writer].map(|role| device_on_a_line(load, role, 1000));
+            let [(reader, one), (writer, other)] =
+                [Role::Reader, Role::Writer].map(|role| device_on_a_line(load, role, 1000));
             replace_the_root_of_many_credentials(load).await;
             let began = Instant::now();
             reader.get(&load.name(0)).await.unwrap();

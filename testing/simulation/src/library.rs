@@ -46,7 +46,7 @@ pub struct Library {
     /// The later root keys.
     roots: Mutex<Vec<SigningKey>>,
     /// The digests of the credentials that the tenant has issued.
-    issued: Mutex<BTreeSet<Digest>>,
+    pub issued: Mutex<BTreeSet<Digest>>,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
 }
 

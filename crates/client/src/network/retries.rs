@@ -4,7 +4,8 @@
 //!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
-//!   or the loads that the servers sign in a pin.
+//!   or the loads that the servers sign in a pin. A relay serves hedges last, so one that had no room for a hedge is
+//!   tried again if all else has ended.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
 //!   take on the slowest line.
 //! - **A report of an outage stands unless some route shows that enough servers are there.** That route goes next.
@@ -58,6 +59,8 @@ struct Attempt {
     is_direct: bool,
     phase: Phase,
     has_pinned: bool,
+    /// Whether its relay was last asked to serve it after all others.
+    is_hedge: bool,
     began: Duration,
     age: Duration,
     /// The bytes that have made it younger.
@@ -178,6 +181,11 @@ impl Retries {
                 attempt.age = Duration::ZERO;
             }
             attempt.phase = phase;
+        }
+        if !self.attempts.iter().any(Attempt::is_running) {
+            let had_no_turn =
+                |it: &&mut Attempt| it.is_hedge && matches!(it.refusal(), Some(Refusal::Busy | Refusal::TimedOut));
+            self.attempts.iter_mut().filter(had_no_turn).for_each(|hedge| hedge.phase = Phase::Withdrawn);
         }
     }
 
@@ -336,9 +344,13 @@ impl Retries {
         self.attempts[number].age >= ATTEMPT_LATE
     }
 
-    /// Whether the same work is probably under way by another route.
-    pub fn is_hedge(&self, number: usize) -> bool {
-        self.attempts[..number].iter().any(|other| other.phase == Phase::Working && other.age < REFUSAL_DUE)
+    /// The attempt is about to send queries. Returns whether they are a hedge, as the same work is probably under way by
+    /// another route.
+    pub fn note_sending(&mut self, number: usize) -> bool {
+        let is_working = |other: &Attempt| other.phase == Phase::Working && other.age < REFUSAL_DUE;
+        let is_hedge = self.attempts[..number].iter().any(is_working);
+        self.attempts[number].is_hedge = is_hedge && !self.attempts[number].is_direct;
+        is_hedge
     }
 
     /// The kind of refusal that the caller is given. One relay's word counts only if it was full, or if no route is left.

@@ -39,7 +39,16 @@ struct Common {
 impl RosterFetch {
     pub fn new(membership: Arc<Membership>, network: Arc<dyn Network>) -> Self {
         let ((_open, closed), (downloads, line)) = (oneshot::channel(), Default::default());
-        Self { common: Arc::new(Common { membership, network, closed: closed.map(drop).boxed().shared(), downloads, line }), _open }
+        Self {
+            common: Arc::new(Common {
+                membership,
+                network,
+                closed: closed.map(drop).boxed().shared(),
+                downloads,
+                line,
+            }),
+            _open,
+        }
     }
 
     /// Takes `peer`'s roster if that is newer, also if this future is dropped.

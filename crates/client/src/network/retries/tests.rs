@@ -105,6 +105,7 @@ fn story(world: &World) -> String {
             attempts.push((relay, now, conduct));
             situation.relays.push(Relay::default());
             assert!(matches!(conduct, Silent) || retries.note_pinned(number, &situation));
+            retries.note_sending(number);
         }
     }
     unreachable!("there is a cap")
@@ -162,6 +163,17 @@ fn two_witnesses_of_overload_end_the_hedging() {
         (world(&[full()], Some(sound())), "0@0 S@10 ok@110"),
         (world(&[full(), full(), sound()], Some(sound())), "0@0 1@10 Busy@20"),
         (world(&vec![broken(); 9], Some(sound())), "0@0 1@10 2@20 3@30 4@40 S@50 ok@150"),
+    ]);
+}
+
+#[test]
+fn a_relay_that_had_no_room_for_a_hedge_is_tried_once_more_when_the_first_has_refused() {
+    let full = |after| Refuses(after, Refusal::Busy);
+    let busy = |relays: &[Conduct]| World { are_busy: true, ..world(relays, Some(Answers(100))) };
+    check([
+        (busy(&[full(3000), full(2000), Answers(100)]), "0@0 1@1500 1@3500 Busy@5500"),
+        (busy(&[full(3000), full(10)]), "0@0 1@1500 1@3000 Busy@3010"),
+        (busy(&[Answers(4000), full(10)]), "0@0 1@1500 ok@4000"),
     ]);
 }
 
