@@ -15,4 +15,16 @@ So it says little, but [earlier runs](../decisions/even-queues.md#the-burst) fai
 **Tried again.** A review made within the project, apart from the code, ran the burst in the simulation with scans half as quick. With eight relays 6 seeds of 8 had 2 to 14 of 195 reads refused, and with four relays 2 of 8 had a few.
 So it needs no shortage of processors. `known_bug_50_…` in `overload.rs` shows it. The cause was not traced.
 
-**Four relays, at the usual speed.** With a few more messages before the burst, [one seed of three had 8 of 439 reads refused](../decisions/certified-heads.md#why-it-is-not-in-yet). So the test that passes has little to spare.
+**Four relays, at the usual speed.** With a few more messages before the burst, [one seed of three had 8 of 439 reads refused](../decisions/certified-heads.md#what-failed). So the test that passes has little to spare.
+
+**Traced.** We logged every claim at every relay. Readers favour some relays, so 3 s after the burst the four had 16, 8, 0 and 48 first tries waiting, and the last shed 32.
+Most of those were served elsewhere. But 8 had already sent a hedge, which a relay serves after all first tries and keeps for only 2.2 s. Its refusal then counted as a second witness of overload, though that relay would have served a first try in time.
+Now a hedge that had no turn gets one more try once nothing else is running.
+
+| Reads refused | Four relays, that seed | Eight relays before slow servers, 24 seeds |
+| --- | --- | --- |
+| Before | 8 of 439 | 149, in 20 seeds |
+| With one more try | 0, and the longest wait was 5.5 s | 30, in 9 seeds |
+
+Holding hedges back as soon as most of a relay's places are over a round old gained little: 26 in 8 seeds against 31 in 10, with an earlier form of the rule. It was dropped.
+In what remains, two of a reader's relays shed at once.

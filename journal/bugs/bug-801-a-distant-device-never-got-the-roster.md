@@ -1,5 +1,7 @@
 # Bug 801: a distant device never learned of a new librarian
 
+**Closed:** [a call for the roster outlives the wait for it](../decisions/fetching-a-roster.md).
+
 **Partly fixed.** Found by a tester, in a review made within the project, apart from the code.
 After a librarian was replaced, a device 600 ms away could not write, and `get --direct` said "verification failed", at every try. Reads through a relay worked.
 

@@ -1,5 +1,7 @@
 # Bug 802: a large roster never arrives over a slow line
 
+**Closed:** [a long roster is downloaded once, beside the operations](../decisions/fetching-a-roster.md).
+
 **Open.** Found by a tester, in a review made within the project, apart from the code.
 After a routine `replace-root` with 19,000 credentials the roster has 611 KB. A device at 5 Mbit/s that had yet to hear of it could neither read nor list at any try, and its uploads had an unknown outcome.
 At 10 Mbit/s reads passed, and uploads were slow or of unknown outcome. With 5,000 credentials the same began at 2 Mbit/s. A device that has the roster is not affected, and none gets a wrong answer.

@@ -1,8 +1,5 @@
 # Servers certify a head before a device goes by it
 
-**Built, and not in the product.** It is on the branch `servers-certificates`, and in [a patch](certified-heads.patch) against `d34e53d7`, and [the last section](#why-it-is-not-in-yet) says why. Only the rule by which a revocation chooses its snapshot is in.
-Until the rest is, a device that has seen a thief's head which the revocation drops is [told so](epochs.md), and bugs 572, 661 and 761 stay open.
-
 ## The problem
 
 One librarian's signature made a head, and one server's word put it in a pin. So a thief of that key could show a device a snapshot that the revocation then dropped, and devices had to forget at every revocation.
@@ -29,29 +26,29 @@ The first design had a round of voting in each commit, 34 votes, and servers tha
 | Votes that are split with no thief, after the register was emptied | There is no vote to release: the register decides, as before, and [an epoch](epochs.md) gives up what cannot be rebuilt |
 | 24 of 34 at a revocation has no slack for a wiped voter | 18, which leaves 4 |
 | Votes of one cell, the oldest | Reads go on with different shares out in each replica, so any server of a share votes for it |
-| The answers as the certificate, with a vote in each | No further request for a read, but listings need one anyway. One mechanism is less than two |
+| The answers as the certificate, with a vote in each | No further request for a read, but listings need one anyway. One mechanism is less than two. Such votes could be keyed hashes, which take microseconds to check. But the mark could then be synced to disk only after the answer, which adds to the wait |
 | Servers hold only certified heads, and store the certificate | **Not built.** It would delete void heads, and keep a thief's phantom head from stalling reads until the revocation. It costs every commit a round and a write to disk, and changes how heads spread, how servers start and how votes are released |
 
 ## What failed
 
 A share's vote was first asked of its servers in turn, and again only when all had failed. With one replica paused and connections being reset in the other, 2 of 10 direct reads then ran out of time. Each server is now asked again by itself.
 
+It was first held back because `a_burst_is_refused_nothing_through_four_relays` then had 8 of 439 reads refused. No certificate is asked for during that burst, but the first reads drew other numbers from the seed.
+We guessed that relays should turn hedges away before first tries, which changed nothing. [The cause was in the reader](../bugs/bug-50-a-burst-was-shed-too-early.md).
+A later change shifted the numbers again, and the test passed by itself in 48 seeds. So we checked the fix with that change switched off: 8 refused without it, and none with it.
+
 ## What it costs
 
 A commit costs nothing more. A read at a head that is new to the device sends one more request, of about 135 bytes, gets 2.1 KB, and checks 32 signatures, all beside its queries.
-A relay makes 40 calls for each head. These figures follow from the encodings: no time or processor cost has been measured.
+That adds no round trip. Checking took 1.2 ms, beside 0.85 ms for a pin (medians of 301, in the tests' build on a busy machine), and is done while the servers scan. A relay makes 40 calls for each head.
 
 A listing at a new head takes one more round trip, and is refused with fewer than 32 shares up, where 21 used to do. An export takes no certificate.
 
+## What it deleted
+
+`OfferHead` with its two checks, pinning until a head had spread, the epoch of a revocation, and a head's second test of validity, that of being *void*. Whoever holds a head now only asks whether it would still verify.
+
 ## What is left
 
-Servers still store a head on one librarian's word, so a revoked key's heads are still voided there, and a thief can stop reads until it is revoked.
-A writer's mark rests on the proof of its receipt, and not on a certificate. If a revocation drops that, the writer is told.
-Servers that have all been restarted under a thief's higher head on another branch apply it, and a device then reports a loss or a fork.
-
-## Why it is not in yet
-
-With it, `a_burst_is_refused_nothing_through_four_relays` has 8 of 439 reads refused at its third seed, each for overload after 3.7 s. No certificate is asked for during that burst, since nothing is written.
-But the readers' first reads draw other numbers from the seed, and by all signs the burst then meets [bug 50](../bugs/bug-50-a-burst-was-shed-too-early.md). That was not traced further.
-Having a relay turn hedges away before first tries changed nothing: 8 were refused again.
-Asking no certificate for the tenant's own heads would probably restore the old numbers, and so only hide it. Every other story of the simulation passed, as did 12 seeds of each family.
+Servers still store a head on one librarian's word. So a thief can stop reads until it is revoked, and a server whose head no longer verifies still falls back to the endorsed one. A declared loss needs that rule in any case.
+Servers that have all been restarted under a thief's higher head on another branch apply it, and a device then reports a fork until the tenant declares the loss.

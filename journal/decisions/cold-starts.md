@@ -51,4 +51,7 @@ and the tenant's forewarning with drafts, with its second credential and its che
 ## What is left
 
 Servers and register that are restored together fool a new device, as do images of running machines. A device that has seen more is not fooled.
-A waiting server still gives out manifests, which the tenant needs to choose a snapshot. So a key whose revocation its disk lacks can read the recent names until a librarian is back.
+
+A waiting server at first gave out manifests, which the tenant used to count a server for its earlier snapshots. So a key whose revocation its disk lacked could read the recent names.
+Now `GetHeld` names the earlier snapshot, which is the server's own word in either case. Refusing people alone would not have been enough, since a relay from the same backup fetches for them.
+Servers and librarians are still served, or a cold cell could not repair itself. So is one of those whose removal the disk lacks.

@@ -11,7 +11,11 @@ And devices, which [no longer forget](../bugs/bug-493-a-fork-behind-the-oldest-m
 An epoch in the roster names the last snapshot that is kept. `tenant declare-loss` uses the two rosters that a revocation already takes: the first stops writes, and the second endorses what most servers then hold.
 Servers drop a later head as they drop a thief's, also when they come back months afterwards. `recover-register` then lowers the register, and its reading releases the servers.
 
-Every other endorsement adds an epoch too. So whatever makes the library go on without a snapshot that a device has seen, that device is told, and none is left refusing for good.
+At first every other endorsement added an epoch too, so that no device was left refusing for good. But a rollback that nobody had noticed showed as a fork only until the next routine revocation, and then as a loss that a person could accept.
+Since [heads are certified](certified-heads.md), revoking a librarian drops nothing that a device has seen, and adds none.
+
+A new root key cannot do without: a thief of the old one may have listed servers of its own, which certify anything. We considered an epoch only for `replace-root --stolen`, but that would still excuse every earlier rollback.
+So its epoch counts only for a mark that was taken under a roster which the new charter disowns. Any other device reports a fork until the tenant declares a loss.
 
 ## What was considered
 
@@ -29,8 +33,7 @@ A review made within the project attacked the design on paper before it was buil
 
 ## What it costs
 
-A roster grows by about 40 bytes for each revocation of a librarian, change of root key or loss. Writes stop while a loss is declared, and until `tenant publish` if that is interrupted.
-A rollback that nobody noticed shows on a device as a fork, and after the next routine revocation as a loss that can be accepted. The person is told either way, but the second message names the wrong cause.
+A roster grows by about 40 bytes for each change of root key or loss. Writes stop while a loss is declared, and until `tenant publish` if that is interrupted.
 
 ## What a later review found on real processes
 

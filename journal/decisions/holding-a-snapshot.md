@@ -25,4 +25,15 @@ A purge said that it was done while the title lay in manifests for up to four ch
 - **Holds.** A purge ends them, and the export moves on. So an export never keeps sealed bytes on the servers.
 
 A purge in a small library takes 12 to 14 s, of which 8 are the servers' retention. An indexer that was building from a catalog with the document could have brought its words in afterwards,
-so the command first switches to the index that is in use, which makes that one's switch fail. What is left is the same race with a library's very first index. Those words are found by no search, and go within the hour.
+so the command first switches to the index that is in use, which makes that one's switch fail.
+
+Four ways were left for a title or a word to outlast a purge that had succeeded.
+
+| Where | Now | Not chosen |
+| --- | --- | --- |
+| A library's very first index, which nothing overtook | The command switches from no index to none | Making an index at each purge, which reads every document of a library that wants none |
+| Blocks that an overtaken indexer went on to store. Its switch failed, but the words lay on the servers until the next | A generation is named for the snapshot that it was made from, so the librarian stores no more of it after a later switch | Having the indexer look for a purge first, which is the same race |
+| An idle relay's memory. It forgot only when a reader asked for news, and only if it saw the one checkpoint after the purge | Each second it lets go of all that the servers' newest manifest no longer keeps. The command asks each relay, as it does each server | An expiry of the cache, which would bound it and prove nothing |
+| The file `genesis`, which the tenant keeps and every operator is sent | The catalog travels in each server's folder of `shards`, which has the pieces too and is deleted once the library runs | Having `migrate node` delete what it was given, after which it could not be run again |
+
+No purge can reach a device's disk, an export or a backup.
