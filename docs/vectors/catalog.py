@@ -225,5 +225,6 @@ class Library:
             + listed(write + uint(existed) for write, existed in writes)
             + option(text_index)
             + self.archive_changes(number, writes)
+            + listed([])  # No signatures, with one librarian.
         )
         self.changed, self.vacated = [], []

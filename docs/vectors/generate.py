@@ -78,6 +78,7 @@ class World:
             + listed([self.relay.public + string("https://relay.example.org")])
             + option(None)
             + listed([])  # No epochs.
+            + uint(0)  # It has never had three librarians.
         )
         return (root or self.tenant).signed("lanternfold roster 4", roster)
 

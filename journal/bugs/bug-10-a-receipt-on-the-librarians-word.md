@@ -1,5 +1,7 @@
 # Bug 10: writers believed any receipt, even a revoked librarian's
 
+**Closed for three librarians,** by [two signatures](../decisions/two-signatures.md). The four tests pass there. With one or two, a librarian is trusted with the contents, for the reasons below. What follows is from before that.
+
 **Partly fixed.** Both writers believe a receipt only once the servers' signatures bear it out.
 
 **How it showed.** A librarian's thief answered a put with a receipt and stored nothing. It was believed until the revocation, and for a while after it.

@@ -1,6 +1,6 @@
 # Bug 491: a write is left in doubt after more than 5 s, if an outage begins just after its receipt
 
-**Closed.** A proof that is refused for want of servers now counts as an undecided write, so the writer gives one other librarian a try and looks for no third. Its test passes. What follows is from before that.
+**Closed.** A proof that is refused for want of servers now counts as an undecided write, so the writer gives one other librarian a try and looks for no third. Its test passes. With three librarians [a write in doubt also expires](../decisions/two-signatures.md). What follows is from before that.
 
 **Open.** The answer is true, and half a second late.
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed};
+use lanternfold_protocol::warrant::Signer;
 
 use crate::Mistake;
 
@@ -88,18 +89,22 @@ pub struct Given {
     pub role: Role,
     /// The retrievals that it may make in a second.
     pub rate: u32,
+    /// Signs its writes.
+    pub signer: Arc<dyn Signer>,
 }
 
 impl TryFrom<&Profile> for Given {
     type Error = Mistake;
 
-    fn try_from(Profile { library, credential, roster, .. }: &Profile) -> Result<Self, Mistake> {
+    fn try_from(profile: &Profile) -> Result<Self, Mistake> {
+        let Profile { library, credential, roster, .. } = profile;
         let credential = credential.open(library).map_err(|_| Mistake::DamagedProfile)?;
         Ok(Self {
             library: *library,
             roster: roster.clone(),
             role: credential.role,
             rate: credential.retrievals_per_second,
+            signer: Arc::new(profile.clone()),
         })
     }
 }

@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use lanternfold_protocol::catalog::{Generation, GenerationId, Receipt, TextIndex, WriteId};
 use lanternfold_protocol::messages::{IndexChange, WriteIndex};
 use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::warrant::AnyWrite;
 
 use crate::{Admin, Doubt, Error, Mistake};
 
@@ -65,7 +66,8 @@ impl Admin<'_> {
         if self.0.role != Role::Admin {
             self.0.require(Role::Indexer, "storing the index")?;
         }
-        let (write, marks) = (WriteIndex { id, after: 0, change }, self.0.marks.clone());
+        let write = AnyWrite::Index(WriteIndex { id, after: 0, change, warrant: Default::default() });
+        let marks = self.0.marks.clone();
         let written = self.0.ask(|network| async move { network.write(write, &marks).await }).await;
         let receipt = written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))?;
         if receipt.existed { Ok(receipt) } else { Err(Error::Superseded) }

@@ -108,8 +108,8 @@ impl Client {
     /// Step 2 of a write: the network half sends it to a librarian.
     pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
-        let write =
-            Write { id, after: 0, name, change, is_provisional: self.is_provisional, seen: self.seen, by: None };
+        let (is_provisional, seen, warrant) = (self.is_provisional, self.seen, Default::default());
+        let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
         let written = self.ask(|network| async move { network.write(write, &marks).await }).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))

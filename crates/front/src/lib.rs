@@ -36,7 +36,7 @@ use self::blobs::Blobs;
 use self::certificate::Certificate;
 use self::listen::{Connection, Unchecked};
 use self::passes::Passes;
-use self::provider::Provider;
+pub use self::provider::Provider;
 use self::respond::Rejection;
 
 /// The `[web]` table of a node's settings.
@@ -74,14 +74,14 @@ impl FrontSettings {
 }
 
 impl Front {
-    /// For the node that has `key`. The provider's keys are kept in the file `kept_keys`.
+    /// For the node that has `key`. Its caller keeps the `provider` current.
     pub fn new(
         settings: &FrontSettings,
         key: PublicKey,
         membership: Arc<Membership>,
         service: Arc<dyn Service>,
         access: Arc<AccessControl>,
-        kept_keys: PathBuf,
+        provider: Arc<Provider>,
     ) -> Result<Arc<Self>> {
         let (listen, certificate) = match (&settings.certificate, &settings.certificate_key) {
             (Some(chain), Some(key)) => (settings.listen, Some(Certificate::load(chain, key)?)),
@@ -89,7 +89,6 @@ impl Front {
             _ => bail!("[web] needs both certificate and certificate_key"),
         };
         ensure!(certificate.is_some() || listen.ip().is_loopback(), "[web] needs a certificate to listen on {listen}");
-        let provider = Provider::new(membership.clone(), settings.provider_ca.as_deref(), kept_keys)?;
         let passes = Passes::new(key, membership, provider);
         Ok(Arc::new(Self { access, passes, blobs: Blobs::new(service), certificate }))
     }
@@ -114,7 +113,6 @@ impl Front {
         };
         tokio::select! {
             () = listen::serve(listener, self.certificate.clone().map(Certificate::acceptor), self.clone(), stop) => {}
-            never = self.passes.provider.keep_current() => match never {},
             never = renew => match never {},
         }
     }

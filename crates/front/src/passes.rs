@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use lanternfold_net::transport::Visitor;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Credential, Digest, Pass, PublicKey, Voucher, unix_seconds};
+use lanternfold_protocol::trust::{Credential, Digest, Pass, PublicKey, Voucher};
 use lanternfold_protocol::{Members, Membership, Recent, Refusal};
 use parking_lot::Mutex;
 
 use super::provider::Provider;
 use super::respond::Rejection;
-use super::tokens::{Expected, Fault};
+use super::tokens::Fault;
 
 /// Room for some 60,000 passes.
 const CHECKED_BYTES: usize = 16 << 20;
@@ -18,13 +18,13 @@ const CHECKED_BYTES: usize = 16 << 20;
 pub struct Passes {
     node: PublicKey,
     membership: Arc<Membership>,
-    pub provider: Provider,
+    pub provider: Arc<Provider>,
     /// By the versions of the roster and of the provider's keys, since a change to either may change the verdict.
     checked: Mutex<Recent<(u64, u64, Digest), Credential>>,
 }
 
 impl Passes {
-    pub fn new(node: PublicKey, membership: Arc<Membership>, provider: Provider) -> Self {
+    pub fn new(node: PublicKey, membership: Arc<Membership>, provider: Arc<Provider>) -> Self {
         Self { node, membership, provider, checked: Mutex::new(Recent::new(CHECKED_BYTES)) }
     }
 
@@ -46,31 +46,9 @@ impl Passes {
         let not_ours = |_| Rejection::forbidden("this pass is forged, or was made for another node or library");
         pass.verify(members.library, self.node).map_err(not_ours)?;
         let mut credential = match &pass.voucher {
-            Voucher::Credential(signed) => {
-                let credential = signed.open(&members.library).ok().filter(|credential| credential.key == pass.key);
-                let credential = credential
-                    .ok_or(Rejection::forbidden("this credential is not the tenant's, or is for another key"))?;
-                let credential = Some(credential).filter(|credential| members.roster.honours(credential));
-                credential.ok_or(Rejection::forbidden("this credential's root key was replaced"))?
-            }
+            Voucher::Credential(signed) => members.credential_of(pass.key, signed).map_err(Rejection::forbidden)?,
             Voucher::Provider { id_token, renewal } => {
-                let sign_in = members.roster.web.sign_in.as_ref();
-                let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
-                let expected = Expected {
-                    sign_in,
-                    library: members.library,
-                    key: pass.key,
-                    now: unix_seconds(),
-                    revoked: &members.roster.revoked,
-                };
-                let verify = || expected.verify(&self.provider.keys(), id_token, renewal.as_deref());
-                match verify() {
-                    // The provider may have begun to use a new key since we last looked.
-                    Err(Fault::UnknownKey | Fault::KeyWithdrawn) => {
-                        self.provider.look_again().await.map(|()| verify())?
-                    }
-                    verdict => verdict,
-                }?
+                self.provider.vouched_for(members, pass.key, id_token, renewal.as_deref()).await?
             }
         };
         credential.expires_unix_seconds = credential.expires_unix_seconds.min(pass.until_unix_seconds);

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE};
-use lanternfold_protocol::trust::Web;
-use lanternfold_protocol::{Membership, Refusal, offload};
+use lanternfold_protocol::trust::{Credential, PublicKey, Web, unix_seconds};
+use lanternfold_protocol::warrant::SignIns;
+use lanternfold_protocol::{Members, Membership, Refusal, offload};
 use parking_lot::RwLock;
 use reqwest::redirect::Policy;
 use serde::de::DeserializeOwned;
@@ -19,13 +20,15 @@ use serde_json::Value;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::tokens::Keys;
+use super::respond::Rejection;
+use super::tokens::{Expected, Fault, Keys};
 
 /// A key that the provider withdraws is of no use after this long, and a provider that goes away or comes back is noticed.
 const REFRESH_PAUSE: Duration = Duration::from_secs(30);
 pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 const DOCUMENT_BYTES: usize = 256 << 10;
 
+/// What a node knows of the roster's sign-in provider.
 pub struct Provider {
     membership: Arc<Membership>,
     authorities: Option<Vec<reqwest::Certificate>>,
@@ -49,7 +52,16 @@ struct Discovery {
     jwks_uri: String,
 }
 
+#[async_trait::async_trait]
+impl SignIns for Provider {
+    async fn person(&self, key: PublicKey, id_token: &str, renewal: Option<&str>) -> Result<Credential, Refusal> {
+        let members = self.membership.members();
+        self.vouched_for(&members, key, id_token, renewal).await.map_err(|Rejection(_, refusal)| refusal)
+    }
+}
+
 impl Provider {
+    /// It trusts this `authority`, or else the system's, and keeps the keys in `file`.
     pub fn new(membership: Arc<Membership>, authority: Option<&Path>, file: PathBuf) -> Result<Self> {
         let kept: Published =
             std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default();
@@ -58,7 +70,27 @@ impl Provider {
         Ok(Self { membership, authorities: read_authorities(authority)?, file, keys, wanted, looked })
     }
 
-    pub fn keys(&self) -> Arc<Keys> {
+    /// The person whose `key` these tokens vouch for. The credential may have expired.
+    pub(crate) async fn vouched_for(
+        &self,
+        members: &Members,
+        key: PublicKey,
+        id_token: &str,
+        renewal: Option<&str>,
+    ) -> Result<Credential, Rejection> {
+        let sign_in = members.roster.web.sign_in.as_ref();
+        let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
+        let (library, revoked) = (members.library, &members.roster.revoked);
+        let expected = Expected { sign_in, library, key, now: unix_seconds(), revoked };
+        let verify = || expected.verify(&self.keys(), id_token, renewal);
+        Ok(match verify() {
+            // The provider may have begun to use a new key since we last looked.
+            Err(Fault::UnknownKey | Fault::KeyWithdrawn) => self.look_again().await.map(|()| verify())?,
+            verdict => verdict,
+        }?)
+    }
+
+    pub(crate) fn keys(&self) -> Arc<Keys> {
         self.keys.read().1.clone()
     }
 
@@ -75,6 +107,7 @@ impl Provider {
         if matches!(look, Ok(Ok(look)) if matches!(*look, Some((_, true)))) { Ok(()) } else { Err(Refusal::Behind) }
     }
 
+    /// Fetches the keys again and again, while the roster names a provider.
     pub async fn keep_current(&self) -> Infallible {
         let mut was_reached = true;
         loop {

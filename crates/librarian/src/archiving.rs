@@ -15,6 +15,7 @@ use lanternfold_protocol::catalog::{
     Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
     Shelf, Splice, Volume,
 };
+use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -45,6 +46,9 @@ pub struct Archivist {
     /// The library's age at some moment since which all commits were ours, and none was refused. Counting from there,
     /// we can only fall behind the true age, so a version is never dropped early.
     anchor: Option<(Duration, Instant)>,
+    /// An age in milliseconds that the library cannot have been past at some moment. A colleague's count may be a little ahead
+    /// of ours, and that allowance does not add up from commit to commit.
+    greatest: Option<(u64, Instant)>,
     /// The items of volumes written or read lately, by first root.
     cache: Mutex<Recent<Digest, Arc<[Item]>>>,
 }
@@ -69,6 +73,7 @@ struct Draft<'a> {
     archivist: &'a Archivist,
     members: &'a Members,
     attempt: CommitAttempt,
+    is_cautious: bool,
     shelving: Shelving,
     /// As the changes so far leave it.
     archive: Archive,
@@ -79,7 +84,7 @@ impl Archivist {
     pub fn new(calendar: Calendar, scheme: &Scheme) -> Self {
         let bytes =
             (FULL_VOLUMES_CACHED * Archive::full_volume_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
-        Self { calendar, anchor: None, cache: Mutex::new(Recent::new(bytes)) }
+        Self { calendar, anchor: None, greatest: None, cache: Mutex::new(Recent::new(bytes)) }
     }
 
     /// Takes in a commit, which has dropped the pieces with these roots.
@@ -87,6 +92,10 @@ impl Archivist {
         if !is_ours || self.anchor.is_none() {
             self.anchor = Some((Duration::from_millis(commit.archive.age_ms), Instant::now()));
         }
+        let age_ms = commit.archive.age_ms;
+        let most = age_ms.saturating_add(WRITER_PATIENCE_IN_DOUBT.as_millis() as u64);
+        self.greatest =
+            Some((self.greatest.map_or(most, |_| self.greatest_age_ms().clamp(age_ms, most)), Instant::now()));
         self.cache.lock().retain(|root, _| !dropped.contains(root));
     }
 
@@ -95,13 +104,10 @@ impl Archivist {
         self.anchor = None;
     }
 
-    /// Whether the archive needs a commit though nobody writes. Without one now and then, a restart would lose the age.
-    pub fn has_work(&mut self, members: &Members, archive: &Archive) -> bool {
-        let shelving = Shelving::new(&members.roster.scheme, members.roster.keeping, self.age_ms(archive));
-        let versions = archive.shelf(Shelf::Versions);
-        archive.holds_purged()
-            || shelving.expired(versions) > 0
-            || !versions.is_empty() && shelving.is_long_ago(archive.age_ms)
+    /// The greatest age that we would sign. Or a thief could have every earlier version expire at once.
+    pub fn greatest_age_ms(&self) -> u64 {
+        // No two clocks run at quite the same speed.
+        self.greatest.map_or(0, |(age_ms, at)| age_ms.saturating_add(at.elapsed().mul_f64(1.01).as_millis() as u64))
     }
 
     /// Reads the versions of as many of these entries as one commit should restore.
@@ -133,17 +139,16 @@ impl Archivist {
 
     /// The changes that the commit after `catalog` makes. With `housekeeping` it also goes on with earlier purges.
     pub async fn write(
-        &mut self,
+        &self,
         members: &Members,
         catalog: &Catalog,
-        attempt: CommitAttempt,
+        &Choices { attempt, age_ms, unix_seconds, housekeeping, is_cautious, .. }: &Choices,
         deeds: Deeds,
         sources: &Sources,
-        housekeeping: bool,
     ) -> Archived {
         let Deeds { first_entry, entries, displaced, purged, remains, .. } = deeds;
-        let (age_ms, count) = (self.age_ms(catalog.archive()), entries.len() as u32);
-        let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds: (self.calendar)(), entries };
+        let count = entries.len() as u32;
+        let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds, entries };
         let page = (count > 0).then(|| Item { entry: first_entry, bytes: encode(&page).into() });
         let hashed = page.as_ref().map(|page| (count, Digest::of(&page.bytes)));
         let changes = ArchiveChanges { age_ms, page: hashed, purged, splices: Vec::new() };
@@ -159,6 +164,7 @@ impl Archivist {
             archivist: self,
             members,
             attempt,
+            is_cautious,
             shelving: Shelving::new(&members.roster.scheme, members.roster.keeping, age_ms),
             archive: catalog.archive().clone(),
             archived: Archived { changes, pieces: Vec::new() },
@@ -173,7 +179,7 @@ impl Archivist {
         let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&loss).into() };
         draft.append(Shelf::Log, has_lost_pages.then(mark).into_iter().chain(page).collect(), &BTreeMap::new()).await;
         draft.append(Shelf::Versions, versions, &tags).await;
-        if housekeeping || !draft.archived.changes.purged.is_empty() {
+        if housekeeping || !(draft.archived.changes.purged.is_empty() || is_cautious) {
             draft.erase_purged().await;
         }
         draft.archived
@@ -185,7 +191,7 @@ impl Archivist {
     }
 
     /// The library's age now.
-    fn age_ms(&mut self, archive: &Archive) -> u64 {
+    pub fn age_ms(&mut self, archive: &Archive) -> u64 {
         let now = Instant::now();
         let (age, at) = self.anchor.unwrap_or((Duration::from_millis(archive.age_ms), now));
         // We look at every commit or chore. A gap that no writer would wait out, such as a pause, is an outage from there on.
@@ -209,6 +215,15 @@ impl Archivist {
         self.cache.lock().insert(coded.roots[0], items.clone(), coded.bytes as usize + 256);
         items
     }
+}
+
+/// Whether the archive needs a commit though nobody writes. Without one now and then, a restart would lose the age.
+pub fn has_work(members: &Members, archive: &Archive, age_ms: u64) -> bool {
+    let shelving = Shelving::new(&members.roster.scheme, members.roster.keeping, age_ms);
+    let versions = archive.shelf(Shelf::Versions);
+    archive.holds_purged()
+        || shelving.expired(versions) > 0
+        || !versions.is_empty() && shelving.is_long_ago(archive.age_ms)
 }
 
 /// What the tenant should know before writes are refused for want of room.
@@ -247,7 +262,8 @@ impl Draft<'_> {
     async fn append(&mut self, shelf: Shelf, items: Vec<Item>, tags: &BTreeMap<u64, NameTag>) {
         for run in self.shelving.cut(items) {
             let (volumes, bytes) = (self.archive.shelf(shelf), run.iter().map(|item| item.bytes.len()).sum());
-            let (start, end) = (volumes.len() - self.shelving.absorbed(volumes, bytes), volumes.len());
+            let absorbed = if self.is_cautious { 0 } else { self.shelving.absorbed(volumes, bytes) };
+            let (start, end) = (volumes.len() - absorbed, volumes.len());
             let kept = |item: &Item| Some(KeptVersion { entry: item.entry, tag: *tags.get(&item.entry)? });
             let added = run.iter().filter_map(kept).collect();
             // Volumes that cannot be read stay as they are, and do not stop the commit.

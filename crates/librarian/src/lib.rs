@@ -2,12 +2,14 @@
 //! acknowledge.
 //!
 //! It keeps nothing on disk, and needs no election: any number may run, and the register decides between them.
-//! Writers try them in the roster's order, so that one does the work while the others follow along.
+//! Writers try them in the roster's order, so that one does the work while the others follow along. Where there are
+//! three or more, a second one makes each commit too, and both sign it.
 
 #![warn(missing_docs)]
 
 mod archiving;
 mod checkpoints;
+mod clearance;
 mod commit;
 mod delivery;
 mod guessing;
@@ -18,39 +20,43 @@ mod readings;
 mod receipts;
 mod recovery;
 pub mod register;
+mod rounds;
 mod seating;
 mod settling;
 mod stripes;
+mod subject;
 mod text_index;
 mod watch;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Receipt, WriteId};
-use lanternfold_protocol::messages::{
-    Call, GetAncestry, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, ReadRegister, Request, Settle, State,
-    Status, Write, WriteIndex,
-};
+use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
+use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
+use lanternfold_protocol::warrant::{AnyWrite, SignIns};
 use lanternfold_protocol::{Account, Members, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::commit::Committer;
+use crate::clearance::Stamps;
+use crate::commit::{Committer, Proposal};
 use crate::delivery::Undelivered;
 use crate::proving::Proving;
-use crate::readings::Readings;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
-use crate::seating::{Edit, Put};
+use crate::rounds::Rounds;
 use crate::settling::Settling;
-use crate::text_index::IndexWrite;
+use crate::subject::Subject;
+use crate::witness::{Known, Testimonies, Witnessed};
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
+const WITNESSED_BYTES: usize = 1 << 30;
 
 /// Tells the time, in seconds since 1970, for the log and for dates that lack a century.
 pub type Calendar = Box<dyn Fn() -> u64 + Send + Sync>;
@@ -67,7 +73,13 @@ pub struct Librarian {
     status_asked: Notify,
     settling: Settling,
     proving: Proving,
-    readings: Readings,
+    register: Arc<dyn Register>,
+    readings: Rounds<Option<SnapshotId>>,
+    stamps: Stamps,
+    /// The writes that colleagues have passed on and no commit has yet, by their digests.
+    witnessed: Mutex<Recent<Digest, Arc<Witnessed>>>,
+    proposals: mpsc::Sender<Proposal>,
+    sign_ins: OnceLock<Arc<dyn SignIns>>,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
@@ -81,35 +93,19 @@ pub struct Librarian {
 
 /// A write and its waiting writer.
 struct Pending {
-    /// As a manifest lists it.
-    id: WriteId,
-    /// See [`Write::after`].
-    after: u64,
+    known: Known,
     subject: Subject,
+    /// There are none unless two librarians sign each commit.
+    testimonies: Testimonies,
     /// The roster that its writer was checked against.
     let_in_by: Arc<Members>,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
+    /// Why a commit of ours did not carry it out.
+    turned_down: Option<Refusal>,
     /// Held until the write has left the queue, even if its writer takes it back.
     place: Reservation,
     reply: oneshot::Sender<Result<Receipt, Refusal>>,
-}
-
-/// What a write asks for, checked and hashed.
-enum Subject {
-    Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
-    Index(IndexWrite),
-    GiveUp { by: Person, roots: Vec<Digest> },
-}
-
-impl Subject {
-    fn version_to_restore(&self) -> Option<u64> {
-        if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
-    }
-
-    fn seen(&self) -> Option<u64> {
-        if let Self::Document { seen, .. } = self { *seen } else { None }
-    }
 }
 
 impl Librarian {
@@ -121,9 +117,10 @@ impl Librarian {
         author: u64,
         calendar: Calendar,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
-        let (queue, writes) = mpsc::unbounded_channel();
+        let ((queue, writes), (proposals, proposed)) = (mpsc::unbounded_channel(), mpsc::channel(1));
         let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
         let librarian = Arc::new(Self {
+            stamps: Stamps::new(&key, author),
             key,
             membership,
             queue,
@@ -132,21 +129,31 @@ impl Librarian {
             status_asked: Notify::new(),
             settling: Settling::default(),
             proving: Proving::new(),
-            readings: Readings::new(register.clone()),
+            register: register.clone(),
+            readings: Rounds::default(),
+            witnessed: Mutex::new(Recent::new(WITNESSED_BYTES)),
+            proposals,
+            sign_ins: OnceLock::new(),
             register_asked: Mutex::default(),
             undelivered,
             memories: Mutex::default(),
             denied_by: Mutex::default(),
         });
-        let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
+        let (committer, this) = (Committer::new(librarian.clone(), register, author, proposed), librarian.clone());
         (librarian, async move {
-            _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), this.membership.keep_current(this.key.public()))
+            let keep_current = this.membership.keep_current(this.key.public());
+            _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), keep_current, this.watch_colleagues())
         })
     }
 
     /// Tells it how much memory it may use. It takes no more uploads once the catalog needs half of that.
     pub fn limit_memory(&self, kib: u64) {
         self.memories.lock().insert(self.key.public(), kib);
+    }
+
+    /// Lets it countersign the writes of people who have signed in.
+    pub fn check_sign_ins_with(&self, sign_ins: Arc<dyn SignIns>) {
+        _ = self.sign_ins.set(sign_ins);
     }
 
     /// What it replies to `GetStatus`.
@@ -168,69 +175,39 @@ impl Librarian {
         {
             (status.state, status.trouble) = (State::Blocked, Some(refusal.to_string()));
         }
+        if status.state == State::Ready && self.stamps.is_alone.load(Relaxed) && members.roster.checks_commits() {
+            (status.state, status.trouble) = (State::Blocked, Some(clearance::ALONE.into()));
+        }
         status
     }
 
-    /// Step 3 of a write. Returns once it is published, and before it is settled.
-    async fn write(&self, account: &Arc<Account>, mut write: Write) -> Result<Receipt, Refusal> {
-        let members = self.membership.members();
-        let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
-        let (place, name) = (account.take_write()?, write.name.clone());
-        let by = write.by.take().ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
-        let edit = match std::mem::replace(&mut write.change, Change::Delete) {
-            Change::Delete => Edit::Delete,
-            Change::Describe(details) => Edit::Describe(details),
-            Change::Restore(entry) => Edit::Restore(entry),
-            Change::Purge => Edit::Purge,
-            Change::GiveUp(roots) => {
-                return self.enqueue(members, write.id, write.after, Subject::GiveUp { by, roots }, place).await;
-            }
-            Change::Put(mut upload) => {
-                let now = (self.calendar)();
-                let put = account.offload(move || {
-                    if let Some(heading) = upload.heading.take() {
-                        upload.details = upload.details.or_guessed(&guessing::details(&heading, now));
-                    }
-                    upload.afresh(limits).map(|upload| Put::new(&scheme, &name, &upload))
-                });
-                Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
-            }
-        };
-        self.enqueue(
-            members,
-            write.id,
-            write.after,
-            Subject::Document { by, name: write.name, edit, seen: write.seen },
-            place,
-        )
-        .await
-    }
-
-    async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {
-        let WriteIndex { id, after, change } = write;
-        let members = self.membership.members();
-        let (scheme, place) = (members.roster.scheme, account.take_write()?);
-        let is_switch = matches!(change, IndexChange::Switch { .. });
-        let change = account.offload(move || IndexWrite::new(&scheme, change)).await?;
-        let receipt = self.enqueue(members, id, after, Subject::Index(change), place).await?;
-        if is_switch {
+    /// Step 3 of a write. It is queued for the task that commits, and this returns once it is published, or settled too.
+    async fn write(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        by: Option<Person>,
+        write: AnyWrite,
+    ) -> Result<Receipt, Refusal> {
+        let (let_in_by, place, is_settled) = (self.membership.members(), account.take_write()?, write.is_settled());
+        let witness = Witness { write, from: self.key.public(), by, unix_seconds: (self.calendar)() };
+        let (members, passed_on) = (let_in_by.clone(), self.pass_on(&let_in_by, witness.clone()));
+        let check = move || Ok((Known::new(members.library, &witness)?, Subject::new(&members.roster, witness)?));
+        let (testimonies, (known, subject)) = tokio::try_join!(biased; passed_on, account.offload(check))?;
+        let (reply, outcome) = oneshot::channel();
+        let (in_doubt, turned_down) = (false, None);
+        _ = self.queue.send(Pending { known, subject, testimonies, let_in_by, in_doubt, turned_down, place, reply });
+        let receipt = outcome.await.unwrap_or(Err(Refusal::Broken))?;
+        if is_settled {
             self.settle(receipt.snapshot).await?;
         }
         Ok(receipt)
     }
 
-    /// Queues a write for the task that commits, and waits for its receipt.
-    async fn enqueue(
-        &self,
-        let_in_by: Arc<Members>,
-        id: WriteId,
-        after: u64,
-        subject: Subject,
-        place: Reservation,
-    ) -> Result<Receipt, Refusal> {
-        let (reply, outcome) = oneshot::channel();
-        _ = self.queue.send(Pending { id: id.listed(), after, subject, let_in_by, in_doubt: false, place, reply });
-        outcome.await.unwrap_or(Err(Refusal::Broken))
+    /// Has the task that commits judge a colleague's proposal.
+    async fn countersign(&self, choices: Choices) -> Result<Verdict, Refusal> {
+        let (reply, verdict) = oneshot::channel();
+        _ = self.proposals.send(Proposal { choices, reply }).await;
+        verdict.await.unwrap_or(Err(Refusal::Broken))
     }
 }
 
@@ -245,17 +222,14 @@ impl Service for Librarian {
                 }
                 GetStatus::reply(Ok(self.status()))
             }
-            Request::Write(write) => {
-                let is_provisional = write.is_provisional;
-                let receipt = self.write(account, write).await?;
-                if !is_provisional {
-                    self.settle(receipt.snapshot).await?;
-                }
-                Write::reply(Ok(receipt))
-            }
-            Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
+            Request::Write(mut write) => Write::reply(self.write(account, write.by.take(), write.into()).await),
+            Request::WriteIndex(write) => WriteIndex::reply(self.write(account, None, AnyWrite::Index(write)).await),
+            Request::GetClearance(_) => GetClearance::reply(self.clear().await),
+            Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
+            Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
+            Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
-            Request::GetProof(GetProof { snapshot }) => GetProof::reply(self.prove(account, snapshot).await),
+            Request::GetProof(wanted) => GetProof::reply(self.prove(account, wanted).await),
             Request::ReadRegister(_) => ReadRegister::reply(self.reading().await),
             Request::GetAncestry(wanted) => GetAncestry::reply(self.ancestry(account, wanted).await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),

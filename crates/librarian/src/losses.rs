@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
     Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume, read_stripe,
 };
-use lanternfold_protocol::catalog::{GenerationId, Name, Person, Seated, TextIndex};
+use lanternfold_protocol::catalog::{Catalog, GenerationId, Name, Person, Seated, TextIndex};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -48,7 +48,7 @@ impl Losses {
     pub async fn establish(
         members: &Members,
         seating: &Seating,
-        stripe_cache: &StripeCache,
+        remembered: &[Digest],
         archivist: &Archivist,
         roots: &[Digest],
     ) -> Result<Self, Refusal> {
@@ -63,7 +63,7 @@ impl Losses {
         for &number in stripes.keys() {
             let taken = losses.stripes.len() + losses.remembered.len();
             if losses.names.len() < NAMES_IN_A_COMMIT && taken < STRIPES_IN_A_COMMIT {
-                losses.take(number, seating, stripe_cache, &stripes);
+                losses.take(number, seating, remembered, &stripes);
             }
         }
 
@@ -99,7 +99,7 @@ impl Losses {
             if !is_lost && !is_volume_spoiled(members, &volume.coded).await? {
                 return Err(can_be_rebuilt());
             }
-            let all = match archivist.remembered(&volume) {
+            let all = match archivist.remembered(&volume).filter(|_| remembered.contains(&volume.coded.roots[0])) {
                 None if !is_lost => read_spoiled_volume(members, &volume.coded).await?,
                 remembered => remembered,
             };
@@ -114,11 +114,11 @@ impl Losses {
 
     /// Takes in a stripe. Removing a long document rewrites every stripe that it lies in, so those that are lost come too,
     /// as far as there is room.
-    fn take(&mut self, first: usize, seating: &Seating, cache: &StripeCache, lost: &BTreeMap<usize, &Arc<[Digest]>>) {
+    fn take(&mut self, first: usize, seating: &Seating, remembered: &[Digest], lost: &BTreeMap<usize, &Arc<[Digest]>>) {
         let mut numbers = vec![first];
         while let Some(number) = numbers.pop().filter(|_| self.slots < SLOTS_IN_A_COMMIT) {
             let Some(roots) = lost.get(&number) else { continue };
-            if cache.get(&(number, roots[0])).is_some() {
+            if remembered.contains(&roots[0]) {
                 self.remembered.insert(number);
             } else if self.stripes.insert(number) {
                 for name in seating.names_in(number).map(Name::whole) {
@@ -172,6 +172,23 @@ impl Losses {
         deeds.remains = self.volumes;
         !(plan.rows.is_empty() && deeds.remains.is_empty())
     }
+}
+
+/// Those of these first roots whose stripes or volumes we have in memory.
+pub fn remembered(
+    catalog: &Catalog,
+    stripe_cache: &StripeCache,
+    archivist: &Archivist,
+    lost: &[Digest],
+) -> Vec<Digest> {
+    if lost.is_empty() {
+        return Vec::new();
+    }
+    let stripes =
+        catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, *one.as_ref()?.roots.first()?)));
+    let stripes = stripes.filter(|key| stripe_cache.get(key).is_some()).map(|(_, root)| root);
+    let volumes = catalog.archive().volumes().filter(|volume| archivist.remembered(volume).is_some());
+    stripes.chain(volumes.map(|volume| volume.coded.roots[0])).filter(|root| lost.contains(root)).collect()
 }
 
 /// Codes anew one stripe that was waiting to be given up and has come back, without the parts of documents that went

@@ -7,8 +7,8 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::Catalog;
 use lanternfold_protocol::trust::{PublicKey, Roster};
 
-use crate::Subject;
 use crate::seating::Edit;
+use crate::subject::Subject;
 use crate::text_index::IndexWrite;
 
 /// What a server needs apart from its shard, by docs/capacity.md. Half of it is for the catalog.

@@ -2,22 +2,30 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use lanternfold_net::gather::history::{self, Peers, Source};
-use lanternfold_net::gather::{ServerRecords, attestations};
-use lanternfold_protocol::catalog::{Ancestry, Manifest, SnapshotId};
-use lanternfold_protocol::messages::{GetAncestry, GetManifests, Page, Pinned, Proof};
+use lanternfold_net::gather::{ServerRecords, attestations, certify, pledges};
+use lanternfold_protocol::catalog::{Ancestry, Certificate, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{GetAncestry, GetManifests, GetPledge, GetProof, Page, Pinned, Proof};
 use lanternfold_protocol::timing::{REGISTER_LIMIT, WRITER_PATIENCE_IN_DOUBT};
+use lanternfold_protocol::trust::Signature;
 use lanternfold_protocol::{Account, Members, Recent, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::Librarian;
+use crate::rounds::Rounds;
 
 const MANIFEST_BYTES_KEPT: usize = 16 << 20;
+const PLEDGE_ROUNDS_KEPT: usize = 64;
+
+type Pledges = Shared<BoxFuture<'static, Result<Vec<(usize, Signature)>, Refusal>>>;
 
 pub struct Proving {
-    /// The last round of attestations, and when it began. It is held during a round, so that those who wait share the next.
-    round: Arc<tokio::sync::Mutex<Option<(Instant, Pinned)>>>,
+    pins: Rounds<(Pinned, Certificate)>,
+    /// By the version of the roster, the head, the receipt's snapshot and whether that is settled.
+    pledges: Mutex<Recent<(u64, SnapshotId, u64, bool), Pledges>>,
     records: Arc<ServerRecords>,
     /// The manifests that writers may still ask for, and when each came.
     manifests: Mutex<Recent<SnapshotId, (Instant, Arc<Manifest>)>>,
@@ -26,7 +34,12 @@ pub struct Proving {
 impl Proving {
     pub fn new() -> Self {
         let manifests = Mutex::new(Recent::new(MANIFEST_BYTES_KEPT));
-        Self { round: Default::default(), records: Arc::default(), manifests }
+        Self {
+            pins: Rounds::default(),
+            pledges: Mutex::new(Recent::new(PLEDGE_ROUNDS_KEPT)),
+            records: Arc::default(),
+            manifests,
+        }
     }
 
     pub fn note(&self, new: &[Arc<Manifest>]) {
@@ -45,21 +58,28 @@ impl Proving {
         self.manifests.lock().get(&id).map(|(_, manifest)| manifest)
     }
 
-    /// What the servers attest to in a round that begins after this call.
-    async fn pin(&self, members: Arc<Members>) -> Result<Pinned, Refusal> {
-        let asked = Instant::now();
-        let mut round = self.round.clone().lock_owned().await;
-        if let Some((_, pinned)) = round.as_ref().filter(|(began, _)| *began > asked) {
-            return Ok(pinned.clone());
-        }
-        let (began, records) = (Instant::now(), self.records.clone());
-        // In a task of its own, or a writer could keep every round from ending by taking its calls back.
-        let task = tokio::spawn(async move {
+    /// What the servers attest to in a round that begins after this call, and their votes for its newest head.
+    async fn pin(&self, members: Arc<Members>) -> Result<(Pinned, Certificate), Refusal> {
+        let records = self.records.clone();
+        let round = async move {
             let cells = Vec::from_iter(0..members.cells.len());
-            let pinned = timeout(REGISTER_LIMIT, attestations(&members, &cells, &records, Proof::CHALLENGE)).await;
-            pinned.unwrap_or(Err(Refusal::TimedOut)).inspect(|pinned| *round = Some((began, pinned.clone())))
-        });
-        task.await.unwrap_or(Err(Refusal::Broken))
+            let pinned = attestations(&members, &cells, &records, Proof::CHALLENGE).await?;
+            let certificate = certify(&members, &cells, pinned.newest().ok_or(Refusal::Behind)?).await?;
+            Ok((pinned, certificate))
+        };
+        self.pins.fresh(round).await
+    }
+
+    /// The writers of one commit share one round.
+    fn pledges(&self, members: Arc<Members>, wanted: GetPledge) -> Pledges {
+        let (key, mut rounds) =
+            ((members.roster.version, wanted.head.id, wanted.since, wanted.is_settled), self.pledges.lock());
+        rounds.get(&key).filter(|round| !matches!(round.peek(), Some(Err(_)))).unwrap_or_else(|| {
+            let round = async move { pledges(&members, wanted).await }.boxed().shared();
+            tokio::spawn(round.clone());
+            rounds.insert(key, round.clone(), 1);
+            round
+        })
     }
 }
 
@@ -71,12 +91,25 @@ impl Librarian {
         timeout(REGISTER_LIMIT, peers.ancestry(wanted)).await.unwrap_or(Err(Refusal::TimedOut))
     }
 
-    pub(crate) async fn prove(&self, account: &Arc<Account>, snapshot: Option<u64>) -> Result<Proof, Refusal> {
+    pub(crate) async fn prove(self: &Arc<Self>, account: &Arc<Account>, wanted: GetProof) -> Result<Proof, Refusal> {
+        let GetProof { snapshot, is_settled, with_manifests } = wanted;
         let (members, proving) = (self.membership.members(), &self.proving);
         let prove = async {
-            let pinned = proving.pin(members.clone()).await?;
-            let Some(snapshot) = snapshot else { return Ok(Proof { pinned, manifests: Page(Vec::new()) }) };
-            let (newest, above) = (pinned.newest().ok_or(Refusal::Behind)?.id, snapshot.saturating_sub(1));
+            let (pinned, certificate) = proving.pin(members.clone()).await?;
+            let head = pinned.newest().filter(|head| head.number() >= snapshot).ok_or(Refusal::Behind)?;
+            let mut proof = Proof { pinned, certificate, manifests: Page(Vec::new()), pledges: Vec::new() };
+            if members.roster.checks_commits() {
+                // A pledge settles the snapshot on its server, which no writer may bring about early.
+                if is_settled {
+                    self.settle(snapshot).await?;
+                }
+                proof.pledges =
+                    proving.pledges(members.clone(), GetPledge { head, since: snapshot, is_settled }).await?;
+            }
+            if !with_manifests {
+                return Ok(proof);
+            }
+            let (newest, above) = (head.id, snapshot.saturating_sub(1));
             let peers = Peers::new(members.servers(), snapshot as usize).on_behalf_of(account, members.roster.scheme);
             let mut next = newest;
             while next.number > above {
@@ -89,7 +122,7 @@ impl Librarian {
                     }
                 }
             }
-            Ok(Proof { pinned, manifests: proving.page(&GetManifests { newest, above })? })
+            Ok(Proof { manifests: proving.page(&GetManifests { newest, above })?, ..proof })
         };
         timeout(REGISTER_LIMIT, prove).await.unwrap_or(Err(Refusal::TimedOut))
     }

@@ -241,6 +241,7 @@ fn roster() -> Roster {
         kept_credentials: Default::default(),
         is_draft: false,
         epochs: Vec::new(),
+        keeps_checking: false,
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

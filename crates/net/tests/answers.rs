@@ -127,6 +127,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         kept_credentials: Default::default(),
         is_draft: false,
         epochs: Vec::new(),
+        keeps_checking: false,
         web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });

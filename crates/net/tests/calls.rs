@@ -95,6 +95,7 @@ impl Running {
             kept_credentials: Default::default(),
             is_draft: false,
             epochs: Vec::new(),
+            keeps_checking: false,
             web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));

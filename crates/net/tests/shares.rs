@@ -63,6 +63,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         kept_credentials: Default::default(),
         is_draft: false,
         epochs: Vec::new(),
+        keeps_checking: false,
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use lanternfold_disk::Folder;
-use lanternfold_front::Front;
+use lanternfold_front::{Front, Provider};
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
@@ -79,11 +79,18 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let bind =
             |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
-        let (service, work, scan) = start(role, settings, &keys, &membership).await?;
+        let (authority, kept_keys) = (settings.web.as_ref(), settings.roster.with_file_name("provider-keys.json"));
+        let authority = authority.and_then(|web| web.provider_ca.as_deref());
+        let provider = Arc::new(Provider::new(membership.clone(), authority, kept_keys)?);
+        // A librarian that no page can reach still checks the writes that pages send to the others.
+        if settings.web.is_some() || role == Role::Librarian {
+            let provider = provider.clone();
+            tokio::spawn(async move { provider.keep_current().await });
+        }
+        let (service, work, scan) = start(role, settings, &keys, &membership, provider.clone()).await?;
         let access = AccessControl::new(membership.clone(), service.clone());
         let front = settings.web.as_ref().map(|web| {
-            let kept_keys = settings.roster.with_file_name("provider-keys.json");
-            Front::new(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), kept_keys)
+            Front::new(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), provider)
         });
         let front = front.transpose()?;
         let front_listener = settings.web.as_ref().map(|web| bind(web.listen)).transpose()?;
@@ -158,6 +165,7 @@ async fn start(
     settings: &NodeSettings,
     keys: &NodeKeys,
     membership: &Arc<Membership>,
+    provider: Arc<Provider>,
 ) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>, Option<Arc<dyn Scan<LocalPiece>>>)> {
     let (key, membership) = (keys.signing.clone(), membership.clone());
     Ok(match role {
@@ -179,6 +187,7 @@ async fn start(
             }
             let (librarian, work) =
                 Librarian::new(key.clone(), membership.clone(), register, rand::random(), Box::new(unix_seconds));
+            librarian.check_sign_ins_with(provider);
             if let Some(kib) = monitor::memory_kib() {
                 librarian.limit_memory(kib);
             }

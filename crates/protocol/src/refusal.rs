@@ -74,6 +74,10 @@ pub enum Refusal {
          tenant raises restore_gigabytes"
     )]
     ArchiveFull,
+    /// The commit with this number lists the write as turned down, which its writer can have proved. The reason is a refusal
+    /// too. It is encoded, so that no message can nest them without end.
+    #[error("the write was turned down in snapshot {0}")]
+    TurnedDown(u64, Box<[u8]>),
 }
 
 impl Refusal {

@@ -182,6 +182,7 @@ pub const WRITER_SHORT_PATIENCE: Duration = ms(1500);
 /// How long a writer goes on trying to find out whether a write was applied, or to find the librarian that commits.
 pub const WRITER_PATIENCE_IN_DOUBT: Duration = ms(12_000);
 /// How long a writer waits for a librarian that shows signs of life but does not finish. That includes the upload.
+/// No librarian countersigns a write for longer than this after it gave the stamp in its warrant.
 pub const WRITER_CALL_LIMIT: Duration = ms(120_000);
 
 // The last librarian that is tried may wait for the register before it refuses.

@@ -292,6 +292,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01", tag,                             // one name purged
         "01 01 00 00", "01 08 01", &root,      // one splice, at the start of the versions: a volume of 8 bytes,
         "01 01", tag,                          // with the version that entry 1 displaced
+        "00",                                  // no signatures
     ]));
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());

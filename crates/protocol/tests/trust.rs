@@ -33,6 +33,7 @@ fn roster() -> Roster {
         kept_credentials: Default::default(),
         is_draft: false,
         epochs: Vec::new(),
+        keeps_checking: false,
         web: Default::default(),
     }
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Details, Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Digest, PublicKey, Role};
+use lanternfold_protocol::trust::{Digest, PublicKey, Role, Voucher};
+use lanternfold_protocol::warrant::{Autograph, Stamp, Warrant};
 use lanternfold_protocol::{Incompatible, Refusal, Versions};
 
 /// Bytes in hexadecimal, where `aa*32` is one repeated.
@@ -25,6 +26,7 @@ fn requests_keep_their_bytes() {
     let newest = SnapshotId { number: 300, manifest: digest };
     assert_eq!((head.id, head.roster), (newest, 1));
     let write = |change| Write {
+        warrant: Default::default(),
         by: None,
         id: WriteId([0xdd; 16]),
         after: 9,
@@ -33,6 +35,10 @@ fn requests_keep_their_bytes() {
         is_provisional: false,
         seen: None,
     };
+    let voucher = Voucher::Provider { id_token: "t".into(), renewal: None };
+    let autograph = Autograph { voucher, key: PublicKey([0xbb; 32]), signature: decode(&[0xcc; 64]).unwrap() };
+    let warrant =
+        Warrant { round: 2, stamps: vec![Stamp { ms: 300, tag: [0xee; 16] }], autograph: Some(autograph.into()) };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
     let known: [(Request, &str); _] = [
@@ -48,17 +54,21 @@ fn requests_keep_their_bytes() {
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (
             write(Change::Put(Packed::verbatim("abc".into()).into())).into(),
-            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00 00 00",
+            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00 00 00 00*3",
         ),
-        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00"),
-        (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07"),
-        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00"),
+        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00*3"),
+        (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07 00*3"),
+        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00*3"),
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "14 09 01 dd*16"),
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),
         (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
-        (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
+        (GetProof { snapshot: 300, is_settled: false, with_manifests: true }.into(), "1d ac02 00 01"),
+        (
+            Write { warrant, ..write(Change::Delete) }.into(),
+            "0b dd*16 09 02 c3a9 00 00 00 02 01 ac02 ee*16 01 01 0174 00 bb*32 cc*64",
+        ),
         (Certify(head).into(), &format!("1f {HEAD}")),
         (ReadRegister.into(), "20"),
         (GetAncestry { earlier: 9, later: SnapshotId { number: 300, manifest: digest } }.into(), "21 09 ac02 aa*32"),

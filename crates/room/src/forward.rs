@@ -26,6 +26,7 @@ use lanternfold_protocol::messages::{GetRoster, Request};
 use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Pass, Role};
+use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Caller, Membership, Peer, Refusal};
 use lanternfold_relay::Relay;
 
@@ -151,13 +152,22 @@ async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>
 impl Forwarder {
     /// The page will call the nodes of any roster that it is sent, so the client takes that up first.
     async fn pass_on(self: Arc<Self>, callee: Callee, request: Bytes) -> Result<Bytes, Refusal> {
-        let reply = callee.call(request.clone()).await?;
+        let reply = callee.call(self.signed(request.clone()).await).await?;
         if let Ok(Request::GetRoster(_)) = Request::decode_from(Role::Writer, &request)
             && let Ok(Some(roster)) = decode(&reply)
         {
             self.client.steps().note_roster(roster).await;
         }
         Ok(reply)
+    }
+
+    /// The page has no key to sign its writes with.
+    async fn signed(&self, request: Bytes) -> Bytes {
+        let Some(mut write) = Request::decode_from(Role::Writer, &request).ok().and_then(AnyWrite::of) else {
+            return request;
+        };
+        write.sign(self.profile.library, &self.profile).await;
+        encode(&Request::from(write)).into()
     }
 
     async fn callee(&self, node: &str) -> Result<Callee, Refusal> {

@@ -110,6 +110,13 @@ impl Scheme {
         sure_majority.min(self.write_quorum()).max(self.fewest_answers())
     }
 
+    /// Servers whose pledges bear a receipt out. The honest ones among them can rebuild the commit's pieces, and any pin has
+    /// more of those than can lie.
+    pub fn pledge_quorum(&self) -> usize {
+        let settles = self.servers - self.pin_quorum() + 2 * self.colluders + 1;
+        settles.max(self.seats + self.colluders).min(self.write_quorum())
+    }
+
     /// Replies of one cell among which some honest server knows the newest head that anyone has acted on.
     /// The least that would do is raised to a majority, for slack.
     pub fn pin_quorum(&self) -> usize {

@@ -25,6 +25,8 @@ pub enum Doubt {
     #[default]
     #[error("too few servers have run on to show that its disk is no old copy, so it waits for a librarian; start one")]
     NoReading,
+    #[error("only one librarian has read the register for it, and this library takes the word of two; start another")]
+    OneReading,
     #[error(
         "the register holds snapshot {0}, which its disk lacks; if disks were restored from copies, bring back newer ones, \
          or see \"If the library goes back to a backup\" in docs/disasters.md"
@@ -92,11 +94,14 @@ impl Server {
         );
         let words = Vec::from_iter(words.into_iter().flatten());
         let has_taken = words.is_empty() || self.take_head(words.iter().map(|&(head, _)| head)).await.is_ok();
+        let needed = 1 + usize::from(members.roster.checks_commits());
+        let is_one_librarians_word = readings.iter().flatten().flatten().count() < needed;
         match readings.into_iter().flatten().max() {
             _ if has_taken && words.iter().any(|&(_, is_running)| is_running) => Ok(()),
             // A newer roster may list other librarians.
             _ if !has_taken || self.members().roster.version != members.roster.version => Err(Doubt::NoReading),
             None => Err(Doubt::NoReading),
+            Some(Some(_)) if is_one_librarians_word => Err(Doubt::OneReading),
             Some(Some(held)) if held == own || held.number > own.number => {
                 // To have it staged is not enough: we would attest to the snapshot before, and this one may be acknowledged.
                 let inventory = self.inventory.lock();

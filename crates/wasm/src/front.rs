@@ -13,6 +13,7 @@ use lanternfold_protocol::runtime::{Instant, spawn, timeout};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, decode_sharing, encode};
 use lanternfold_protocol::trust::{Digest, Node, PublicKey};
+use lanternfold_protocol::warrant::{Autograph, Intent, Signer};
 use lanternfold_protocol::{Health, Link, Network, Refusal, Versions, offload};
 use send_wrapper::SendWrapper;
 use wasm_bindgen::prelude::*;
@@ -70,6 +71,17 @@ impl Network for Fronts {
     fn stand_in(&self) -> Option<Node> {
         let addresses = &self.0.addresses;
         addresses.via.as_ref().map(|_| Node { address: "lanternfold open".into(), key: addresses.library })
+    }
+}
+
+#[async_trait::async_trait]
+impl Signer for Fronts {
+    async fn sign(&self, intent: &Intent) -> Option<Autograph> {
+        SendWrapper::new(async {
+            let passes = self.0.passes.borrow().clone()?;
+            passes.autograph(intent).await
+        })
+        .await
     }
 }
 

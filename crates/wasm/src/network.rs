@@ -92,10 +92,11 @@ impl NetworkHalf {
         let (home, deadline) = (home.unwrap_or(usual.home), deadline_ms.map_or(usual.deadline, of_ms));
         let options = Options { store, follow: false, home, deadline, ..usual };
 
-        // A renewed sign-in can bring another role, so the caller says who may write.
-        let given = Given { library, roster, role: Role::Writer, rate };
         let line = Rc::new(Line::new(surroundings, config, web, Pace::start(quiet_ms)));
-        let apart = Apart::open(&given, options, Arc::new(Fronts(SendWrapper::new(line.clone()))));
+        let fronts = Arc::new(Fronts(SendWrapper::new(line.clone())));
+        // A renewed sign-in can bring another role, so the caller says who may write.
+        let given = Given { library, roster, role: Role::Writer, rate, signer: fronts.clone() };
+        let apart = Apart::open(&given, options, fronts);
         let apart = Arc::new(apart.map_err(|error| match error {
             Error::Input(Mistake::DamagedProfile) => damaged(),
             error => error.into(),

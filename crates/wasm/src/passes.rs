@@ -1,11 +1,12 @@
-//! The passes that a device shows. Their key cannot leave WebCrypto, which therefore does the signing.
+//! The passes that a device shows, and its signatures on writes. Their key cannot leave WebCrypto, which therefore does the signing.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use js_sys::Uint8Array;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Voucher, unix_seconds};
+use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Signature, Voucher, unix_seconds};
+use lanternfold_protocol::warrant::{Autograph, Intent};
 use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -67,11 +68,20 @@ impl Passes {
         }
         let (voucher, until_unix_seconds) = (self.voucher.clone(), now + PASS_SECONDS);
         let statement = Pass::to_be_signed(&voucher, library, node, until_unix_seconds);
-        let signature = sign("Ed25519", &self.secret_key, statement[..].into()).await.ok()?;
-        let signature = decode(&Uint8Array::new(&signature).to_vec()).ok()?;
+        let signature = self.sign(&statement).await?;
         let pass = encode(&Pass { voucher, key: self.key, until_unix_seconds, signature });
         self.made.borrow_mut().insert(node, (now, pass.clone()));
         Some(pass)
+    }
+
+    pub async fn autograph(&self, intent: &Intent) -> Option<Autograph> {
+        let signature = self.sign(&intent.to_be_signed()).await?;
+        Some(Autograph { voucher: self.voucher.clone(), key: self.key, signature })
+    }
+
+    async fn sign(&self, statement: &[u8]) -> Option<Signature> {
+        let signature = sign("Ed25519", &self.secret_key, statement.into()).await.ok()?;
+        decode(&Uint8Array::new(&signature).to_vec()).ok()
     }
 }
 

@@ -67,6 +67,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         kept_credentials: Default::default(),
         is_draft: false,
         epochs: Vec::new(),
+        keeps_checking: false,
         web: Default::default(),
     };
     let credential = Credential {

@@ -14,6 +14,7 @@ use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{
     Cell, Charter, Charters, Credential, Digest, Node, PublicKey, Recovery, Role, Roster, Share, Signed, SigningKey,
 };
+use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scanner;
@@ -87,6 +88,7 @@ impl Library {
             kept_credentials: Default::default(),
             is_draft: false,
             epochs: Vec::new(),
+            keeps_checking: false,
             web: Default::default(),
         };
         library.install_genesis(&roster);
@@ -337,10 +339,10 @@ struct Watched {
 #[async_trait::async_trait]
 impl Service for Watched {
     async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
-        let write = if let Request::Write(write) = &request { Some(write.id) } else { None };
+        let write = if let Request::Write(write) = &request { Some(AnyWrite::from(write.clone())) } else { None };
         let reply = self.librarian.clone().handle_for(account, request).await?;
         if let Some(write) = write {
-            truth::check_acknowledgment(&self.library, write, decode(&reply)?);
+            truth::check_acknowledgment(&self.library, write.intent(self.library.key()).listed, decode(&reply)?);
             self.process.pass(Step::Acknowledging).await;
         }
         Ok(reply)

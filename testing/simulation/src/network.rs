@@ -85,6 +85,7 @@ impl Link for Connection {
         }
         if let Some(Ok(Request::Write(write))) = (line.to.role == Role::Librarian).then(|| decode(&request)) {
             outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
+            line.dialer.library.truth.lock().note_sent(line.dialer.library.key(), write);
         }
         let query = process.machine.role.is_person().then(|| decode(&request));
         let lies = &line.dialer.library.lies;

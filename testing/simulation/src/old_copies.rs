@@ -392,14 +392,20 @@ fn so_it_is_if_its_librarian_never_heard_that_it_had_won_the_swap() {
 }
 
 /// The third sees nothing of what is lost, and goes on first. The second makes the lost commit, and goes on later.
+/// Each has a countersigner of its own, which no writer reaches, and which meets with the same faults.
 fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
-    with_a_rollback_of(3, async move |load: &Load| {
+    with_a_rollback_of(6, async move |load: &Load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
         let librarians = library.machines_of(&library.roster().librarians);
+        let stop = |at: usize, fault| [at, at + 3].into_iter().for_each(|at| inject(library, &librarians[at], fault));
+        let bring_back = |at: usize| {
+            [at, at + 3].into_iter().for_each(|at| restore(library, &librarians[at]));
+            inject(library, &librarians[at + 3], MachineFault::CutFrom(&[Role::Writer]));
+        };
         let leave_only = async |at: usize| {
             sleep(5 * SECOND).await;
             librarians.iter().for_each(|librarian| inject(library, librarian, MachineFault::Pause));
-            restore(library, &librarians[at]);
+            bring_back(at);
             sleep(5 * SECOND).await;
         };
         let write_by = async |at: usize| {
@@ -417,13 +423,13 @@ fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
                 librarians[1].state.lock().trap = Some((Step::AfterSwap, 1));
                 librarians[1].trapped.notified().await;
                 library.register.lock().ailment = None;
-                restore(library, &librarians[0]);
+                bring_back(0);
             }
         };
         let correct = async {
             let ((), receipt) = tokio::join!(biased; lose_the_reply, writer.put(load.name(0), vec![7]));
-            inject(library, &librarians[0], MachineFault::Kill);
-            inject(library, &librarians[1], MachineFault::Pause);
+            stop(0, MachineFault::Kill);
+            stop(1, MachineFault::Pause);
             receipt.unwrap().snapshot
         };
         let lost_at = lose_on(load, library.cells().concat(), correct).await;

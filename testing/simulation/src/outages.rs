@@ -42,6 +42,8 @@ struct Condition {
     out: BTreeMap<Node, Out>,
     /// Those that are not out.
     librarians: BTreeSet<Node>,
+    /// Whether two of them must sign each commit.
+    checks_commits: bool,
     /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
     readable_with: Option<u64>,
     /// Too many servers of some cell are out, or the register is.
@@ -60,7 +62,7 @@ enum Out {
 /// Takes note of the present. To be called after each fault, and often while nodes recover.
 pub fn observe(library: &Library) {
     let (roster, scheme) = (library.roster(), library.shape.scheme);
-    let mut condition = Condition::default();
+    let mut condition = Condition { checks_commits: roster.checks_commits(), ..Condition::default() };
     let mut sound_since = vec![None; scheme.slices];
     let has_changed = roster.version > 1;
     for (cell, servers) in roster.cells.iter().zip(library.cells()) {
@@ -181,11 +183,13 @@ impl Outages {
         self.changes[first..].iter().take_while(move |(at, _)| *at <= until).map(|(_, then)| then)
     }
 
-    /// One librarian that is in order all along is enough for a write, whichever it is.
+    /// One librarian that is in order all along is enough for a write, whichever it is. Where two must sign, any two are.
     fn excuse_write(&self, write: &Operation) -> bool {
         let during = || self.between(write.called - WRITES_RESUME, write.returned);
         let stays = |librarian| during().all(|then| then.librarians.contains(librarian));
-        during().any(|then| then.may_refuse_writes) || !during().take(1).flat_map(|then| &then.librarians).any(stays)
+        let needed = 1 + usize::from(during().any(|then| then.checks_commits));
+        during().any(|then| then.may_refuse_writes)
+            || during().take(1).flat_map(|then| &then.librarians).filter(|it| stays(*it)).count() < needed
     }
 
     /// The librarians to which a write of this name was sent meanwhile.

@@ -21,6 +21,7 @@ use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 use crate::stolen_librarian::revoke;
+use crate::two_signatures::leave_writers_to_the_thief;
 
 /// Six servers are down, so a hostile one can fail one try at a commit. Its accomplice, a writer, then deletes a name
 /// that does not exist under the id that was staged. That is logged nowhere.
@@ -182,7 +183,7 @@ fn a_revoked_librarian_that_is_left_running_is_sent_no_write() {
 
 /// With `commits_it_first`, the receipt is true in every way, so that no closer check of it could fail.
 fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
-    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+    holds_once(Shape { librarians: 3, ..Shape::small() }, async |load| {
         load.library.machine("librarian-0").misbehave(move |honest, request| async move {
             let Request::Write(write) = request else { return honest.handle(request).await };
             let other = Write { change: Change::Put(Packed::verbatim("Granted.".into()).into()), ..write.clone() };
@@ -201,22 +202,19 @@ fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the put was acknowledged, and other bytes are read")]
-fn known_bug_10_a_thief_earns_no_receipt_by_committing_other_bytes() {
+fn a_thief_earns_no_receipt_by_committing_other_bytes() {
     put_through_a_thief_of_other_bytes(false);
 }
 
 #[test]
-#[should_panic(expected = "the put was acknowledged, and other bytes are read")]
-fn known_bug_10_a_thief_cannot_replace_a_write_before_it_gives_the_receipt() {
+fn a_thief_cannot_replace_a_write_before_it_gives_the_receipt() {
     put_through_a_thief_of_other_bytes(true);
 }
 
 /// Until its caller has been told, the thief does just what a librarian does that is cut off from the servers.
 #[test]
-#[should_panic(expected = "the put was refused, and is stored")]
-fn known_bug_10_a_thief_cannot_commit_a_write_that_it_has_refused() {
-    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+fn a_thief_cannot_commit_a_write_that_it_has_refused() {
+    holds_once(Shape { librarians: 3, ..Shape::small() }, async |load| {
         let kept = Arc::new(Mutex::new(None));
         let keep = kept.clone();
         load.library.machine("librarian-0").misbehave(move |honest, request| match request {
@@ -226,12 +224,14 @@ fn known_bug_10_a_thief_cannot_commit_a_write_that_it_has_refused() {
             }
             request => honest.handle(request),
         });
+        leave_writers_to_the_thief(load);
         let name = Name::new("ruling").unwrap();
         let put = load.person(Role::Writer).client.put(name.clone(), "Dismissed.").await;
         let (librarian, write) = kept.lock().take().unwrap();
         _ = librarian.handle(write).await;
         let read = load.person(Role::Reader).client.get(&name).await.unwrap().bytes;
-        assert!(!matches!(put, Err(Error::Refused(_))) || read.is_none(), "the put was refused, and is stored");
+        assert!(read.is_some(), "a thief can commit what it was sent");
+        assert!(matches!(put, Err(Error::UnknownOutcome(_))), "the put ended in {put:?}, and is stored");
     });
 }
 
@@ -296,7 +296,11 @@ fn a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doub
         let librarian = Peer::new(library.machine("librarian-0").node(), library.network_of(Role::Writer).1);
         let ask = async |at: u32| {
             sleep(step * at.saturating_sub(40)).await;
-            _ = timeout(step * (1 + at.min(40)), librarian.call(GetProof { snapshot: None })).await;
+            _ = timeout(
+                step * (1 + at.min(40)),
+                librarian.call(GetProof { snapshot: 1, is_settled: false, with_manifests: false }),
+            )
+            .await;
         };
         let put = writer.put(Name::new("ruling").unwrap(), "Dismissed.");
         tokio::join!(biased; join_all((0..200).map(ask)), put).1.unwrap();

@@ -86,7 +86,16 @@ fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwh
 
             let upload = Change::Put(long::pack(library, b"forged"));
             let (id, name) = (WriteId(dice::array()), "forged".parse().unwrap());
-            let write = Write { id, after: seen, name, change: upload, seen: None, by: None, is_provisional: false };
+            let write = Write {
+                id,
+                after: seen,
+                name,
+                change: upload,
+                seen: None,
+                warrant: Default::default(),
+                by: None,
+                is_provisional: false,
+            };
             let steal = async {
                 loop {
                     match thief.members().librarians[0].call(write.clone()).await {

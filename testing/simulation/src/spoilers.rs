@@ -325,6 +325,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
                 _ = timeout(
                     patience,
                     librarian.call(Write {
+                        warrant: Default::default(),
                         by: None,
                         is_provisional: false,
                         seen: None,

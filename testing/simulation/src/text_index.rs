@@ -222,7 +222,16 @@ fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
                 let (id, name) = (WriteId(dice::array()), format!("{lane} {number}").parse().unwrap());
                 let (after, change) = (u64::MAX, Change::Put(Packed::verbatim(dice::bytes(8).into()).into()));
                 librarians[lane % 3]
-                    .call(Write { id, after, name, change, is_provisional: true, seen: None, by: Default::default() })
+                    .call(Write {
+                        id,
+                        after,
+                        name,
+                        change,
+                        is_provisional: true,
+                        seen: None,
+                        warrant: Default::default(),
+                        by: Default::default(),
+                    })
                     .await
                     .unwrap();
             }
@@ -276,8 +285,9 @@ fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
         let librarian = |client: &Client| client.members().librarians[0].clone();
         let id = || WriteId(dice::array());
         let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()] };
-        let overwrite = || WriteIndex { id: id(), after: 0, change: change.clone() };
+        let overwrite = || WriteIndex { warrant: Default::default(), id: id(), after: 0, change: change.clone() };
         let delete = |name| Write {
+            warrant: Default::default(),
             by: None,
             id: id(),
             after: 0,

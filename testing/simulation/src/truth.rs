@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_history::Micros;
 use lanternfold_protocol::catalog::{Archive, Coded, Commit, History, Manifest, Receipt, SnapshotId, WriteId};
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::messages::Write;
+use lanternfold_protocol::trust::{Digest, PublicKey};
+use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_server::store::File;
 
 use crate::library::Library;
@@ -24,6 +26,8 @@ pub struct Truth {
     archive: Archive,
     applied: BTreeMap<WriteId, Receipt>,
     refused: BTreeSet<WriteId>,
+    /// For each write that was sent, the ids that its tries would be listed under.
+    listed: BTreeMap<WriteId, BTreeSet<WriteId>>,
     /// The snapshots whose writes were found durable when they were first acknowledged.
     pub acknowledged: BTreeSet<u64>,
 }
@@ -72,8 +76,12 @@ impl Truth {
         self.applied.retain(|_, receipt| receipt.snapshot <= kept.number);
     }
 
+    pub fn note_sent(&mut self, library: PublicKey, write: Write) {
+        self.listed.entry(write.id).or_default().insert(AnyWrite::from(write).intent(library).listed);
+    }
+
     pub fn note_refused(&mut self, write: WriteId) {
-        self.refused.insert(write.listed());
+        self.refused.extend(self.listed.get(&write).into_iter().flatten());
     }
 
     pub fn newest(&self) -> Arc<Manifest> {
@@ -115,11 +123,11 @@ impl Truth {
     }
 }
 
-/// The write must be committed as its receipt says. Were the power to fail everywhere now, a write quorum of every
+/// The write with this listed id must be committed as its receipt says. Were the power to fail everywhere now, a write quorum of every
 /// cell must still have its head, and likewise its manifest and those of its pieces that nothing has replaced since.
 pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt) {
     let (mut truth, number, when) = (library.truth.lock(), receipt.snapshot, seconds(now()));
-    if truth.applied.get(&write.listed()) != Some(&receipt) {
+    if truth.applied.get(&write) != Some(&receipt) {
         return report::violation(format!(
             "Durability: at {when}, {receipt:?} is for a write that was not committed so"
         ));

@@ -401,7 +401,7 @@ async fn a_writer_whose_credential_has_expired_since_its_receipt_gets_the_proof_
     let credential = writer.credential.as_ref().unwrap().open(&tenancy.tenant.public()).unwrap();
     let credential = Signed::new(&Credential { expires_unix_seconds: 1, ..credential }, &tenancy.tenant);
     let expired = Caller { credential: Some(credential), ..writer.clone() };
-    let proof = || Request::from(GetProof { snapshot: None });
+    let proof = || Request::from(GetProof { snapshot: 1, is_settled: false, with_manifests: false });
     let status_of =
         async |request: Request| tenancy.post(librarian, tenancy.body(&expired, librarian, request)).await.0;
     let is_denied = async |request: Request| {
@@ -410,7 +410,16 @@ async fn a_writer_whose_credential_has_expired_since_its_receipt_gets_the_proof_
     assert_eq!((status_of(proof()).await, is_denied(proof()).await), (401, true));
 
     let (name, id) = ("a".parse().unwrap(), WriteId(rand::random()));
-    let write = Write { id, after: 0, name, change: Change::Delete, is_provisional: true, seen: None, by: None };
+    let write = Write {
+        id,
+        after: 0,
+        name,
+        change: Change::Delete,
+        is_provisional: true,
+        seen: None,
+        warrant: Default::default(),
+        by: None,
+    };
     let receipt = writer.peer(librarian).call(write.clone()).await.unwrap();
     assert_eq!((status_of(proof()).await, is_denied(proof()).await), (200, false));
     assert_eq!(status_of(Settle(receipt.snapshot).into()).await, 200);

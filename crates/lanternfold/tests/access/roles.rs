@@ -17,8 +17,17 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
     let digest = Digest::default();
     let write = |change| {
         let name = "never stored".parse().unwrap();
-        Write { id: WriteId(rand::random()), after: 0, name, change, is_provisional: false, seen: None, by: None }
-            .into()
+        Write {
+            id: WriteId(rand::random()),
+            after: 0,
+            name,
+            change,
+            is_provisional: false,
+            seen: None,
+            warrant: Default::default(),
+            by: None,
+        }
+        .into()
     };
     vec![
         (GetStatus.into(), EVERYONE),
@@ -67,7 +76,11 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (ReadRegister.into(), &[Server]),
         (GetLacking.into(), &[Admin]),
         (Settle(1).into(), &[Writer, Admin]),
-        (GetProof { snapshot: None }.into(), &[Writer, Admin]),
+        (GetProof { snapshot: 1, is_settled: false, with_manifests: false }.into(), &[Writer, Admin]),
+        (GetClearance.into(), &[Writer, Admin]),
+        (GetStamp.into(), &[Librarian]),
+        (Countersign(Default::default()).into(), &[Librarian]),
+        (GetPledge { head, since: 1, is_settled: false }.into(), &[Librarian]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
         (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),

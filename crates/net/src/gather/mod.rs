@@ -4,6 +4,7 @@
 //! knows which document is wanted, or whether it decoded.
 
 mod answers;
+mod countersigned;
 mod heads;
 mod held;
 pub mod history;
@@ -20,6 +21,7 @@ mod survey;
 mod votes;
 
 pub use answers::{Breadth, Gathered, Gathering};
+pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
 pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, verify_pin};
 pub use held::{newest_held, newest_held_by_any_cell};
 pub use keys::{fresh_offers, keeps_up, learn_keys};

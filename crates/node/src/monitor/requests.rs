@@ -46,6 +46,7 @@ impl Observer for Requests {
             Refusal::UnknownKey => "unknown_key",
             Refusal::Changed => "changed",
             Refusal::ArchiveFull => "archive_full",
+            Refusal::TurnedDown(..) => "turned_down",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",

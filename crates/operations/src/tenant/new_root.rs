@@ -186,6 +186,7 @@ impl Tenant {
             old.long_documents = true;
             retained.push("long_documents = true".into());
         }
+        old.keeps_checking = old.checks_commits();
         old.revoked.extend(tenant.pending_revocations());
         let mut kept = tenant.live_credentials(&old)?;
         let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();

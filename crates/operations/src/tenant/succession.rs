@@ -54,6 +54,7 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
     // The card of a librarian that has left may still be in its folder.
     let has_left = |key: &_| old.revoked.contains(key) && old.nodes().all(|(_, node)| node.key != *key);
     described.librarians.retain(|librarian| !has_left(&librarian.key));
+    described.keeps_checking = old.keeps_checking;
     described.web.fronts.retain(|key, _| !has_left(key));
     let (revoked, kept_credentials, epochs) = (old.revoked.clone(), old.kept_credentials.clone(), old.epochs.clone());
     Ok(Roster { version, revoked, kept_credentials, epochs, endorsement: old.endorsement, ..described })
@@ -82,6 +83,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     let node = |what: &str, Node { address, key }: &Node| format!("{what} at {address}, key {key:.12}");
     let mut lines = BTreeSet::from([format!("name {:?}", roster.name), format!("test = {}", roster.test)]);
     lines.insert(format!("long_documents = {}", roster.long_documents));
+    lines.extend(roster.checks_commits().then(|| "two librarians sign each commit, so two must be up".into()));
     lines.insert(format!("settling_ms = {}", roster.settling_ms));
     lines.insert(format!("restore_days = {}", roster.keeping.days()));
     lines.insert(format!("restore_gigabytes = {}", roster.keeping.gigabytes()));

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
 use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
-use crate::trust::Digest;
-use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode_after};
+use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode, encode_after};
+use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
 /// 25 million documents at 24 to a stripe.
 pub const MAX_STRIPES: u32 = 1 << 20;
@@ -69,15 +69,50 @@ pub struct Commit {
     pub text_index: Option<TextIndex>,
     /// What it adds to the log and to the earlier versions. Readers pass over this.
     pub archive: ArchiveChanges,
+    /// On its [`Approval`], where two librarians must sign. They are here so that whoever has the manifest can finish its
+    /// commit, and they come last.
+    #[serde(deserialize_with = "at_most::<2, _, _>")]
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// A librarian's word that a commit does what its writers signed, and no more. It does not say that the commit was made.
+#[derive(Clone, Copy, Serialize)]
+pub struct Approval(PublicKey, Digest);
+
+impl Statement for Approval {
+    const PURPOSE: &'static str = "lanternfold approval 1";
+}
+
+impl Commit {
+    /// What the librarians of this library sign.
+    pub fn approval(&self, library: &PublicKey) -> Approval {
+        self.approval_in(library, &encode_after(vec![FORMAT], self)).expect("the signatures come last")
+    }
+
+    fn approval_in(&self, library: &PublicKey, encoded: &[u8]) -> Option<Approval> {
+        Some(Approval(*library, Digest::of(encoded.strip_suffix(&encode(&self.signatures)[..])?)))
+    }
 }
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitAttempt {
-    /// Drawn at random by a librarian each time it starts.
+    /// One start of one librarian.
     pub author: u64,
-    /// Rises with each commit that this author stages.
+    /// Rises with each try of this author at one number.
     pub count: u64,
+}
+
+impl CommitAttempt {
+    /// The same, marked as this librarian's and as following snapshot `parent`. A thief could otherwise have servers drop
+    /// what another has staged, or give a new stripe the root of one that they are about to remove.
+    pub fn by(self, librarian: &PublicKey, parent: u64) -> Self {
+        let mark = u64::from(u16::from_le_bytes([librarian.0[0], librarian.0[1]]));
+        Self {
+            author: mark << 48 | self.author & (u64::MAX >> 16),
+            count: parent << 32 | self.count & (u64::MAX >> 32),
+        }
+    }
 }
 
 /// Where a document lies, or one part of a long document.
@@ -107,10 +142,16 @@ impl WriteId {
         Self(*digest.0.first_chunk().expect("an id is shorter than a digest"))
     }
 
-    /// What a manifest lists in its place. Servers see the manifests of commits that are never made, and whoever knew
-    /// the id of a write that is still to be tried again could earn its receipt with another.
-    pub fn listed(&self) -> Self {
-        Self(*Digest::of(&self.0).0.first_chunk().expect("an id is shorter than a digest"))
+    /// What a manifest lists in its place. It covers the write's `content`, or whoever knew the id could earn its receipt
+    /// with another write.
+    pub fn listed(&self, round: u32, content: Digest) -> Self {
+        let digest = Digest::of_parts([&self.0[..], &round.to_le_bytes(), &content.0]);
+        Self(*digest.0.first_chunk().expect("an id is shorter than a digest"))
+    }
+
+    /// What a manifest lists in place of this listed id, to bar the write for good.
+    pub fn turned_down(&self) -> Self {
+        self.derive(0)
     }
 }
 
@@ -156,6 +197,15 @@ impl Manifest {
         }
         let content = Digest::of(&bytes);
         Ok(Self { digest: manifest_hash(&commit.history, &content), commit, bytes, content })
+    }
+
+    /// Whether two of the librarians that are in office under `roster` have signed it.
+    pub fn is_countersigned(&self, library: &PublicKey, roster: &Roster) -> bool {
+        let Some(approval) = self.approval_in(library, &self.bytes) else { return false };
+        let is_valid = |(key, signature): &(PublicKey, Signature)| {
+            roster.librarians_in_office().any(|it| it.key == *key) && key.verify(&approval, signature).is_ok()
+        };
+        matches!(&self.signatures[..], [one, other] if one.0 != other.0 && is_valid(one) && is_valid(other))
     }
 
     pub(crate) fn content(&self) -> Digest {

@@ -34,7 +34,7 @@ pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};
 pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
-pub use manifest::{Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
+pub use manifest::{Approval, Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, parts_of, unpack};
 pub use piece::{Label, Piece, Stripe};

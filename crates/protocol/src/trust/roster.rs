@@ -55,6 +55,8 @@ pub struct Roster {
     pub web: Web,
     /// The breaks in the library's history, oldest first. The list only ever grows.
     pub epochs: Vec<Epoch>,
+    /// Whether it [checked commits](Self::checks_commits) when a librarian last left it.
+    pub keeps_checking: bool,
 }
 
 /// The tenant's word for the snapshot that the servers held once they had shut a revoked librarian out. The newest head
@@ -200,6 +202,19 @@ impl Roster {
         }
     }
 
+    /// The librarians that have not been revoked.
+    pub fn librarians_in_office(&self) -> impl Iterator<Item = &Node> {
+        self.librarians.iter().filter(|librarian| !self.revoked.contains(&librarian.key))
+    }
+
+    /// Whether two librarians must sign each commit. With fewer than three, writes would then stop when any one does. But two
+    /// that are left of three go on so, since the tenant may have revoked the wrong one.
+    pub fn checks_commits(&self) -> bool {
+        // A new root key lists a thief's librarians too, in order to revoke them.
+        let were_three = self.keeps_checking || self.librarians.len() >= 3 && !self.has_a_new_root();
+        self.librarians_in_office().count() >= if were_three { 2 } else { 3 }
+    }
+
     /// Whether a credential that has been opened counts under this roster, if it is neither revoked nor expired. One from a
     /// later root key does, which is how the tenant gets in at a node that holds a thief's roster.
     pub fn honours(&self, credential: &Credential) -> bool {
@@ -253,6 +268,7 @@ impl Roster {
         let loss = self.epochs.pop_if(|epoch| epoch.kept == Epoch::UNDECIDED).map(|loss| loss.cause);
         let cause = loss.or(self.has_a_new_root().then_some(EpochCause::StolenRoot));
         self.epochs.extend(cause.map(|cause| Epoch { since: version, kept: head.id, cause }));
+        self.keeps_checking = self.checks_commits();
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }

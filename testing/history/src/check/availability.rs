@@ -31,6 +31,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let unwritable = outages.surely.when(|down| layout.cannot_write(down));
     let librarians: Vec<_> =
         (0..layout.librarians).map(|at| rejoining.when(|down| down.contains(&Node::Librarian(at)))).collect();
+    // Where there are three librarians, two must sign each commit.
+    let signers = if layout.librarians >= 3 { 2 } else { 1 };
     let shed = |op: &&Operation| matches!(op.outcome, Outcome::Refused { why: Refusal::Overload, .. });
     let shedding = Spans::new(case.operations().filter(shed).map(|op| op.called..op.returned).collect());
     let mut put_down_to_load = 0;
@@ -42,7 +44,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         let librarians_down = librarians.iter().filter(|down| during(down).is_some()).count();
         let met_outage = match op.is_get() {
             true => during(&may_refuse_reads).is_some(),
-            false => during(&may_refuse_writes).is_some() || librarians_down == librarians.len(),
+            false => during(&may_refuse_writes).is_some() || librarians.len() - librarians_down < signers,
         };
         // A write that ends in a refusal was never in doubt, so it does not get the longer limit.
         let was_in_doubt = !op.is_get() && matches!(op.outcome, Outcome::Acknowledged { .. } | Outcome::Unknown { .. });

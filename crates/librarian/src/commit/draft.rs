@@ -1,0 +1,195 @@
+//! A commit as a function of its parent, its writes and some [`Choices`].
+//!
+//! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
+//! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
+
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Piece, WriteId};
+use lanternfold_protocol::messages::Choices;
+use lanternfold_protocol::{Members, Refusal};
+
+use super::Current;
+use crate::archiving::{Archivist, Deeds};
+use crate::losses::{self, Losses};
+use crate::seating::{Edit, SeatingPlan};
+use crate::stripes::{self, Sources, StripeCache};
+use crate::subject::Subject;
+use crate::{checkpoints, text_index};
+
+/// Bounds a commit's memory, and the wait of the writes behind it.
+const STRIPES_IN_A_COMMIT: usize = 24;
+
+/// A commit in the making.
+pub(super) struct Draft<'a> {
+    members: &'a Members,
+    parent: &'a Current,
+    stripe_cache: &'a mut StripeCache,
+    archivist: &'a Archivist,
+    room_bytes: usize,
+    plan: SeatingPlan<'a>,
+    deeds: Deeds,
+    sources: Sources,
+    applied: Vec<(WriteId, bool)>,
+    pub turned_down: Vec<WriteId>,
+    pub has_swept: bool,
+    /// Whether it moves documents out of sparse stripes, or erases unused blocks or abandoned parts.
+    tidied: bool,
+}
+
+/// A commit that nobody has signed or stored yet.
+pub(super) struct Drafted {
+    pub commit: Commit,
+    /// Of each stripe and volume, by slice and then share.
+    pub pieces: Vec<Vec<Vec<Piece>>>,
+    /// As in [`Draft`], or whether it erases purged versions.
+    pub tidied: bool,
+}
+
+impl<'a> Draft<'a> {
+    /// Reads what any of these `subjects` needs of the archive, and plans what comes before the writes.
+    pub async fn begin(
+        members: &'a Members,
+        parent: &'a Current,
+        stripe_cache: &'a mut StripeCache,
+        archivist: &'a Archivist,
+        choices: &Choices,
+        subjects: &[&Subject],
+    ) -> Self {
+        let (seating, catalog) = (&parent.seating, &parent.seating.catalog);
+        let wanted = subjects.iter().filter_map(|subject| subject.version_to_restore()).collect();
+        let fetched = archivist.fetch(members, catalog.archive(), wanted).await;
+        let oldest_seen = subjects.iter().filter_map(|subject| subject.seen()).min();
+        let written = archivist.written_since(members, catalog, oldest_seen).await;
+
+        let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
+        let has_swept = choices.sweeps && losses::sweep(members, seating, &mut plan).await;
+        let is_half_full = |plan: &SeatingPlan| is_half_full(plan) || 2 * coded_bytes(members, plan) >= room_bytes;
+        // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
+        let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
+        Self {
+            members,
+            parent,
+            stripe_cache,
+            archivist,
+            room_bytes,
+            plan,
+            deeds: Deeds::new(catalog.archive(), members.roster.keeping, fetched, written),
+            sources: Sources::new(seating.scheme),
+            applied: Vec::new(),
+            turned_down: Vec::new(),
+            has_swept,
+            tidied: has_swept || has_erased,
+        }
+    }
+
+    /// Whether this write must wait for a later commit.
+    pub fn must_wait(&self, id: WriteId, subject: &Subject) -> bool {
+        is_full(&self.plan)
+            || !self.applied.is_empty()
+                && coded_bytes(self.members, &self.plan) >= self.room_bytes
+                && !adds_no_stripe(&self.plan, subject)
+            || self.deeds.displaced_slots() >= Choices::MOST_WRITES
+            || self.applied.len() + self.turned_down.len() >= Choices::MOST_WRITES
+            || self.has(id)
+            || subject.version_to_restore().is_some_and(|entry| !self.deeds.has_fetched(entry))
+    }
+
+    /// Whether it applies this write, or turns it down.
+    pub fn has(&self, id: WriteId) -> bool {
+        self.applied.iter().any(|&(other, _)| other == id) || self.turned_down.contains(&id)
+    }
+
+    /// Applies a write, or changes nothing and returns why it cannot be carried out. An error ends the whole commit.
+    pub async fn apply(
+        &mut self,
+        choices: &Choices,
+        id: WriteId,
+        subject: &Subject,
+    ) -> Result<Option<Refusal>, Refusal> {
+        let Self { members, plan, deeds, sources, .. } = self;
+        let seating = &self.parent.seating;
+        let outcome = match subject {
+            Subject::Document { by, name, edit, seen } => {
+                let mut repeat = None;
+                if let Edit::Put(put) = edit
+                    && let Some(rival) = plan.rival_of(put)
+                {
+                    sources.read(members, seating, self.stripe_cache, rival.occupants().collect()).await?;
+                    repeat = put.as_repeat_of(rival.to_version(|old| sources.document_of(old)), &seating.scheme);
+                }
+                deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen)
+            }
+            Subject::Index(write) => Ok(write.add_to(plan)),
+            Subject::GiveUp { by, roots } => {
+                let losses = Losses::establish(members, seating, &choices.remembered, self.archivist, roots);
+                losses.await.map(|losses| losses.add_to(plan, deeds, members, by))
+            }
+        };
+        Ok(outcome.map(|existed| self.applied.push((id, existed))).err())
+    }
+
+    /// Plans what comes after the writes. Returns whether the commit has anything to do so far.
+    pub fn tidy(&mut self, choices: &Choices) -> bool {
+        self.tidied = self.tidied || choices.housekeeping && self.plan.tidy();
+        self.tidied || !(self.applied.is_empty() && self.turned_down.is_empty())
+    }
+
+    /// Codes the stripes and the volumes.
+    pub async fn finish(self, choices: &Choices) -> Result<Drafted, Refusal> {
+        let Self { members, parent, stripe_cache, archivist, plan, deeds, mut sources, mut applied, .. } = self;
+        let (seating, stripe_count) = (&parent.seating, plan.stripe_count() as u32);
+        if stripe_count > MAX_STRIPES {
+            return Err(Refusal::Unavailable("the library is full".into()));
+        }
+        let staying = plan.rows.values().flat_map(|row| row.seats.values());
+        let occupants = staying.chain(deeds.displaced.iter().flat_map(|(_, put)| put.occupants())).collect();
+        sources.read(members, seating, stripe_cache, occupants).await?;
+        let (encoded, archived) = tokio::join!(
+            biased;
+            stripes::encode(&sources, stripe_cache, choices.attempt, &plan.rows),
+            archivist.write(members, &seating.catalog, choices, deeds, &sources),
+        );
+        let erases = choices.housekeeping && seating.catalog.archive().holds_purged();
+        let tidied = self.tidied || erases && !archived.changes.splices.is_empty();
+        if members.roster.checks_commits() {
+            applied.extend(self.turned_down.iter().map(|id| (id.turned_down(), false)));
+        }
+        let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
+        let commit = Commit {
+            attempt: choices.attempt,
+            roster: members.roster.version,
+            checkpoint,
+            earlier_checkpoints,
+            stripe_count,
+            block_stripe_count: plan.block_stripe_count() as u32,
+            details: plan.details(),
+            vacated: plan.vacated(),
+            names: plan.names.into_iter().collect(),
+            stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
+            writes: applied,
+            text_index: plan.switched_to,
+            archive: archived.changes,
+            ..seating.catalog.next_commit()
+        };
+        let pieces = encoded.into_iter().map(|stripe| stripe.pieces).chain(archived.pieces).collect();
+        Ok(Drafted { commit, pieces, tidied })
+    }
+}
+
+/// Of all the pieces of its stripes.
+fn coded_bytes(members: &Members, plan: &SeatingPlan) -> usize {
+    let scheme = &members.roster.scheme;
+    plan.rows.values().map(|row| row.width).sum::<usize>() * scheme.lanes * scheme.servers * scheme.slices
+}
+
+/// To put such a write off would only have the next commit send the same stripes again.
+fn adds_no_stripe(plan: &SeatingPlan, subject: &Subject) -> bool {
+    matches!(subject, Subject::Document { name, edit, .. } if plan.has_stripes_for(name, edit))
+}
+
+fn is_full(plan: &SeatingPlan) -> bool {
+    plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= Choices::MOST_WRITES
+}
+
+fn is_half_full(plan: &SeatingPlan) -> bool {
+    2 * plan.rows.len() >= STRIPES_IN_A_COMMIT || 2 * plan.names.len() >= Choices::MOST_WRITES
+}

@@ -1,0 +1,55 @@
+//! What a write asks for. The librarian that takes a write and those that witness it come to the same by this one way.
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Change, Limits, Name, Person};
+use lanternfold_protocol::messages::{Witness, Write};
+use lanternfold_protocol::trust::{Digest, Roster};
+use lanternfold_protocol::warrant::AnyWrite;
+
+use crate::guessing;
+use crate::seating::{Edit, Put};
+use crate::text_index::IndexWrite;
+
+/// What a write asks for, checked and hashed.
+pub enum Subject {
+    Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
+    Index(IndexWrite),
+    GiveUp { by: Person, roots: Vec<Digest> },
+}
+
+impl Subject {
+    pub fn new(roster: &Roster, Witness { write, by, unix_seconds, .. }: Witness) -> Result<Self, Refusal> {
+        let Write { name, change, seen, .. } = match write {
+            AnyWrite::Document(write) => *write,
+            AnyWrite::Index(write) => return IndexWrite::new(&roster.scheme, write.change).map(Self::Index),
+        };
+        let by = by.ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
+        let edit = match change {
+            Change::Delete => Edit::Delete,
+            Change::Describe(details) => Edit::Describe(details),
+            Change::Restore(entry) => Edit::Restore(entry),
+            Change::Purge => Edit::Purge,
+            Change::GiveUp(roots) => return Ok(Self::GiveUp { by, roots }),
+            Change::Put(mut upload) => {
+                if let Some(heading) = upload.heading.take() {
+                    upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
+                }
+                let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
+                Edit::Put(Put::new(&roster.scheme, &name, &upload))
+            }
+        };
+        Ok(Self::Document { by, name, edit, seen })
+    }
+
+    pub fn version_to_restore(&self) -> Option<u64> {
+        if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
+    }
+
+    pub fn seen(&self) -> Option<u64> {
+        if let Self::Document { seen, .. } = self { *seen } else { None }
+    }
+
+    pub fn roots_to_give_up(&self) -> Option<&[Digest]> {
+        if let Self::GiveUp { roots, .. } = self { Some(roots) } else { None }
+    }
+}
