@@ -306,7 +306,7 @@ components:
       properties:
         name: { type: string }
         snapshot: { type: integer, description: The newest that any server has }
-        spare_failures: { type: integer, description: "How many more servers the worst cell can lose. Below 0, writes are refused" }
+        spare_failures: { type: integer, description: "How many more servers the library can lose. Below 0, retrievals and writes are refused" }
         shares: { type: integer }
         shares_needed: { type: integer }
         shares_up: { type: integer, description: Retrievals are refused while this is below shares_needed }
@@ -320,7 +320,7 @@ components:
               index: { type: integer, description: Among the nodes of its role }
               address: { type: string }
               state: { enum: [ready, starting, catching-up, blocked, no-pages, lying, down] }
-              cell: { type: [integer, "null"] }
+              cell: { type: [integer, "null"], description: "0 for every server" }
               share: { type: [integer, "null"] }
               operator: { type: [string, "null"] }
               snapshot: { type: [integer, "null"] }

@@ -66,18 +66,12 @@ class Stripe:
             seat: b"".join(level[seat >> height ^ 1] for height, level in enumerate(tree)) + body
             for seat, body in sorted(bodies.items())
         }
-        seats = [self.taken.get(seat, b"").ljust(self.width * scheme.runs, b"\0") for seat in range(scheme.seats)]
-        self.pieces = [
-            [scheme.piece(seats, self.width, slice_, share) for share in range(scheme.servers)]
-            for slice_ in range(scheme.slices)
-        ]
-        self.labels = [
-            attempt + uint(number, slice_) + listed(blake3(b"".join(piece)) for piece in pieces)
-            for slice_, pieces in enumerate(self.pieces)
-        ]
+        seats = [self.taken.get(seat, b"").ljust(self.width * scheme.lanes, b"\0") for seat in range(scheme.seats)]
+        self.pieces = [scheme.piece(seats, self.width, share) for share in range(scheme.servers)]
+        self.label = attempt + uint(number) + listed(blake3(b"".join(piece)) for piece in self.pieces)
 
     def encode(self):
-        return uint(self.width) + self.digest + listed(map(sha256, self.labels))
+        return uint(self.width) + self.digest + sha256(self.label)
 
 
 def planes(numbers):
@@ -192,7 +186,7 @@ class Library:
         if not writes:
             return uint(0) + option(None) + listed([]) + listed([])
         made_up = sha256(uint(number))
-        coded = option(uint(300) + listed([made_up] * self.scheme.slices))
+        coded = option(uint(300) + made_up)
         kept = [uint(number + at) + made_up[:16] for at, (_, existed) in enumerate(writes) if existed]
         splices = [uint(0, 0, number > 2) + coded + listed([])]
         splices += [uint(1, 0, 0) + coded + listed(kept)] if kept else []

@@ -14,8 +14,8 @@ from catalog import GENERATION, Library, block_name, climb, hash_of, pack, part_
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
 
-ROSTER_VERSION, KEYS_SINCE, UNTIL = 3, 2, 4_102_444_800
-GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE, GET_ANCESTRY = map(uint, (3, 4, 6, 12, 13, 18, 33))
+ROSTER_VERSION, UNTIL = 3, 4_102_444_800
+GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE, GET_ANCESTRY = map(uint, (3, 4, 6, 12, 13, 16, 30))
 DOCUMENTS, BLOCKS = uint(0), uint(1)
 LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
 ADDED, LONG = "rulings/In-re-Müller.txt", "records/transcript.pdf"
@@ -38,7 +38,7 @@ def fill(scheme):
     library.delete(DELETED)
     library.commit(2, [(chosen("write 1", 16), True), (chosen("write 2", 16), True)])
     library.put(ADDED, "Asylum is granted to Müller.".encode(), 4, 4, "In re Müller\t\tA-17")
-    library.put_block(0, chosen("block 0", scheme.block_width * scheme.runs - scheme.binding_bytes), 5, 0)
+    library.put_block(0, chosen("block 0", scheme.block_width * scheme.lanes - scheme.binding_bytes), 5, 0)
     library.put_block(1, b"A short block.", 5, 3)
     library.put_block(2, chosen("block 2", 100), 6, 1)
     text_index = uint(3) + string(b"A header.") + listed([uint(*GENERATION, 3)])
@@ -50,7 +50,7 @@ class World:
     def __init__(self, scheme):
         self.scheme, self.shares, self.library = scheme, range(scheme.servers), fill(scheme)
         self.tenant, self.relay, self.librarian, self.reader = map(Identity, ["tenant", "relay", "librarian", "reader"])
-        self.cells = [[Identity(f"server {cell}.{share}") for share in self.shares] for cell in range(scheme.slices)]
+        self.servers = [Identity(f"server {share}") for share in self.shares]
         self.opening_keys = [chosen(f"share {share}", 32) for share in self.shares]
         self.head = self.head_of(len(self.library.manifests), ROSTER_VERSION)
 
@@ -59,16 +59,14 @@ class World:
         return head + self.librarian.public + self.librarian.sign("lanternfold head 1", self.tenant.public + head)
 
     def roster(self, root=None, charters=listed([]), version=ROSTER_VERSION, is_draft=False):
-        def cell(at, servers):
-            nodes = (string(f"s{share}.example.org:{7000 + at}") + one.public for share, one in enumerate(servers))
-            return uint(at, at, 1) + listed(nodes)
+        servers = (string(f"s{share}.example.org:7000") + one.public for share, one in enumerate(self.servers))
 
         roster = (
             charters
             + string("Known answers")
             + uint(version, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
-            + listed(string(f"operator {share}") + uint(KEYS_SINCE * (share == 1)) for share in self.shares)
-            + listed(cell(*pair) for pair in enumerate(self.cells))
+            + listed(string(f"operator {share}") for share in self.shares)
+            + listed(servers)
             + listed([string("relay.example.org:7100") + self.relay.public])
             + listed([string("librarian.example.org:7200") + self.librarian.public])
             + listed([Identity("revoked").public])
@@ -90,23 +88,22 @@ class World:
         signature = self.reader.sign("lanternfold pass 1", self.tenant.public + self.relay.public + voucher + uint(UNTIL))
         return voucher + self.reader.public + uint(UNTIL) + signature
 
-    def offer(self, share, secret, roster=KEYS_SINCE, signer=None, signed_share=None, nonce=chosen("nonce 1", 16)):
-        """A share's number, and the offer of a sealing key by its server in the last cell."""
-        issue = sealing_key(secret) + chosen(f"series {share}", 8) + uint(roster)
+    def offer(self, share, secret, signer=None, signed_share=None, nonce=chosen("nonce 1", 16)):
+        """A share's number, and the offer of a sealing key by its server."""
+        issue = sealing_key(secret) + chosen(f"series {share}", 8)
         offered = self.tenant.public + uint(signed_share or share) + issue + sha256(b"lanternfold offer" + nonce)[:16]
-        signature = (signer or self.cells[-1][share]).sign("lanternfold sealing key 2", offered)
-        return uint(share) + issue + uint(len(self.cells) - 1) + signature
+        signature = (signer or self.servers[share]).sign("lanternfold sealing key 2", offered)
+        return uint(share) + issue + signature
 
     def bad_offers(self):
         secret = chosen("thief", 32)
         offers = {
             "signed by the relay": self.offer(1, secret, signer=self.relay),
-            "signed by another share's server": self.offer(1, secret, signer=self.cells[-1][2]),
+            "signed by another share's server": self.offer(1, secret, signer=self.servers[2]),
             "signed for another share": self.offer(1, secret, signed_share=2),
-            "made before a server of the share was replaced": self.offer(1, secret, roster=KEYS_SINCE - 1),
             "signed for another pin": self.offer(1, secret, nonce=chosen("nonce 0", 16)),
             "from a status": self.offer(1, secret, nonce=bytes(16)),
-            "for a share that does not exist": self.offer(self.scheme.servers, secret, signer=self.cells[-1][0]),
+            "for a share that does not exist": self.offer(self.scheme.servers, secret, signer=self.servers[0]),
         }
         return [{"about": about, "offer": offer} for about, offer in offers.items()]
 
@@ -119,10 +116,10 @@ class World:
             head = self.head_of(2, 2) if at < 2 else self.head
             rest = uint(2 if at < self.scheme.colluders + 2 else 1, ROSTER_VERSION) + uint(10 * share, share == 2)
             attested = self.tenant.public + challenge + head[:33] + rest
-            return uint(share) + head + rest + self.cells[0][share].sign("lanternfold attestation 2", attested)
+            return uint(share) + head + rest + self.servers[share].sign("lanternfold attestation 2", attested)
 
         attestations = listed(attest(*pair) for pair in enumerate(self.shares[1 : 1 + self.scheme.pin_quorum]))
-        reply = listed(nonces) + uint(0) + attestations + listed(self.offer(*pair) for pair in enumerate(self.opening_keys))
+        reply = listed(nonces) + attestations + listed(self.offer(*pair) for pair in enumerate(self.opening_keys))
         request = PIN + nonces[1] + listed(bytes(4) for _ in self.shares)
         return {"nonce": nonces[1], "request": request, "reply": reply, "challenge": challenge}
 
@@ -164,42 +161,39 @@ class World:
             key = sealing_key(self.opening_keys[share])
             return key + seal(ephemerals[share], key, info, seeds[share] + prepared[share])
 
-        def nonce(slice_, share, width):
-            return chosen(f"{label} nonce {slice_} {share} {width}", 12)
+        def nonce(share, width):
+            return chosen(f"{label} nonce {share} {width}", 12)
 
-        def mask(slice_, share, width):
-            return keystream(masks[share], slice_, width, nonce(slice_, share, width), scheme.answer_bytes)
+        def mask(share, width):
+            return keystream(masks[share], width, nonce(share, width), scheme.answer_bytes)
 
-        def masked(slice_, share, width):
-            shard = [stripe.pieces[slice_][share] for stripe in covered]
+        def masked(share, width):
+            shard = [stripe.pieces[share] for stripe in covered]
             side_by_side = b"".join(scheme.sum(query, shard, width)[:columns] for query in queries[share])
-            return xor(side_by_side, mask(slice_, share, width))
+            return xor(side_by_side, mask(share, width))
 
-        def each(of, slice_):
-            return [[of(slice_, share, width) for share in step] for step, width in zip(steps, scheme.widths(steps))]
+        def each(of):
+            return [[of(share, width) for share in step] for step, width in zip(steps, scheme.widths(steps))]
 
-        folds, unmasked = [], []
-        for slice_ in range(scheme.slices):
-            fold = scheme.fold(steps, each(masked, slice_))
-            whose = (listed(uint(share) + one for share, one in zip(*pair)) for pair in zip(steps, each(nonce, slice_)))
-            folds.append(listed(whose) + string(fold))
-            unmasked.append(xor(fold, scheme.fold(steps, each(mask, slice_))))
+        fold = scheme.fold(steps, each(masked))
+        whose = (listed(uint(share) + one for share, one in zip(*pair)) for pair in zip(steps, each(nonce)))
+        unmasked = xor(fold, scheme.fold(steps, each(mask)))
 
         for position, (row, slot) in enumerate(zip(rows, slots)):
-            own = [[run[position * columns :][:columns] for run in cut(fold, scheme.answer_bytes)] for fold in unmasked]
-            lanes = [scheme.unfold(steps, b"".join(run.ljust(scheme.answer_bytes, b"\0") for run in fold), slot) for fold in own]
+            own = [run[position * columns :][:columns] for run in cut(unmasked, scheme.answer_bytes)]
+            lanes = scheme.unfold(steps, b"".join(run.ljust(scheme.answer_bytes, b"\0") for run in own), slot)
             if row:
                 stripe = covered[slot // scheme.seats]
                 padded = scheme.assemble(lanes, stripe.width)
                 assert climb(scheme, slot % scheme.seats, padded) == stripe.digest
                 assert padded[scheme.binding_bytes :].startswith(row.stored)
             else:
-                assert not any(b"".join(lanes))
+                assert not any(lanes)
 
-        share, reply = steps[0][0], listed(folds)
+        share, reply = steps[0][0], listed(whose) + string(fold)
         widths = [width for step, width in zip(steps, scheme.widths(steps)) if share in step]
         ask = ASK + self.head + string(sealed(share)) + string(aim) + span + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
-        sums = listed(nonce(0, share, width) + string(masked(0, share, width)) for width in widths)
+        sums = listed(nonce(share, width) + string(masked(share, width)) for width in widths)
         enclosed = uint(0) + listed(string(sealed(share)) for share in self.shares)
         return {
             "slot": slot,
@@ -284,7 +278,7 @@ class World:
                 for name, document in sorted(library.documents.items())
             ],
             "stripes": [
-                {"width": one.width, "digest": one.digest, "seats": one.taken, "labels": one.labels}
+                {"width": one.width, "digest": one.digest, "seats": one.taken, "label": one.label}
                 for one in library.stripes
             ],
             "retrievals": [
@@ -301,13 +295,13 @@ class World:
 
 
 SETTINGS = {
-    "standard": Scheme(servers=40, seats=24, colluders=4, silent=6, lanes=6, axes=2, slices=1, slot_bytes=1700),
-    "sliced": Scheme(servers=10, seats=5, colluders=1, silent=2, lanes=3, axes=1, slices=2, slot_bytes=1700),
+    "standard": Scheme(servers=40, seats=24, colluders=4, silent=6, lanes=6, axes=2, slot_bytes=1700),
+    "plain": Scheme(servers=10, seats=5, colluders=1, silent=2, lanes=3, axes=1, slot_bytes=1700),
 }
 
 if __name__ == "__main__":
     files = {name: World(scheme).vectors() for name, scheme in SETTINGS.items()}
-    small = World(SETTINGS["sliced"])
+    small = World(SETTINGS["plain"])
     files["roots"] = {"library": small.tenant.public, "cases": roots.cases(small.tenant, small.roster)}
     for name, vectors in files.items():
         path = Path(__file__).with_name(f"{name}.json")

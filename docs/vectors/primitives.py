@@ -78,8 +78,8 @@ def seal(ephemeral, recipient, info, plain):
     return sender + AESGCM(key).encrypt(nonce, plain, b"")
 
 
-def keystream(mask, slice_, width, nonce, length):
-    key = hmac.digest(mask, le32(slice_, width) + nonce, "sha256")[:16]
+def keystream(mask, width, nonce, length):
+    key = hmac.digest(mask, le32(width) + nonce, "sha256")[:16]
     return Cipher(algorithms.AES(key), modes.CTR((2).to_bytes(16, "big"))).encryptor().update(bytes(length))
 
 

@@ -68,7 +68,6 @@ class Scheme:
     silent: int
     lanes: int
     axes: int
-    slices: int
     slot_bytes: int
 
     def __post_init__(self):
@@ -76,9 +75,8 @@ class Scheme:
         self.pin_quorum = max(self.servers - self.interference + self.colluders, self.servers // 2 + 1)
         self.levels = (self.seats - 1).bit_length()
         self.binding_bytes = 32 * self.levels + 36
-        self.runs = self.lanes * self.slices
-        self.answer_bytes = round_up(ceiling(self.binding_bytes + 8 + self.slot_bytes, self.runs), 64)
-        self.padded_bytes = self.answer_bytes * self.runs
+        self.answer_bytes = round_up(ceiling(self.binding_bytes + 8 + self.slot_bytes, self.lanes), 64)
+        self.padded_bytes = self.answer_bytes * self.lanes
         widest = self.answer_bytes // 4 // 64 * 64
         self.block_width = widest if widest % 256 else widest - 64
 
@@ -90,16 +88,16 @@ class Scheme:
 
     def width(self, stored_bytes):
         step = round_up(ceiling(self.answer_bytes, 16), 256)
-        return min(round_up(ceiling(self.binding_bytes + stored_bytes, self.runs), step), self.answer_bytes)
+        return min(round_up(ceiling(self.binding_bytes + stored_bytes, self.lanes), step), self.answer_bytes)
 
     def side(self, stripes):
         return stripes if self.axes == 1 else isqrt(stripes - 1) + 1
 
-    def piece(self, seats, width, slice_, share):
+    def piece(self, seats, width, share):
         """One share's lanes of a stripe, from the bytes of each of its seats."""
 
         def lane_of(lane):
-            runs = [cut(seat, width)[slice_ * self.lanes + lane] for seat in seats]
+            runs = [cut(seat, width)[lane] for seat in seats]
             return interpolate([self.beta(seat, lane) for seat in range(self.seats)], runs, self.alpha(share))
 
         return [lane_of(lane) for lane in range(self.lanes)]
@@ -173,6 +171,6 @@ class Scheme:
         ]
         return b"".join(solve(matrix, cut(fold, self.answer_bytes)))
 
-    def assemble(self, slices, width):
-        runs = cut(b"".join(slices), self.answer_bytes)
+    def assemble(self, lanes, width):
+        runs = cut(lanes, self.answer_bytes)
         return b"".join([run[:width] for run in runs] + [run[width:] for run in runs])

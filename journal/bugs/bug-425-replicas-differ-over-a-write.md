@@ -1,5 +1,7 @@
 # Bug 425: with replicas and `settling_ms = 0`, two readers can differ over a write
 
+**Closed:** there are no replicas to differ. See [One server for each share](../decisions/one-server-for-each-share.md).
+
 **Open.** Found by a tester of the promises on real processes, in a review made within the project, apart from the code.
 
 **How it shows.** Two sites, each with a replica, are cut apart between a commit's staging and its head. New devices that read in turn at the two sites get new, old, new, old.

@@ -1,5 +1,7 @@
 # Bug 547: a server that is cut off from every node calls itself ready
 
+**The half about siblings is closed,** since there are none. See [One server for each share](../decisions/one-server-for-each-share.md). The 20 s remain.
+
 **Partly fixed.** Found by a tester of the core on real processes, in a review made within the project, apart from the code.
 
 **How it shows.** Over 20 s after the cut, `/ready` was 200 at snapshot 2, while the others were at 12. `doctor` and `node wait` do fail, and no read is stale, since a pin takes 21 servers.

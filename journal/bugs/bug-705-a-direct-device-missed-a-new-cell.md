@@ -1,5 +1,7 @@
 # Bug 705: a device that talks only to servers did not find the cell that replaced them
 
+**Closed:** no cell takes another's place. See [One server for each share](../decisions/one-server-for-each-share.md). A profile that outlives all 40 of its servers still [needs the new roster](../../docs/machines.md#hand-out-the-new-roster).
+
 **Fixed for `export`, and open for `get --direct`.** Found by a tester, in a review made within the project, apart from the code, on real processes.
 After a cell was retired and switched off, a device that only exported was refused every time with word of an outage, though the relay and the librarian that it knew were up. Nothing was lost, and no answer was wrong.
 

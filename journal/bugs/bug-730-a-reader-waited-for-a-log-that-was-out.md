@@ -1,5 +1,7 @@
 # Bug 730: a reader waited for a log that only a silent replica had
 
+**Its rule and its tests have gone** with the replicas. See [One server for each share](../decisions/one-server-for-each-share.md).
+
 **Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): the search for the log may take as long as it needs. What follows is from before that.
 
 **Partly fixed.** Found by seed 0 of `seeds_with_long_documents_keep_the_promises`, once other fixes had changed its timing.

@@ -1,5 +1,7 @@
 # Bug 731: after an interrupted publish, direct reads were refused while the roster spread
 
+**Its tests have gone** with the replicas. See [One server for each share](../decisions/one-server-for-each-share.md).
+
 **Closed:** [a cell that starts all at once waits](../decisions/cold-starts.md), so readers no longer ask which cells a server knows of.
 
 **Partly fixed.** Found by a tester, in a review made within the project, apart from the code, on real processes. The fourth fix of [bug 512](bug-512-copies-from-before-a-replica.md) had brought it in. No answer was wrong.

@@ -1,6 +1,6 @@
 # Bug 761: at `settling_ms = 0`, a listing showed a write that a later read did not have
 
-**Closed within a slice:** [a device lists only at a certified head](../decisions/certified-heads.md). With several slices and `settling_ms = 0`, the votes may all be of another slice's cell.
+**Closed:** [a device lists only at a certified head](../decisions/certified-heads.md), and [there are no slices](../decisions/one-server-for-each-share.md).
 
 **Partly fixed,** in both readers. Found by a tester, in a review made within the project, apart from the code, on real processes.
 

@@ -21,7 +21,7 @@ simulation showed otherwise. Each library here has two relays for each cell, and
 | The same, after | 4.1, 13, 5.6 | 3.3, 11, 4.9 | 3.1, 10, 5.3 |
 
 Those are means over 30 s, of one run each. The old program with 2,000 servers was tried twice: once our script failed, and once the machine stopped
-answering. The data are in `bench/results/idle-*`, from `bench/idle` and [`growth.rs`](../../testing/simulation/src/growth.rs), which also holds the tests.
+answering. The data are in `bench/results/idle-*`, from `bench/idle` and `growth.rs`, which also holds the tests.
 
 ## What grew, and what we did
 

@@ -1,4 +1,4 @@
-"""A cell whose servers scan in two ways. It needs a program built with `--features gpu`, named in LANTERNFOLD_GPU."""
+"""A library whose servers scan in two ways. It needs a program built with `--features gpu`, named in LANTERNFOLD_GPU."""
 import glob
 import os
 from pathlib import Path
@@ -23,7 +23,7 @@ class Mixed(Library):
         return nodes
 
 
-def mixed_cell(record, folder):
+def mixed_scans(record, folder):
     """Ten servers scan on the software driver. Six of them lose their disks and rebuild, and then six of the others go."""
     with loaded(record, folder, kind=Mixed) as (library, _):
         library.wipe(servers=ON_CARDS[:6])

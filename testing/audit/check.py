@@ -188,20 +188,12 @@ def pass_has_expired(op, clocks):
     return any(line["front_ahead"][kind] for line in in_force) or any(line["device_behind"] == op["client"] for line in before)
 
 
-def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
+def check_progress(ops, outages, librarians, relays, figures):
     def down(nodes):
-        counts = Counter(i // 40 for role, i in nodes if role == "servers")
-        return [counts[cell] for cell in range(slices * replicas)]
+        return sum(role == "servers" for role, _ in nodes)
 
-    def readable(nodes):  # cell = replica * slices + slice
-        return all(min(down(nodes)[part::slices]) <= 6 for part in range(slices))
-
-    def covered(nodes):  # a pin needs 21 of one cell, and then any replica may answer for a share
-        return max(down(nodes)) <= 19 and not hopeless(nodes)
-
-    def hopeless(nodes):  # a share may be answered from any cell of the slice
-        lost = Counter((i // 40 % slices, i % 40) for role, i in nodes if role == "servers")
-        return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
+    def readable(nodes):
+        return down(nodes) <= 6
 
     def no_front(op, nodes):  # the TypeScript reader and the page cannot turn to the servers
         return op["client"].startswith(("typescript", "page")) and all(("relays", i) in nodes for i in range(relays))
@@ -218,30 +210,30 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
         stretches = outages.stretches(op, IN_DOUBT if in_doubt else PROMPT)
         if wait > STALL:
             yield "3: never stalls", op
-        elif any(hopeless(nodes) if is_get else max(down(nodes)) > 6 for nodes in stretches):
+        elif any(down(nodes) > 6 for nodes in stretches):
             yield "3: refused promptly", op
         elif op["outcome"] not in EXPLICIT:
             yield "2: errors are explicit", op
         if not is_get:
-            if op["outcome"] == "ok" and max(down(surely)) > 6:
+            if op["outcome"] == "ok" and down(surely) > 6:
                 yield "4: acknowledged only with 34 servers", op
-            figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6
-            able = all(max(down(nodes)) <= 6 for nodes in moments) and any(("librarians", i) not in may for i in range(librarians))
+            figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and down(surely) == 6
+            able = all(readable(nodes) for nodes in moments) and any(("librarians", i) not in may for i in range(librarians))
             if ("load", 0) in may and op["outcome"] in ("refused", "unknown_outcome"):
                 figures["writes that failed in overload"] += 1
             elif able and not answered and op["outcome"] != "closed":
-                yield "writes complete with a librarian and 34 up in each cell", op
-        elif hopeless(surely):
+                yield "writes complete with a librarian and 34 up", op
+        elif not readable(surely):
             figures["reads refused with 7 or more down"] += not answered
             highest("their longest wait, s", wait)
             # Until the loss is noticed, narrower sums may still decode.
-            noticed = hopeless(outages.surely(op | {"start": op["start"] - NOTICE}))
+            noticed = not readable(outages.surely(op | {"start": op["start"] - NOTICE}))
             if (answered and noticed) or op["outcome"] == "verification":
                 yield "3: refused with more than 6 down", op
             elif noticed and op["outcome"] == "refused" and not no_front(op, may) and not OUTAGE.search(op.get("message", "")):
                 yield "an outage is reported as one", op
         elif answered:
-            figures["reads completed with 6 down"] += max(down(surely)) >= 6
+            figures["reads completed with 6 down"] += down(surely) >= 6
         elif ("load", 0) in may and op["outcome"] == "refused":
             figures["reads refused in overload"] += 1
             if OUTAGE.search(op.get("message", "")) and all(map(readable, moments)):
@@ -253,8 +245,6 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
         elif op["outcome"] != "closed" and all(map(readable, moments)):
             was_out = not all(map(readable, outages.moments(op, GRACE)))
             yield "recovers within 3 s" if was_out else "3: completes with up to 6 down", op
-        elif op["outcome"] != "closed" and all(map(covered, moments)):
-            yield "any replica answers for its share", op
         elif op["outcome"] == "verification" and not outages.spoiled(op):
             yield "verification fails only if somebody lied", op
         elif op["outcome"] != "closed" and all(map(readable, outages.moments(op, 0))):
@@ -287,13 +277,12 @@ def check_wire(visits):
 def check(lines, slack=0):
     """Returns the broken promises, each with the line that shows it, and some figures."""
     ops = [line for line in lines if "op" in line]
-    shape = next(line for line in lines if "slices" in line)
-    slices, replicas = shape["slices"], shape["replicas"]
+    shape = next(line for line in lines if "shares" in line)
     sent = [op for op in ops if "listed" not in op]  # an entry of the catalog is no retrieval
     figures = Counter(f"{op['op']} {op['outcome']}" for op in sent)
     broken = list(check_snapshots(ops))
-    # With replicas, or where writes settle, two readers may differ over a write until it is acknowledged.
-    is_linearizable = replicas == 1 and not shape.get("settling_ms") and not any("settling_changes" in line for line in lines)
+    # Where writes settle, two readers may differ over a write until it is acknowledged.
+    is_linearizable = not shape.get("settling_ms") and not any("settling_changes" in line for line in lines)
     seen = {own[0]["client"]: floor_of(own) for own in grouped(ops, "client")}
     for same in grouped([op for op in ops if "must" not in op], "name"):
         broken += check_story(same) if same[0]["name"].startswith("story/") else check_name(same, is_linearizable, seen)
@@ -304,7 +293,7 @@ def check(lines, slack=0):
     clocks = [line for line in lines if "front_ahead" in line]
     owed = [op for op in sent if not pass_has_expired(op, clocks)]
     figures["refused for a pass that a wrong clock expired"] = len(sent) - len(owed)
-    broken += check_progress(owed, outages, slices, replicas, shape.get("librarians", 1), shape.get("relays", 1), figures)
+    broken += check_progress(owed, outages, shape.get("librarians", 1), shape.get("relays", 1), figures)
     visits = [line for line in lines if "seen" in line]
     broken += check_wire(visits)
     counted = [line for line in lines if "disks" in line]
@@ -337,7 +326,7 @@ def load(*paths):
 
 def report(title, lines, slack=0):
     broken, figures = check(lines, slack)
-    zero = next(line["at"] for line in lines if "slices" in line)
+    zero = next(line["at"] for line in lines if "shares" in line)
     print(f"{'BROKEN' if broken else 'kept'}: {title} {json.dumps(figures)}")
     for promise, count in Counter(promise for promise, _ in broken).items():
         clients = Counter(line["client"].split("/")[0] for name, line in broken if name == promise and "client" in line)

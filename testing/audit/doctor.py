@@ -37,7 +37,7 @@ def doctorings(lines):
     again = [{**get, "sha256": value, "snapshot": top + 1 + i} for i, value in enumerate("aba")]
     yield "a write applies at most once", [open_ended, {**open_ended, "sha256": "b"}, *again]
     absent = {**failed, "outcome": "not_found", "start": end + 5, "end": end + 6}
-    at_once = {"slices": 1, "replicas": 1, "settling_ms": 0}
+    at_once = {"shares": 40, "settling_ms": 0}
     yield "one name's operations are linearizable", [at_once, {**put, "end": end + 9}, get, absent]
     back = {**seven, "fault": "start", "at": end + 1}
     yield "recovers within 3 s", [seven, back, {**failed, "start": end + 4.5, "end": end + 4.6}]
@@ -55,10 +55,7 @@ def doctorings(lines):
         newest = max((op for op in files if op["client"] == client and op["op"] == "put"), key=lambda op: op["end"])
         stale = min((op for op in files if op["op"] == "get"), key=lambda op: op["end"])
         yield "4: sees what was acknowledged", [{**stale, "client": "doctored", "start": newest["end"] + 0.001, "end": end + 1}]
-    three = {"slices": 1, "replicas": 3}
-    yield "any replica answers for its share", [three, {**seven, "servers": [*range(7), *range(47, 54), *range(94, 101)]}, failed]
-    yield "writes complete with a librarian and 34 up in each cell", [three, {**open_ended, "outcome": "refused"}]
-    yield "writes complete with a librarian and 34 up in each cell", [{**open_ended, "outcome": "refused"}]
+    yield "writes complete with a librarian and 34 up", [{**open_ended, "outcome": "refused"}]
 
 
 def leaks(lines):

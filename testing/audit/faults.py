@@ -312,28 +312,6 @@ def old_servers(record, folder):
         record.claim("`recover-register` works", ran.returncode == 0, ran.stderr)
 
 
-def cells(record, folder):
-    with loaded(record, folder, slices=2, replicas=2) as (library, _):
-        six_each = [40 * cell + share for cell in range(4) for share in shuffled()[:6]]
-        library.kill(servers=six_each[::2])
-        library.cut(servers=six_each[1::2])
-        sleep(8)
-        library.heal(servers=six_each[1::2])
-        library.start(servers=six_each[::2])
-        sleep(SETTLE)
-        library.pause(servers=range(40))
-        sleep(8)
-        library.resume(servers=range(40))
-        sleep(SETTLE)
-        library.wipe(servers=range(120, 160))
-        sleep(3)
-        library.start(servers=range(120, 160))
-        one_slice = [*range(40, 47), *range(120, 127)]  # the same 7 shares in both of its cells
-        library.kill(servers=one_slice)
-        sleep(5)
-        library.start(servers=one_slice)
-
-
 def overload(record, folder):
     """600 readers who never rest, on a library that is confined to one processor."""
     with loaded(record, folder) as (library, load):

@@ -50,23 +50,6 @@ def changing_keys(record, folder):
         keys_are_young(record, library)
 
 
-def keys_of_replicas(record, folder):
-    """The servers of a share must agree on its keys. The cell that makes them goes away, and then no cell can reach another."""
-    with loaded(record, folder, kind=Hurried, replicas=2) as (library, _):
-        library.kill(servers=range(40))
-        sleep(HOUR + 5)
-        library.start(servers=range(40))
-        sleep(SETTLE)
-        library.pause(servers=range(40, 80))
-        sleep(8)
-        library.resume(servers=range(40, 80))
-        sleep(SETTLE)
-        with library.apart([range(40), range(40, 80)]):
-            sleep(2 * HOUR + 5)
-        sleep(SETTLE)
-        keys_are_young(record, library)
-
-
 def replace_root(library, *options):
     library.run("tenant", "replace-root", *options, "tenant-recovery/1.toml", "tenant-recovery/3.toml")
 

@@ -22,16 +22,16 @@ def nft(rules):
 
 
 class Library:
-    def __init__(self, record, folder, slices=1, replicas=1, options=()):
+    def __init__(self, record, folder, options=()):
         self.record, self.folder, self.cuts = record, Path(folder), []
         home = self.folder / "library"
         self.profile = home / "writer.toml"
-        self.nodes = {(n["role"] + "s", n["index"]): n for n in self.make(home, slices, replicas, options)}
-        self.take_over(slices, replicas)
+        self.nodes = {(n["role"] + "s", n["index"]): n for n in self.make(home, options)}
+        self.take_over()
 
-    def make(self, home, slices, replicas, options):
+    def make(self, home, options):
         words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
-        words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT)]
+        words += ["--slot-bytes", str(SLOT)]
         words += ["--settling-ms", str(SETTLING_MS), "--no-indexer", *options]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
             ready = up.stdout.readline()
@@ -39,7 +39,7 @@ class Library:
         self.record.claim("`up` prints `ready`, and stops at SIGTERM", ready.startswith("ready") and up.returncode == 0, ready)
         return json.loads((home / "nodes.json").read_text())
 
-    def take_over(self, slices, replicas):
+    def take_over(self):
         self.everyone = {role: [i for r, i in self.nodes if r == role] for role in ("servers", "relays", "librarians")}
         for group, node in enumerate(self.nodes.values(), 20000):
             node.update(group=group, port=int(node["address"].rsplit(":")[-1]), data=Path(node["data"]))
@@ -49,7 +49,7 @@ class Library:
         nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
             "add chain ip audit in { type filter hook input priority 0; }")
         counts = {role: len(self.everyone[role]) for role in ("relays", "librarians")}
-        shape = {"slices": slices, "replicas": replicas, "settling_ms": SETTLING_MS}
+        shape = {"shares": 40, "settling_ms": SETTLING_MS}
         self.record.add(**shape, **counts, at=now(), load_average=os.getloadavg()[0])
         self.start(**self.everyone)
 

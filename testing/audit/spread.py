@@ -249,7 +249,7 @@ def read(given):
     documents = json.loads((given.plan / "plan.json").read_text())["documents"]
     os.environ["NODE_EXTRA_CA_CERTS"] = str(given.plan / "chain.pem")
     record, folder, profile = Record(given.out / "readers.jsonl"), Path(tempfile.mkdtemp(prefix="lanternfold-audit.")), given.plan / "writer.toml"
-    record.add(slices=1, replicas=1, relays=2, librarians=1, settling_ms=1000, at=given.start)
+    record.add(shares=40, relays=2, librarians=1, settling_ms=1000, at=given.start)
     record.watch_processors()
     (folder / "documents").mkdir()
     for number in range(documents):

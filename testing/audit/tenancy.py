@@ -14,7 +14,7 @@ from record import PROGRAM, SLOT, Command, Room, now
 
 
 class Founded(Library):
-    """One cell, two relays, and two librarians who share a register."""
+    """Two relays, and two librarians who share a register."""
 
     def __init__(self, record, folder, **shape):
         super().__init__(record, folder, **shape)

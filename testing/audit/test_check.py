@@ -4,7 +4,7 @@ import unittest
 
 from check import check
 
-WRITES = "writes complete with a librarian and 34 up in each cell"
+WRITES = "writes complete with a librarian and 34 up"
 OVERLOAD = {"fault": "overload", "at": 10}
 
 
@@ -13,16 +13,16 @@ def kill(**who):
 
 
 def broken(op, outcome, *faults, message="only 33 of 40 servers are available"):
-    """One cell and two librarians. A write and a read succeed, then come the faults and one operation more."""
+    """Two librarians. A write and a read succeed, then come the faults and one operation more."""
     put = {"op": "put", "client": "a", "name": "first", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": 2}
     get = {**put, "op": "get", "start": 3, "end": 4}
     last = {"op": op, "client": "a", "name": "second", "outcome": outcome, "start": 20, "end": 21}
     last["message"] = message
-    return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "librarians": 2}, put, get, *faults, last])[0]]
+    return [promise for promise, _ in check([{"shares": 40, "librarians": 2}, put, get, *faults, last])[0]]
 
 
 class Excuses(unittest.TestCase):
-    def test_a_write_must_succeed_without_replicas_too(self):
+    def test_a_write_must_succeed(self):
         self.assertEqual(broken("put", "refused", kill(servers=range(6))), [WRITES])
         self.assertEqual(broken("put", "refused", kill(servers=range(7))), [])
 
@@ -80,7 +80,7 @@ def seen_and_then_unseen(settling_ms, acknowledged, second="c"):
     put = {"op": "put", "client": "a", "name": "n", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": acknowledged}
     seen = {**put, "op": "get", "client": "b", "start": 2, "end": 3}
     unseen = {"op": "get", "client": second, "name": "n", "outcome": "not_found", "start": 5, "end": 6}
-    return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "settling_ms": settling_ms}, put, seen, unseen])[0]]
+    return [promise for promise, _ in check([{"shares": 40, "settling_ms": settling_ms}, put, seen, unseen])[0]]
 
 
 class Settling(unittest.TestCase):
@@ -99,7 +99,7 @@ def after_steps(steps, **read):
     line = {"client": "a", "name": "story/1", "outcome": "ok"}
     lines = [{**line, "op": op, "sha256": value, "start": 10 + 2 * i, "end": 11 + 2 * i} for i, (op, value) in enumerate(steps)]
     lines.append({**line, "op": "get", "start": 20, "end": 21, **read})
-    return [promise for promise, _ in check([{"slices": 1, "replicas": 1}, put, {**put, "op": "get", "start": 3, "end": 4}, *lines])[0]]
+    return [promise for promise, _ in check([{"shares": 40}, put, {**put, "op": "get", "start": 3, "end": 4}, *lines])[0]]
 
 
 class Undoing(unittest.TestCase):

@@ -21,8 +21,8 @@ CORES = [
     (r"four_servers_and_the_relay", 12),
     (r"within_one_class", 8),
     (r"trial::(privacy|discretion) ", 4),
-    # Several cells, or a dozen small libraries at a time.
-    (r" cells::| mistakes::no_slip", 6),
+    # A dozen small libraries at a time.
+    (r" mistakes::no_slip", 6),
     # These put a library under a steady load, and then allow no refusal.
     (r" space::| upgrade::every_operator| changes::machines_are_replaced| disasters::what_a_thief", 4),
     (r"trial::processes |^(chromium|firefox) ", 3),

@@ -121,7 +121,7 @@ impl Apart {
         let (received, ()) =
             tokio::join!(network.remembering(network.retrieve(&self.client.marks, purpose, aimer)), aim_on_order);
         let folds = |(set, replies)| match replies {
-            Replies::Folds(folds) => Ok((set, folds)),
+            Replies::Fold(fold) => Ok((set, fold)),
             Replies::Answers(_) => Err(Refusal::Unreachable),
         };
         Ok(encode(&received?.replies.into_iter().map(folds).collect::<Result<PostedReplies, _>>()?))

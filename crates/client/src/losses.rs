@@ -46,31 +46,29 @@ impl Admin<'_> {
     /// that were found [`spoiled`](Self::spoiled) count too.
     pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
-        let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.roots.clone());
-        let all: Vec<_> = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.roots.clone())).collect();
-        let firsts = all.iter().filter_map(|roots| roots.first().copied());
-        let spoiled: Vec<_> = firsts.filter(|root| spoiled.contains(root)).collect();
+        let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.root);
+        let all: Vec<_> = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.root)).collect();
+        let spoiled: Vec<_> = all.iter().copied().filter(|root| spoiled.contains(root)).collect();
         let (mut roots, doubt) = self.0.ask(|network| lost_among(network.members(), all)).await?;
         roots.extend(spoiled);
-        let is_gone = |of_slices: &[Digest]| of_slices.first().is_some_and(|root| roots.contains(root));
 
         let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
         for (name, entry) in catalog.iter() {
             let stripe = catalog.stripes().get(scheme.stripe_and_seat(entry.slot).0).and_then(Option::as_ref);
-            if stripe.is_some_and(|stripe| is_gone(&stripe.roots)) {
+            if stripe.is_some_and(|stripe| roots.contains(&stripe.root)) {
                 match GenerationId::of_block(name) {
                     Some(_) => losses.has_blocks = true,
                     None => losses.documents.extend(Name::stored(name).map(|part| part.whole())),
                 }
             }
         }
-        let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| is_gone(&volume.coded.roots));
+        let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| roots.contains(&volume.coded.root));
         losses.has_log = volumes(Shelf::Log).next().is_some();
         losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum();
         Ok(Losses { roots: roots.into_iter().take(Lacking::MOST).collect(), ..losses })
     }
 
-    /// Reads every stripe and volume, and returns the first roots of those that were coded wrongly, and how many could not be read.
+    /// Reads every stripe and volume, and returns the roots of those that were coded wrongly, and how many could not be read.
     pub async fn spoiled(self, catalog: &Catalog) -> Result<(BTreeSet<Digest>, usize), Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().cloned().collect();
@@ -118,13 +116,13 @@ impl Admin<'_> {
     }
 }
 
-/// The first roots of those of `all` that are lost, and why others may be.
-async fn lost_among(members: Arc<Members>, mut all: Vec<Arc<[Digest]>>) -> (BTreeSet<Digest>, Option<Refusal>) {
+/// The roots of those of `all` that are lost, and why others may be.
+async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Digest>, Option<Refusal>) {
     let scarce = scarce_roots(&members).await;
-    all.retain(|roots| roots.iter().any(|root| scarce.contains(root)));
-    let check = |roots: Arc<[Digest]>| {
+    all.retain(|root| scarce.contains(root));
+    let check = |root: Digest| {
         let members = members.clone();
-        async move { (roots[0], is_lost(&members, &roots).await) }
+        async move { (root, is_lost(&members, root).await) }
     };
     let verdicts: Vec<_> = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE).collect().await;
     let lost = verdicts.iter().filter(|(_, verdict)| *verdict == Ok(true)).map(|&(root, _)| root).collect();
@@ -134,11 +132,11 @@ async fn lost_among(members: Arc<Members>, mut all: Vec<Arc<[Digest]>>) -> (BTre
 async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>, volumes: Vec<Coded>) -> (BTreeSet<Digest>, usize) {
     let check = |stripe: Stripe| {
         let members = members.clone();
-        async move { is_spoiled(&members, &stripe).await.map(|is_so| is_so.then(|| stripe.roots[0])) }
+        async move { is_spoiled(&members, &stripe).await.map(|is_so| is_so.then_some(stripe.root)) }
     };
     let check_volume = |coded: Coded| {
         let members = members.clone();
-        async move { is_volume_spoiled(&members, &coded).await.map(|is_so| is_so.then(|| coded.roots[0])) }
+        async move { is_volume_spoiled(&members, &coded).await.map(|is_so| is_so.then_some(coded.root)) }
     };
     let of_stripes = futures::stream::iter(stripes).map(check).buffered(CHECKED_AT_ONCE);
     let of_volumes = futures::stream::iter(volumes).map(check_volume).buffered(CHECKED_AT_ONCE);

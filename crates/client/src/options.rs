@@ -30,7 +30,7 @@ pub struct Options {
     pub follow: bool,
     /// While following, also leave a set of queries with that relay, so that a retrieval sends 4 KB and not 69.
     pub prepare: bool,
-    /// Which relay and replica to try first. Random, so that readers spread over them.
+    /// Which relay or server to try first. Random, so that readers spread over them.
     pub home: usize,
     /// When to refuse a retrieval, not counting the time for which its replies or the catalog keep coming in.
     pub deadline: Duration,

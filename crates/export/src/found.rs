@@ -80,9 +80,7 @@ impl Founding<'_> {
             ensure!(stripes.len() + rows.len() <= MAX_STRIPES as usize, bad_input!("the export is too large"));
             let code = |(number, width, row): &(usize, u32, Vec<Occupant>)| {
                 let seats: Vec<_> = (0..self.scheme.seats).map(|seat| Some(row.get(seat)?.seated.clone())).collect();
-                let slices = Vec::from_iter(0..self.scheme.slices);
-                let keep = |slice, pieces: &[_]| self.founders.keep(slice, pieces);
-                code_stripe(&self.scheme, *number, *width, &seats, &slices, &keep)
+                code_stripe(&self.scheme, *number, *width, &seats, &|pieces| self.founders.keep(pieces))
             };
             stripes.extend(rows.par_iter().map(code).collect::<Result<Vec<_>>>()?);
             for (number, _, row) in rows {
@@ -183,7 +181,7 @@ impl Founding<'_> {
 
     fn volume(&self, nth: usize, items: &[Item]) -> Result<Coded> {
         let (coded, pieces) = Coded::encode(&self.scheme, CommitAttempt::default(), nth as u32, items);
-        pieces.iter().enumerate().try_for_each(|(slice, pieces)| self.founders.keep_volume(slice, pieces))?;
+        self.founders.keep_volume(&pieces)?;
         Ok(coded)
     }
 }

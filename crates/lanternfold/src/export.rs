@@ -92,7 +92,7 @@ impl Export {
                     format!("{lost} documents are missing, and {} lists the {count} that were saved", lacks.index())
                 }
             };
-            let why = format!("the export is incomplete; it takes {seats} whole servers of a cell. {what}");
+            let why = format!("the export is incomplete; it takes {seats} whole servers. {what}");
             return Err(failure).context(why);
         }
         println!("Exported and verified snapshot {}: {} documents, in {shown}.", id.number, saved.len());

@@ -16,7 +16,7 @@ use crate::terminal::bar;
 pub enum Migrate {
     /// For the tenant: export the old library whole from copies of its servers' data, and sign a new one that holds it
     Library {
-        /// Copies of servers' data folders: of at least 24 shares in each slice, in any order
+        /// Copies of servers' data folders: of at least 24 shares, in any order
         #[arg(required = true, value_name = "DATA")]
         disks: Vec<PathBuf>,
         /// The tenant's folder, which is left as it is
@@ -50,8 +50,11 @@ impl Migrate {
             }
             Self::Node { dir, parcel } => {
                 let settings = NodeSettings::load(&dir)?;
-                let role = online(node::migrate(&settings, &parcel))??;
-                println!("This {role} can start. Its old files are in {}.", settings.data.join(BEFORE).display());
+                let outcome = match online(node::migrate(&settings, &parcel))?? {
+                    Some(role) => format!("This {role} can start"),
+                    None => "This server is no longer needed, and its machine can be a worker of its share's".into(),
+                };
+                println!("{outcome}. Its old files are in {}.", settings.data.join(BEFORE).display());
             }
         }
         Ok(())

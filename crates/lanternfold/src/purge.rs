@@ -9,7 +9,6 @@ use lanternfold_client::{Catalog, Client, Error, Name, TextIndex};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{NameTag, WriteId};
 use lanternfold_protocol::timing::RETENTION;
-use lanternfold_protocol::trust::Cell;
 use tokio::time::{Instant, sleep};
 
 use crate::exit::{Code, Failure};
@@ -157,10 +156,7 @@ async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
     eprintln!("{} servers have erased their pieces of it.", done.len());
     down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
     late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
-    let roster = &client.members().roster;
-    let is_mostly_down =
-        |cell: &Cell| cell.servers.iter().filter(|node| down.contains(&node.address)).count() > roster.scheme.silent;
-    if !late.is_empty() || roster.cells.iter().any(is_mostly_down) {
+    if !late.is_empty() || down.len() > client.members().roster.scheme.silent {
         let why = "it is not erased yet: a server removes a piece once enough others hold what replaces it, and its disk \
                    lets it; see `lanternfold status`, and purge again when that is mended";
         return Err(Failure(Code::Refused, why.into()).into());

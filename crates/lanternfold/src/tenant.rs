@@ -28,9 +28,8 @@ enum Action {
     Init {
         /// The library's name, as readers will see it
         name: String,
-        /// Split every piece over this many cells. It cannot be changed later
-        #[arg(long, default_value_t = 1, value_name = "S")]
-        slices: usize,
+        #[arg(long, hide = true)]
+        slices: Option<usize>,
         /// A new folder for the recovery keys, until you have handed them out [default: DIR-recovery]
         #[arg(long, value_name = "DIR")]
         recovery: Option<PathBuf>,
@@ -49,9 +48,8 @@ enum Action {
     Enrol {
         #[arg(value_name = "CARD")]
         cards: Vec<PathBuf>,
-        /// The cell that their servers are for
-        #[arg(long, default_value_t = 0, value_name = "ID")]
-        cell: u32,
+        #[arg(long, hide = true)]
+        cell: Option<u32>,
     },
     /// Replace a root key that is lost or stolen. Nodes, and the credentials that this folder issued, go on working
     ReplaceRoot {
@@ -66,7 +64,7 @@ enum Action {
         // It gets past servers that a thief retired or silenced; there is no gain to measure. Off because it can lose
         // acknowledged uploads. Turn it on only when the command asks for it, and the newest backup of the folder is
         // in use. See journal/bugs/bug-05-old-backup.md.
-        /// Even if such a roster retired this folder's servers, or a cell that could say so does not reply, go back to them, and give up what they do not hold
+        /// Even if such a roster replaced this folder's servers, or too few of its own reply, go back to them, and give up what they do not hold
         #[arg(long, requires = "stolen")]
         abandon_writes: bool,
         /// Replace the recovery keys too, and write the new ones into this new folder
@@ -88,13 +86,13 @@ enum Action {
         // It lets a roster go out with 24 servers in place of 34; there is no gain to measure. Off because such
         // servers can serve stale documents if they do run again. Turn it on when their disks are lost for good. See
         // journal/decisions/operators-mistakes.md.
-        /// The retired or replaced servers that cannot be reached will never run again
+        /// The replaced servers that cannot be reached will never run again
         #[arg(long)]
         gone: bool,
-        // It ends the outage of a cell that waits for a lost one; there is no gain to measure. Off because it can give
-        // up documents that the retired cell holds. Turn it on only when that cell cannot be brought back. See
+        // It lets gone servers be replaced while a stripe is lost; there is no gain to measure. Off because it can give up
+        // documents that they hold. Turn it on only when they cannot be brought back. See
         // journal/bugs/bug-475-no-way-to-retire-a-lost-cell.md.
-        /// Even if the servers that stay cannot rebuild all that the gone ones held, or may be from old copies
+        /// Even if the servers that stay cannot rebuild all that the gone ones held
         #[arg(long, requires = "gone")]
         accept_losses: bool,
     },
@@ -165,6 +163,8 @@ fn person() -> impl TypedValueParser<Value = Role> {
         .map(move |name| role(name).unwrap_or(Role::Reader))
 }
 
+const GROWING: &str = "a library has one server for each share, and grows by the workers that its operators add";
+
 impl TenantArgs {
     pub fn run(self) -> Result<()> {
         let locked = || Tenant::open(&self.dir);
@@ -174,8 +174,9 @@ impl TenantArgs {
         };
         match self.action {
             Action::Init { name, slices, recovery, count } => {
+                require!(slices.is_none_or(|slices| slices == 1), "leave out --slices: {GROWING}");
                 let plan = count.in_folder(recovery.unwrap_or_else(|| usual_recovery_folder(&self.dir)));
-                println!("{}", Tenant::create(&self.dir, &name, slices, &plan, passphrase::new)?.library());
+                println!("{}", Tenant::create(&self.dir, &name, &plan, passphrase::new)?.library());
                 advise_on_recovery_keys(&plan);
                 eprintln!("Next, invite the operators: `lanternfold tenant invite`.");
                 Ok(())
@@ -188,7 +189,8 @@ impl TenantArgs {
                 Ok(())
             }
             Action::Enrol { cards, cell } => {
-                let Enrolled { refused, awaited } = locked()?.enrol(cell, &cards)?;
+                require!(cell.is_none_or(|cell| cell == 0), "leave out --cell: {GROWING}");
+                let Enrolled { refused, awaited } = locked()?.enrol(&cards)?;
                 for (share, operator) in &awaited {
                     println!("Waiting for share {share}, from {operator}.");
                 }
@@ -304,9 +306,6 @@ fn sign(tenant: &Tenant, dir: &Path, from: Option<&Path>) -> Result<()> {
     for (operator, shares) in roster.operators_of_several_shares() {
         let limit = roster.scheme.colluders;
         eprintln!("warning: {operator} runs {shares} shares, and any {} together can tell what is read", limit + 1);
-    }
-    if tenant.is_unfinished()? {
-        eprintln!("warning: retired servers have not been told, and may serve old documents; run `tenant publish`");
     }
     changes.iter().for_each(|change| println!("{change}"));
     let (version, file) = (roster.version, dir.join("roster"));

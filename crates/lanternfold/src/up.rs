@@ -76,7 +76,7 @@ impl Up {
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
             keeping: Keeping::new(self.restore_days, self.restore_gigabytes),
-            replicas: self.shape.replicas.into(),
+            unused_ports: 0,
             relays: self.relays.into(),
             librarians: self.librarians.into(),
             etcd: self.shape.etcd(),

@@ -49,15 +49,15 @@ pub struct Archivist {
     /// An age in milliseconds that the library cannot have been past at some moment. A colleague's count may be a little ahead
     /// of ours, and that allowance does not add up from commit to commit.
     greatest: Option<(u64, Instant)>,
-    /// The items of volumes written or read lately, by first root.
+    /// The items of volumes written or read lately, by root.
     cache: Mutex<Recent<Digest, Arc<[Item]>>>,
 }
 
 /// A commit's changes to the archive.
 pub struct Archived {
     pub changes: ArchiveChanges,
-    /// Of each volume that it writes, by slice and then share.
-    pub pieces: Vec<Vec<Vec<Piece>>>,
+    /// Of each volume that it writes, by share.
+    pub pieces: Vec<Vec<Piece>>,
 }
 
 /// What is left of a volume that the servers have lost.
@@ -114,9 +114,9 @@ impl Archivist {
     pub async fn fetch(&self, members: &Members, archive: &Archive, entries: BTreeSet<u64>) -> Fetched {
         let (mut fetched, mut wanted) = (Fetched::new(), BTreeMap::<Digest, (&Volume, Vec<u64>)>::new());
         for entry in entries {
-            match archive.holder_of(entry).filter(|volume| !volume.coded.roots.is_empty()) {
+            match archive.holder_of(entry) {
                 None => _ = fetched.insert(entry, Err(Refusal::Missing)),
-                Some(volume) => wanted.entry(volume.coded.roots[0]).or_insert((volume, Vec::new())).1.push(entry),
+                Some(volume) => wanted.entry(volume.coded.root).or_insert((volume, Vec::new())).1.push(entry),
             }
         }
         let mut reads = Vec::new();
@@ -187,7 +187,7 @@ impl Archivist {
 
     /// A volume's items, if we wrote or read it lately.
     pub fn remembered(&self, volume: &Volume) -> Option<Vec<Item>> {
-        Some(self.cache.lock().get(volume.coded.roots.first()?)?.to_vec())
+        Some(self.cache.lock().get(&volume.coded.root)?.to_vec())
     }
 
     /// The library's age now.
@@ -202,7 +202,7 @@ impl Archivist {
 
     /// A volume's items, without those that are purged.
     async fn read(&self, members: &Members, volume: &Volume) -> Result<Vec<Item>, Refusal> {
-        let cached = self.cache.lock().get(volume.coded.roots.first().ok_or(Refusal::Malformed)?);
+        let cached = self.cache.lock().get(&volume.coded.root);
         let items = match cached {
             Some(items) => items,
             None => self.remember(&volume.coded, read_volume(members, &volume.coded).await?),
@@ -212,7 +212,7 @@ impl Archivist {
 
     fn remember(&self, coded: &Coded, items: Vec<Item>) -> Arc<[Item]> {
         let items: Arc<[Item]> = items.into();
-        self.cache.lock().insert(coded.roots[0], items.clone(), coded.bytes as usize + 256);
+        self.cache.lock().insert(coded.root, items.clone(), coded.bytes as usize + 256);
         items
     }
 }
@@ -336,7 +336,7 @@ mod tests {
             let item = Item { entry: 1, bytes: vec![0; full].into() };
             let roots = Vec::from_iter((0..1000_u32).map(|nth| Digest::of(&nth.to_le_bytes())));
             for &root in &roots {
-                archivist.remember(&Coded { bytes: full as u32, roots: [root].into() }, vec![item.clone()]);
+                archivist.remember(&Coded { bytes: full as u32, root }, vec![item.clone()]);
             }
             let kept = roots.iter().filter(|root| archivist.cache.lock().get(root).is_some()).count();
             assert!(kept * full <= most_bytes, "{kept} volumes of {full} bytes");

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{select_ok, try_join_all};
+use futures::future::select_ok;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::messages::{Clearance, GetStamp, GetStatus, State};
 use lanternfold_protocol::timing::{POLL_PAUSE, REGISTER_LIMIT, RETRY_PAUSE, USUAL_CALL, WATCH_PAUSE};
@@ -160,10 +160,6 @@ impl Librarian {
 }
 
 async fn roll_call(members: Arc<Members>) -> Result<(), Refusal> {
-    let (members, mut calls) = (&*members, Vec::new());
-    for servers in &members.cells {
-        calls
-            .push(of_cell(servers, members.roster.scheme.write_quorum(), None, |share| servers[share].call(GetStatus)));
-    }
-    try_join_all(calls).await.map(drop)
+    let ask = |share: usize| members.servers[share].call(GetStatus);
+    of_cell(&members.servers, members.roster.scheme.write_quorum(), None, ask).await.map(drop)
 }

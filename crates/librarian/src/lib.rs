@@ -41,7 +41,7 @@ use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
 use lanternfold_protocol::warrant::{AnyWrite, SignIns};
 use lanternfold_protocol::{Account, Members, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::clearance::Stamps;
@@ -69,8 +69,6 @@ pub struct Librarian {
     queue: mpsc::UnboundedSender<Pending>,
     status: Mutex<Status>,
     calendar: Calendar,
-    /// Signals that somebody has asked for the status, and so may be about to write.
-    status_asked: Notify,
     settling: Settling,
     proving: Proving,
     register: Arc<dyn Register>,
@@ -126,7 +124,6 @@ impl Librarian {
             queue,
             status: Mutex::default(),
             calendar,
-            status_asked: Notify::new(),
             settling: Settling::default(),
             proving: Proving::new(),
             register: register.clone(),
@@ -171,7 +168,7 @@ impl Librarian {
         // Or nobody would hear of it until a write had failed.
         if status.state == State::Ready
             && !reaches_servers
-            && let Some(refusal) = watch::lost_cell(&members)
+            && let Some(refusal) = watch::outage(&members)
         {
             (status.state, status.trouble) = (State::Blocked, Some(refusal.to_string()));
         }
@@ -215,13 +212,7 @@ impl Librarian {
 impl Service for Librarian {
     async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
-            Request::GetStatus(_) => {
-                // A server is not about to write.
-                if !account.is_a_servers() {
-                    self.status_asked.notify_one();
-                }
-                GetStatus::reply(Ok(self.status()))
-            }
+            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Write(mut write) => Write::reply(self.write(account, write.by.take(), write.into()).await),
             Request::WriteIndex(write) => WriteIndex::reply(self.write(account, None, AnyWrite::Index(write)).await),
             Request::GetClearance(_) => GetClearance::reply(self.clear().await),

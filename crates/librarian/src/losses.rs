@@ -4,7 +4,6 @@
 //! they have kept of earlier stripes. Whatever those still hold therefore goes into it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
@@ -44,7 +43,7 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// Of those with these first `roots`. It fails unless the servers themselves show each to be lost or spoiled.
+    /// Of those with these `roots`. It fails unless the servers themselves show each to be lost or spoiled.
     pub async fn establish(
         members: &Members,
         seating: &Seating,
@@ -53,10 +52,9 @@ impl Losses {
         roots: &[Digest],
     ) -> Result<Self, Refusal> {
         let (catalog, claimed) = (&seating.catalog, BTreeSet::from_iter(roots));
-        let is_claimed = |roots: &[Digest]| roots.first().is_some_and(|root| claimed.contains(root));
-        let stripes = catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, &one.as_ref()?.roots)));
-        let stripes: BTreeMap<_, _> = stripes.filter(|(_, roots)| is_claimed(roots)).collect();
-        let volumes = catalog.archive().volumes().filter(|volume| is_claimed(&volume.coded.roots));
+        let stripes = catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, &one.as_ref()?.root)));
+        let stripes: BTreeMap<_, _> = stripes.filter(|(_, root)| claimed.contains(root)).collect();
+        let volumes = catalog.archive().volumes().filter(|volume| claimed.contains(&volume.coded.root));
         let volumes: Vec<_> = volumes.take(VOLUMES_IN_A_COMMIT).cloned().collect();
 
         let mut losses = Self::default();
@@ -78,7 +76,7 @@ impl Losses {
         let check = |number: usize| async move {
             let stripe = catalog.stripes()[number].as_ref().expect("it was claimed by its root");
             match () {
-                _ if is_lost(members, &stripe.roots).await? => Ok(None),
+                _ if is_lost(members, stripe.root).await? => Ok(None),
                 _ if !is_spoiled(members, stripe).await? => Err(can_be_rebuilt()),
                 _ if waiting.contains(&number) => Ok(None),
                 _ => Ok(read_spoiled(members, stripe).await?.map(|seats| (number, seats))),
@@ -95,11 +93,11 @@ impl Losses {
             losses.names.insert(name, Some(salvaged?));
         }
         for volume in volumes {
-            let is_lost = is_lost(members, &volume.coded.roots).await?;
+            let is_lost = is_lost(members, volume.coded.root).await?;
             if !is_lost && !is_volume_spoiled(members, &volume.coded).await? {
                 return Err(can_be_rebuilt());
             }
-            let all = match archivist.remembered(&volume).filter(|_| remembered.contains(&volume.coded.roots[0])) {
+            let all = match archivist.remembered(&volume).filter(|_| remembered.contains(&volume.coded.root)) {
                 None if !is_lost => read_spoiled_volume(members, &volume.coded).await?,
                 remembered => remembered,
             };
@@ -114,11 +112,11 @@ impl Losses {
 
     /// Takes in a stripe. Removing a long document rewrites every stripe that it lies in, so those that are lost come too,
     /// as far as there is room.
-    fn take(&mut self, first: usize, seating: &Seating, remembered: &[Digest], lost: &BTreeMap<usize, &Arc<[Digest]>>) {
+    fn take(&mut self, first: usize, seating: &Seating, remembered: &[Digest], lost: &BTreeMap<usize, &Digest>) {
         let mut numbers = vec![first];
         while let Some(number) = numbers.pop().filter(|_| self.slots < SLOTS_IN_A_COMMIT) {
-            let Some(roots) = lost.get(&number) else { continue };
-            if remembered.contains(&roots[0]) {
+            let Some(&&root) = lost.get(&number) else { continue };
+            if remembered.contains(&root) {
                 self.remembered.insert(number);
             } else if self.stripes.insert(number) {
                 for name in seating.names_in(number).map(Name::whole) {
@@ -184,11 +182,10 @@ pub fn remembered(
     if lost.is_empty() {
         return Vec::new();
     }
-    let stripes =
-        catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, *one.as_ref()?.roots.first()?)));
+    let stripes = catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, one.as_ref()?.root)));
     let stripes = stripes.filter(|key| stripe_cache.get(key).is_some()).map(|(_, root)| root);
     let volumes = catalog.archive().volumes().filter(|volume| archivist.remembered(volume).is_some());
-    stripes.chain(volumes.map(|volume| volume.coded.roots[0])).filter(|root| lost.contains(root)).collect()
+    stripes.chain(volumes.map(|volume| volume.coded.root)).filter(|root| lost.contains(root)).collect()
 }
 
 /// Codes anew one stripe that was waiting to be given up and has come back, without the parts of documents that went

@@ -32,17 +32,15 @@ struct Use {
 }
 
 impl Room {
-    /// `memories` has what servers say that they have, and what this `librarian` has, in KiB. The smallest of a cell do not
+    /// `memories` has what servers say that they have, and what this `librarian` has, in KiB. The smallest servers do not
     /// count, up to as many as may be down, and so neither do liars.
     pub fn new(roster: &Roster, catalog: &Catalog, memories: &BTreeMap<PublicKey, u64>, librarian: &PublicKey) -> Self {
         let scheme = roster.scheme;
-        let of_cells = roster.cells.iter().filter_map(|cell| {
-            let mut known: Vec<u64> = cell.servers.iter().filter_map(|node| memories.get(&node.key).copied()).collect();
-            known.sort_unstable();
-            known.get(scheme.silent.max(scheme.colluders)).copied()
-        });
+        let mut known: Vec<u64> = roster.servers.iter().filter_map(|node| memories.get(&node.key).copied()).collect();
+        known.sort_unstable();
+        let least = known.get(scheme.silent.max(scheme.colluders)).copied();
         let in_bytes = |kib: Option<u64>| kib.unwrap_or(u64::MAX).saturating_mul(1 << 10);
-        let (memory, own_memory) = (in_bytes(of_cells.min()), in_bytes(memories.get(librarian).copied()));
+        let (memory, own_memory) = (in_bytes(least), in_bytes(memories.get(librarian).copied()));
         let widths: u64 = catalog.stripes().iter().flatten().map(|stripe| u64::from(stripe.width)).sum();
         let (shard_bytes, catalog_bytes) =
             (widths * scheme.lanes as u64, COPIES_OF_THE_CATALOG * catalog.listed_bytes());

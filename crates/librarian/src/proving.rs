@@ -62,9 +62,8 @@ impl Proving {
     async fn pin(&self, members: Arc<Members>) -> Result<(Pinned, Certificate), Refusal> {
         let records = self.records.clone();
         let round = async move {
-            let cells = Vec::from_iter(0..members.cells.len());
-            let pinned = attestations(&members, &cells, &records, Proof::CHALLENGE).await?;
-            let certificate = certify(&members, &cells, pinned.newest().ok_or(Refusal::Behind)?).await?;
+            let pinned = attestations(&members, &records, Proof::CHALLENGE).await?;
+            let certificate = certify(&members, pinned.newest().ok_or(Refusal::Behind)?).await?;
             Ok((pinned, certificate))
         };
         self.pins.fresh(round).await
@@ -87,7 +86,7 @@ impl Librarian {
     /// Passes on the servers' proof, since a writer may reach nobody else.
     pub(crate) async fn ancestry(&self, account: &Arc<Account>, wanted: GetAncestry) -> Result<Ancestry, Refusal> {
         let members = self.membership.members();
-        let peers = Peers::new(members.servers(), wanted.earlier as usize).on_behalf_of(account, members.roster.scheme);
+        let peers = Peers::new(&members.servers, wanted.earlier as usize).on_behalf_of(account, members.roster.scheme);
         timeout(REGISTER_LIMIT, peers.ancestry(wanted)).await.unwrap_or(Err(Refusal::TimedOut))
     }
 
@@ -110,7 +109,7 @@ impl Librarian {
                 return Ok(proof);
             }
             let (newest, above) = (head.id, snapshot.saturating_sub(1));
-            let peers = Peers::new(members.servers(), snapshot as usize).on_behalf_of(account, members.roster.scheme);
+            let peers = Peers::new(&members.servers, snapshot as usize).on_behalf_of(account, members.roster.scheme);
             let mut next = newest;
             while next.number > above {
                 match proving.find(next) {

@@ -1,10 +1,8 @@
 //! Setting a register that was lost, damaged or restored from an old copy, from what the library itself remembers.
 //!
-//! An acknowledged head is on a write quorum of every cell, and any two such quorums share most of their servers. So
+//! An acknowledged head is on a write quorum, and any two such quorums share most of their servers. So
 //! the newest head that a write quorum reports is never older than an acknowledged write, unless they have all started
 //! at once. Then they may be old copies, and only the tenant can say that nothing newer is left.
-
-use std::sync::Arc;
 
 use futures::future::join_all;
 use lanternfold_protocol::catalog::{Fork, Manifest, SnapshotId};
@@ -30,15 +28,13 @@ pub struct Recovered {
 /// Why a register could not be recovered.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
-    /// Too few servers of a cell replied to be sure of the newest head.
+    /// Too few servers replied to be sure of the newest head.
     #[error(
-        "nothing was changed: only {heard} servers of cell {cell} gave a head, and {needed} must; \
+        "nothing was changed: only {heard} servers gave a head, and {needed} must; \
          bring some of these back and try again: {}", unheard.join(", ")
     )]
     TooFewServers {
-        /// The cell's id.
-        cell: u32,
-        /// How many of its servers replied.
+        /// How many servers replied.
         heard: usize,
         /// How many must.
         needed: usize,
@@ -70,9 +66,9 @@ pub enum RecoveryError {
 
 /// Raises the register to the newest valid head. It is safe while librarians run, and on a register that is in order.
 pub async fn recover_register(membership: &Membership, register: &dyn Register) -> Result<Recovered, RecoveryError> {
-    // Under an old roster we might ask cells that commits no longer wait for.
+    // Under an old roster we might ask servers that commits no longer wait for.
     let old = membership.members();
-    join_all(old.servers().map(|peer| membership.learn_from(peer))).await;
+    join_all(old.servers.iter().map(|peer| membership.learn_from(peer))).await;
     let members = membership.members();
     let Surveyed { newest, is_current, unheard } = survey(&members).await?;
 
@@ -112,8 +108,7 @@ async fn is_given_up(members: &Members, newest: SnapshotId, ahead: SnapshotId) -
             .is_none_or(|it| charters.disown(it.roster) || roster.has_lost(ahead, it.roster)),
         Err(refusal) => refusal == Refusal::Missing,
     };
-    let eldest = &members.cells[(0..members.cells.len()).min_by_key(|&at| members.roster.cells[at].since).unwrap_or(0)];
-    let replies = join_all(eldest.iter().map(|server| timeout(2 * LINK_PATIENCE, denies(server)))).await;
+    let replies = join_all(members.servers.iter().map(|server| timeout(2 * LINK_PATIENCE, denies(server)))).await;
     let scheme = members.roster.scheme;
     replies.into_iter().filter(|reply| *reply == Ok(true)).count() > scheme.silent + scheme.colluders
 }
@@ -128,21 +123,19 @@ struct Surveyed {
 }
 
 async fn survey(members: &Members) -> Result<Surveyed, RecoveryError> {
-    let replies = join_all(members.servers().chain(&members.librarians).map(|peer| head_of(members, peer))).await;
+    let replies = join_all(members.servers.iter().chain(&members.librarians).map(|peer| head_of(members, peer))).await;
     let heads = Vec::from_iter(replies.iter().map(|reply| reply.map(|(id, _)| id)));
-    let (of_servers, of_librarians) = heads.split_at(members.servers().count());
+    let (of_servers, of_librarians) = heads.split_at(members.servers.len());
     let silent = |role: Role, peers: Vec<&Peer>, heads: &[Option<SnapshotId>]| {
         let silent = peers.iter().zip(heads).enumerate().filter(|(_, (_, head))| head.is_none());
         silent.map(|(index, (peer, _))| format!("{role} {index} ({})", peer.node.address)).collect::<Vec<_>>()
     };
-    let mut unheard = silent(Role::Server, members.servers().map(AsRef::as_ref).collect(), of_servers);
+    let mut unheard = silent(Role::Server, members.servers.iter().map(AsRef::as_ref).collect(), of_servers);
 
     let scheme = members.roster.scheme;
-    for (cell, heads) in members.roster.cells.iter().zip(of_servers.chunks(scheme.servers)) {
-        let (heard, needed) = (heads.iter().flatten().count(), scheme.write_quorum());
-        if heard < needed {
-            return Err(RecoveryError::TooFewServers { cell: cell.id, heard, needed, unheard });
-        }
+    let (heard, needed) = (of_servers.iter().flatten().count(), scheme.write_quorum());
+    if heard < needed {
+        return Err(RecoveryError::TooFewServers { heard, needed, unheard });
     }
     let on_servers = *of_servers.iter().flatten().max().expect("a quorum answered");
     if of_servers.iter().flatten().any(|id| id.number == on_servers.number && *id != on_servers) {
@@ -151,9 +144,8 @@ async fn survey(members: &Members) -> Result<Surveyed, RecoveryError> {
     // A librarian may have signed one more, which is staged and may yet arrive somewhere. Its number must not be reused.
     let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
     unheard.extend(silent(Role::Librarian, members.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
-    let running = |cell: &[Option<(_, State)>]| cell.iter().flatten().filter(|(_, it)| *it != State::Starting).count();
-    let mut cells = replies[..of_servers.len()].chunks(scheme.servers);
-    let is_current = cells.any(|cell| running(cell) > scheme.silent + scheme.colluders);
+    let running = replies[..of_servers.len()].iter().flatten().filter(|(_, state)| *state != State::Starting);
+    let is_current = running.count() > scheme.silent + scheme.colluders;
     Ok(Surveyed { newest: signed.unwrap_or(on_servers), is_current, unheard })
 }
 
@@ -164,11 +156,8 @@ async fn is_held(members: &Members, snapshot: SnapshotId) -> bool {
         let has_parent = server.call(GetHeld::NEWEST).await.is_ok_and(|held| held.id.number >= above);
         has_parent && server.call(GetManifests { newest: snapshot, above }).await.is_ok()
     };
-    let of_cell = async |cell: &Vec<Arc<Peer>>| {
-        let replies = join_all(cell.iter().map(|server| timeout(2 * LINK_PATIENCE, holds(server)))).await;
-        replies.into_iter().filter(|reply| *reply == Ok(true)).count() > members.roster.scheme.colluders
-    };
-    join_all(members.cells.iter().map(of_cell)).await.contains(&true)
+    let replies = join_all(members.servers.iter().map(|server| timeout(2 * LINK_PATIENCE, holds(server)))).await;
+    replies.into_iter().filter(|reply| *reply == Ok(true)).count() > members.roster.scheme.colluders
 }
 
 async fn head_of(members: &Members, peer: &Peer) -> Option<(SnapshotId, State)> {

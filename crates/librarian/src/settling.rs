@@ -3,7 +3,7 @@
 //! A reader that follows the library sends its query without waiting for its pin, at the newest snapshot that it knows.
 //! That is allowed unless the pin shows a later snapshot to be *settled*. So a commit is published at once, settled a
 //! little later, and only then acknowledged. The pause is for speed alone. Whatever any clock does, no write is
-//! acknowledged before a write quorum of every cell has said that it is settled.
+//! acknowledged before a write quorum has said that it is settled.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ struct Published {
 }
 
 impl Settling {
-    /// A write quorum of every cell has this head. In a library that does not wait, that has settled it too.
+    /// A write quorum has this head. In a library that does not wait, that has settled it too.
     pub fn note_published(&self, head: Head, is_settled: bool) {
         let mut published = self.published.lock();
         while published.get(1).is_some_and(|next| next.at.elapsed() > LONGEST_SETTLING) {

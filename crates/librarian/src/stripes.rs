@@ -21,8 +21,8 @@ pub struct Encoded {
     pub number: u32,
     /// `None` for a stripe that is now empty.
     pub stripe: Option<Stripe>,
-    /// By slice, then share.
-    pub pieces: Vec<Vec<Piece>>,
+    /// By share. An empty stripe has none.
+    pub pieces: Vec<Piece>,
 }
 
 /// The stripes that a commit reads back.
@@ -53,7 +53,7 @@ impl Sources {
             let Some(stripe) = &seating.catalog.stripes()[number] else {
                 return Ok((number, vec![None; scheme.seats].into()));
             };
-            let documents = match stripe.roots.first().and_then(|&root| stripe_cache.get(&(number, root))) {
+            let documents = match stripe_cache.get(&(number, stripe.root)) {
                 Some(documents) => documents,
                 None => read_stripe(members, stripe).await?.into(),
             };
@@ -71,9 +71,7 @@ impl Sources {
 
 /// Drops the stripes that were replaced, and those of commits that lost to another librarian's.
 pub fn keep_only(stripe_cache: &mut StripeCache, stripes: &[Option<Stripe>]) {
-    stripe_cache.retain(
-        |&(number, root), _| matches!(stripes.get(number), Some(Some(now)) if now.roots.first() == Some(&root)),
-    );
+    stripe_cache.retain(|&(number, root), _| matches!(stripes.get(number), Some(Some(now)) if now.root == root));
 }
 
 pub async fn encode(
@@ -87,26 +85,24 @@ pub async fn encode(
     for (&number, row) in rows {
         let documents: Arc<[Option<Seated>]> =
             (0..scheme.seats).map(|seat| row.seats.get(&seat).and_then(document_of)).collect();
-        let (number, width, slices) =
-            (number as u32, row.width.max(1) as u32, if row.seats.is_empty() { 0 } else { scheme.slices });
+        let (number, width, is_empty) = (number as u32, row.width.max(1) as u32, row.seats.is_empty());
         encodings.push(async move {
             let seated = documents.clone();
-            let (digest, seats) = offload(move || Seated::lay_out(&scheme, width, &seated)).await;
-            let seats = Arc::new(seats);
-            let encode_slice = |slice| {
-                let seats = seats.clone();
-                offload(move || Piece::encode(&scheme, attempt, number, slice, width, &seats))
+            let code = move || {
+                if is_empty {
+                    return Encoded { number, stripe: None, pieces: Vec::new() };
+                }
+                let (digest, seats) = Seated::lay_out(&scheme, width, &seated);
+                let pieces = Piece::encode(&scheme, attempt, number, width, &seats);
+                Encoded { number, stripe: Some(Stripe { width, digest, root: pieces[0].label.root() }), pieces }
             };
-            let pieces = join_all((0..slices).map(encode_slice)).await;
-            let roots = pieces.iter().map(|of_slice| of_slice[0].label.root()).collect();
-            let stripe = (slices > 0).then_some(Stripe { width, digest, roots });
-            (Encoded { number, stripe, pieces }, documents)
+            (offload(code).await, documents)
         });
     }
     let remember = |(encoded, documents): (Encoded, Arc<[Option<Seated>]>)| {
         if let Some(stripe) = &encoded.stripe {
             let bytes = documents.iter().flatten().map(|document| document.bytes.len() + 512).sum();
-            stripe_cache.insert((encoded.number as usize, stripe.roots[0]), documents, bytes);
+            stripe_cache.insert((encoded.number as usize, stripe.root), documents, bytes);
         }
         encoded
     };
@@ -122,7 +118,7 @@ mod tests {
         let (won, lost) = (Digest::of(b"won"), Digest::of(b"lost"));
         let (keys, mut cache) = ([(0, won), (0, lost), (1, lost), (2, lost)], StripeCache::new(100));
         keys.into_iter().for_each(|key| cache.insert(key, Arc::new([]), 1));
-        keep_only(&mut cache, &[Some(Stripe { width: 1, digest: won, roots: [won].into() }), None]);
+        keep_only(&mut cache, &[Some(Stripe { width: 1, digest: won, root: won }), None]);
         assert_eq!(keys.map(|key| cache.get(&key).is_some()), [true, false, false, false]);
     }
 }

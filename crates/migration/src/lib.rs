@@ -8,6 +8,7 @@
 
 #![warn(missing_docs)]
 
+mod cells;
 mod exporting;
 pub mod local;
 pub mod node;

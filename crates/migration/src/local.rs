@@ -19,7 +19,7 @@ use lanternfold_node::settings::{
 use lanternfold_protocol::trust::{Profile, PublicKey, Signed};
 
 use crate::{
-    BEFORE, Carried, WORK, begin_register, copy_folder, exporting, register_in, remove_folder, rename, roster,
+    BEFORE, Carried, WORK, begin_register, cells, copy_folder, exporting, register_in, remove_folder, rename, roster,
 };
 
 const PLAN: &str = "library.toml";
@@ -84,12 +84,18 @@ async fn build(
     let register = folders.iter().filter_map(|data| register_in(&data.join("register"))).max();
     let old = old::Library::open(&library.0, &in_force, folders, register)?;
     let export = exporting::export(library, &old, &dir.join(WORK).join("export"), progress)?;
-    let roster = roster::convert(in_force, version, old.snapshot())?;
+    let cell = in_force.cells.first().context("its roster has no cell")?.id;
+    let roster = roster::convert(in_force, cell, version, old.snapshot())?;
     roster.validate()?;
 
     let (new, signed, mut nodes) = (dir.join(WORK).join("new"), Signed::new(&roster, &tenant), Vec::new());
     copy_folder(&dir.join("nodes"), &new.join("nodes"), |file| file.ends_with("roster.given"))?;
     for node in folders_in(&new.join("nodes")) {
+        let key = NodeSettings::load(&node)?.load_keys()?.signing.public();
+        if roster.nodes().all(|(_, listed)| listed.key != key) {
+            remove_folder(&node)?;
+            continue;
+        }
         // Wherever its data was, the new lies in the library's folder, and moves with it.
         let settings: NodeSettings = read_toml(&node.join(NodeSettings::FILE))?;
         let data = Path::new("../../data").join(settings.data.file_name().unwrap_or_default());
@@ -113,6 +119,7 @@ async fn build(
         }
     }
     fs::copy(dir.join(PLAN), new.join(PLAN))?;
+    cells::drop_from_plan(&new.join(PLAN))?;
     Ok(Carried::of(&export))
 }
 

@@ -24,25 +24,23 @@ use crate::{BEFORE, WORK, begin_register, register_in, rename, roster, tenant};
 const UNFINISHED: &str = "unfinished";
 
 /// Switches a node to the new library. `parcel` has the new tenant's `roster` and `genesis`, and a server's own folder of
-/// `shards`. Returns the node's role. A run that was cut short can be repeated, and one after success changes nothing.
-pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Role> {
+/// `shards`. Returns the node's role, unless it is a server that is no longer needed. A run that was cut short can be
+/// repeated, and one after success changes nothing.
+pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Role>> {
     require!(!parcel.with_file_name(tenant::UNFINISHED).exists(), "the tenant's migration has not finished");
     let (keys, data) = (settings.load_keys()?, &settings.data);
     let (key, roster_file, genesis_file) = (keys.signing.public(), parcel.join("roster"), parcel.join("genesis"));
     let ((_, new), genesis) = (read_roster(&roster_file, &settings.library)?, read_binary::<Genesis>(&genesis_file)?);
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
-    let role = role.ok_or_else(|| bad_input!("the new roster does not list this node"))?;
+    let Some(role) = role else { return retire(settings, &new, &key).map(|()| None) };
     let (before, moving) = (data.join(BEFORE), data.join(WORK));
     let has_this_epoch = settings.load_roster().is_ok_and(|(_, own)| own.epochs.starts_with(&new.epochs));
     if has_this_epoch && before.exists() && !before.join(UNFINISHED).exists() {
-        return Ok(role);
+        return Ok(Some(role));
     }
-    new.place_of(&key).map(|place| Founders::shard_for(&genesis, &genesis_file, place)).transpose()?;
+    new.share_of(&key).map(|share| Founders::shard_for(&genesis, &genesis_file, share)).transpose()?;
 
-    // A relay and a librarian hold no folder, but every node holds its port.
-    let running = |error| bad_input!("this node seems to be running ({error}); stop it first");
-    std::net::TcpListener::bind(settings.listen).map_err(running)?;
-    let claimed = claim(data).map_err(running)?;
+    let claimed = claim_stopped(settings)?;
     if before.exists() {
         // It was cut short, or the tenant has migrated again.
         check(settings, &new, &before.join("roster"), vec![before.clone()])?;
@@ -71,13 +69,43 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Role> {
     drop(claimed);
 
     // One that comes late copies from its peers.
-    if !has_moved_on(&membership(settings, &keys)?.members(), &key).await {
+    if !has_moved_on(&membership(settings, &keys)?.members()).await {
         operator::join(settings, &roster_file, Some(&genesis_file)).await?;
         begin_register(settings, genesis.head.id).await?;
     }
     fs::remove_file(before.join(UNFINISHED))?;
     sync_everything(data)?;
-    Ok(role)
+    Ok(Some(role))
+}
+
+/// For a server of a cell that does not stay. Left as it is, that cell could go on answering from the old library.
+fn retire(settings: &NodeSettings, new: &Roster, key: &PublicKey) -> Result<()> {
+    let (data, before) = (&settings.data, settings.data.join(BEFORE));
+    let own = if settings.roster.exists() { settings.roster.clone() } else { before.join("roster") };
+    let cells = roster::read(&settings.library, &own).map(|roster| roster.cells).unwrap_or_default();
+    let has_served = cells.iter().flat_map(|cell| &cell.servers).any(|server| server.key == key.0);
+    require!(has_served, "the new roster does not list this node");
+    let _claim = claim_stopped(settings)?;
+    check(settings, new, &own, vec![data.clone(), before.clone()])?;
+    create_folder(&before)?;
+    write(&before.join("roster"), &fs::read(own)?)?;
+    // From here on the earlier version does not start.
+    [settings.given_roster(), settings.roster.clone()]
+        .iter()
+        .filter(|file| file.exists())
+        .try_for_each(fs::remove_file)?;
+    for file in stored_files(data)? {
+        fs::rename(&file, before.join(file.file_name().unwrap_or_default()))?;
+    }
+    sync_everything(&settings.roster.with_file_name("."))?;
+    Ok(sync_everything(data)?)
+}
+
+fn claim_stopped(settings: &NodeSettings) -> Result<fs::File> {
+    // A relay and a librarian hold no folder, but every node holds its port.
+    let running = |error| bad_input!("this node seems to be running ({error}); stop it first");
+    std::net::TcpListener::bind(settings.listen).map_err(running)?;
+    Ok(claim(&settings.data).map_err(running)?)
 }
 
 /// Fails if the node's old roster, or the heads and the register in its old `folders`, have anything that `new` lacks.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use lanternfold_format3 as old;
 use lanternfold_protocol::catalog::{Keeping, SnapshotId};
-use lanternfold_protocol::trust::{Cell, Digest, Epoch, EpochCause, Node, PublicKey, Roster, Share, SignIn, Web};
+use lanternfold_protocol::trust::{Digest, Epoch, EpochCause, Node, PublicKey, Roster, Share, SignIn, Web};
 use lanternfold_scheme::Settings;
 
 pub fn read(library: &PublicKey, file: &Path) -> Result<old::Roster> {
@@ -25,29 +25,29 @@ pub fn in_force(library: &PublicKey, files: impl Iterator<Item = PathBuf>) -> Op
     Some((roster, next_version))
 }
 
-/// The same nodes, settings and revocations, under an epoch that begins after the old library's `last` snapshot. The
-/// caller adds the charters, if there are any.
-pub fn convert(old: old::Roster, version: u64, last: old::SnapshotId) -> Result<Roster> {
+/// The same settings and revocations, and the same nodes but for the servers of other cells than this one, under an epoch
+/// that begins after the old library's `last` snapshot. The caller adds the charters, if there are any.
+pub fn convert(old: old::Roster, cell: u32, version: u64, last: old::SnapshotId) -> Result<Roster> {
     let nodes = |nodes: Vec<old::Node>| {
         Vec::from_iter(nodes.into_iter().map(|old::Node { address, key }| Node { address, key: PublicKey(key) }))
     };
-    let cell = |old::Cell { id, slice, since, servers }| Cell { id, slice, since, servers: nodes(servers) };
+    let cell = old.cells.into_iter().find(|it| it.id == cell).context("the roster lacks the cell that is to stay")?;
     let sign_in = |it: old::SignIn| {
         let old::SignIn { issuer, client_id, scope, roles_claim, readers, writers, retrievals_per_second } = it;
         SignIn { issuer, client_id, scope, roles_claim, readers, writers, retrievals_per_second }
     };
-    let old::Scheme { servers, seats, colluders, silent, lanes, axes, slices, slot_bytes } = old.scheme;
+    let old::Scheme { servers, seats, colluders, silent, lanes, axes, slot_bytes, .. } = old.scheme;
     let fronts = old.fronts.into_iter().map(|(key, origin)| (PublicKey(key), origin)).collect();
     Ok(Roster {
         name: old.name,
         version,
         test: old.test,
-        scheme: Settings { servers, seats, colluders, silent, lanes, axes, slices, slot_bytes }.try_into()?,
+        scheme: Settings { servers, seats, colluders, silent, lanes, axes, slot_bytes }.try_into()?,
         long_documents: old.long_documents,
         settling_ms: old.settling_ms,
         keeping: Keeping { seconds: old.keeping_seconds, bytes: old.keeping_bytes },
-        shares: old.shares.into_iter().map(|(operator, keys_since)| Share { operator, keys_since }).collect(),
-        cells: old.cells.into_iter().map(cell).collect(),
+        shares: old.shares.into_iter().map(|(operator, _)| Share { operator }).collect(),
+        servers: nodes(cell.servers),
         relays: nodes(old.relays),
         librarians: nodes(old.librarians),
         revoked: old.revoked.into_iter().map(PublicKey).collect(),

@@ -11,7 +11,7 @@ use lanternfold_node::settings::{create_folder, require_empty, write};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::Tenant;
 
-use crate::{Carried, copy_folder, exporting, register_in, remove_folder, roster};
+use crate::{Carried, cells, copy_folder, exporting, register_in, remove_folder, roster};
 
 /// Written first and removed last, so a folder with it holds what an interrupted run left behind.
 pub(crate) const UNFINISHED: &str = "unfinished";
@@ -61,10 +61,11 @@ pub fn migrate(
     [&exported, &new].into_iter().try_for_each(|folder| remove_folder(folder))?;
     copy_folder(&tenant, &new, |path| LEFT_BEHIND.iter().any(|name| path == Path::new(name)))?;
     create_folder(&new.join("published"))?;
+    let cell = cells::drop_from_tenant(&new, &in_force)?;
     let new_tenant = Tenant::open(&new)?.unlock(passphrase)?;
 
     let export = exporting::export(library, &old, &exported, progress)?;
-    let changes = new_tenant.succeed(roster::convert(in_force, version, old.snapshot())?, &export, progress)?;
+    let changes = new_tenant.succeed(roster::convert(in_force, cell, version, old.snapshot())?, &export, progress)?;
     sync_everything(output)?;
     fs::remove_file(output.join(UNFINISHED))?;
     sync_everything(output)?;

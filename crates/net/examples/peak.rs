@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p lanternfold-net --example peak [quick,40 ...]
 //!
-//! Retrievals arrive at random, 600 a second for 60 s, and 6 servers fall silent after 15 s. Each row is one cell and seed.
+//! Retrievals arrive at random, 600 a second for 60 s, and 6 servers fall silent after 15 s. Each row is one scenario and seed.
 //! A server's turn takes longer with more queries on it, as measured with 4.4 GB shards. Servers differ by up to a quarter
 //! in speed, and each stops for up to 60 ms every 5 s or so. Relays and servers have the real [`Queue`], some relays have a
 //! fifth more readers than others, and a reader whose retrieval is late tries a second relay. The figures show which design waits for what; they are no
@@ -20,7 +20,7 @@ use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
-use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Members, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
 use parking_lot::Mutex;
@@ -201,7 +201,7 @@ impl Relay {
     async fn gather(&self, head: Head, claim: Claim<u32>) -> Result<(), Refusal> {
         let queries = Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new(), span: Default::default() };
         let place = self.queue.enter(Claim { ticket: 0, ..claim }).await?;
-        Gathering::new(&self.members, &[0], &self.records, Breadth::Fitted, &queries, claim.ticket).enough().await?;
+        Gathering::new(&self.members, &self.records, Breadth::Fitted, &queries, claim.ticket).enough().await?;
         place.finish();
         Ok(())
     }
@@ -224,7 +224,7 @@ fn scheme() -> Scheme {
 
 fn roster() -> Roster {
     let node = |at: usize| Node { address: at.to_string(), key: SigningKey::generate().public() };
-    let share = |_| Share { operator: "one".into(), keys_since: 0 };
+    let share = |_| Share { operator: "one".into() };
     Roster {
         name: "Modelled".into(),
         version: 1,
@@ -232,7 +232,7 @@ fn roster() -> Roster {
         long_documents: false,
         scheme: scheme(),
         shares: (0..40).map(share).collect(),
-        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+        servers: (0..40).map(node).collect(),
         relays: Vec::new(),
         librarians: vec![node(40)],
         revoked: Default::default(),
@@ -296,7 +296,7 @@ async fn run(scenario: &Scenario, seed: u64) -> String {
 
 fn main() {
     let columns = ["healthy", "moment", "six_down"].map(|span| format!("{span}_p50_ms,{span}_p99_ms,{span}_mb"));
-    println!("cell,round_trip_ms,seed,{}", columns.join(","));
+    println!("scenario,round_trip_ms,seed,{}", columns.join(","));
     let row = |scenario, seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.expect("a runtime without threads starts").block_on(run(scenario, seed))

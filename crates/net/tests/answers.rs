@@ -9,7 +9,7 @@ use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
 use tokio::time::{Instant, sleep};
@@ -117,8 +117,8 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         settling_ms: 0,
         keeping: Default::default(),
         scheme: scheme(),
-        shares: (0..40).map(|_| Share { operator: "one".into(), keys_since: 0 }).collect(),
-        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+        shares: (0..40).map(|_| Share { operator: "one".into() }).collect(),
+        servers: (0..40).map(node).collect(),
         relays: Vec::new(),
         librarians: vec![node(40)],
         revoked: Default::default(),
@@ -143,7 +143,6 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         let sealed = vec![Bytes::new(); 40];
         let gathered = Gathering::new(
             &members,
-            &[0],
             &records,
             Breadth::Fitted,
             &Aimed { head, sealed, aim: Bytes::new(), span: Default::default() },
@@ -159,13 +158,13 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_healthy_cell_is_asked_for_one_sum_each_with_one_spare() {
+async fn healthy_servers_are_asked_for_one_sum_each_with_one_spare() {
     let cost = last_of(3, |_, _| Does::Answer(20)).await.unwrap();
     assert!(cost.scans == 38 && cost.sums <= 38 && cost.milliseconds == 20, "{cost:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowded_cell_is_spared_the_scans_that_only_save_bytes() {
+async fn crowded_servers_are_spared_the_scans_that_only_save_bytes() {
     assert_eq!(last_of(4, |_, _| Does::Crowded(20)).await, Ok(Cost { scans: 34, sums: 68, milliseconds: 20 }));
 }
 

@@ -13,7 +13,7 @@ use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, Request};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Cell, Digest, Node, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Digest, Node, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -76,7 +76,7 @@ fn own_address() -> SocketAddr {
 impl Running {
     fn on(address: SocketAddr) -> Self {
         let node = |seed| Node { address: String::new(), key: key(seed).public() };
-        let share = |_| Share { operator: String::new(), keys_since: 0 };
+        let share = |_| Share { operator: String::new() };
         let roster = Roster {
             name: String::new(),
             version: 1,
@@ -86,7 +86,7 @@ impl Running {
             keeping: Default::default(),
             scheme: Scheme::default(),
             shares: (0..40).map(share).collect(),
-            cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+            servers: (0..40).map(node).collect(),
             relays: Vec::new(),
             librarians: vec![node(CALLER)],
             revoked: Default::default(),

@@ -1,4 +1,4 @@
-//! The reason that is given when a cell has no quorum. The clock is simulated.
+//! The reason that is given when there is no quorum. The clock is simulated.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,13 +18,13 @@ async fn verdict(needed: usize, says: impl Fn(usize) -> (Result<(), Refusal>, u6
     let (key, began) = (SigningKey::from_seed([0; 32]), Instant::now());
     let node = Node { address: String::new(), key: key.public() };
     let never_called = Arc::new(Peer::new(node, Arc::new(Dialer::new(key, None))));
-    let cell = vec![never_called; 40];
+    let servers = vec![never_called; 40];
     let ask = async |share| {
         let (outcome, after) = says(share);
         sleep(Duration::from_millis(after)).await;
         outcome
     };
-    (of_cell(&cell, needed, None, ask).await.unwrap_err(), began.elapsed())
+    (of_cell(&servers, needed, None, ask).await.unwrap_err(), began.elapsed())
 }
 
 fn denied() -> Result<(), Refusal> {

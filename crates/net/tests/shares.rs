@@ -10,7 +10,7 @@ use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, GetStatus, Request};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Cell, Credential, Digest, Node, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Credential, Digest, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Caller, Membership, Network, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::AsyncWriteExt;
@@ -46,7 +46,7 @@ impl Service for Shelf {
 
 fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
     let node = |seed| Node { address: String::new(), key: key(seed).public() };
-    let share = |_| Share { operator: String::new(), keys_since: 0 };
+    let share = |_| Share { operator: String::new() };
     let roster = Roster {
         name: String::new(),
         version: 1,
@@ -54,7 +54,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         long_documents: false,
         scheme: Scheme::default(),
         shares: (0..40).map(share).collect(),
-        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+        servers: (0..40).map(node).collect(),
         relays: vec![node(RELAY)],
         librarians: vec![node(41)],
         revoked: Default::default(),

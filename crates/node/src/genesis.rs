@@ -3,7 +3,6 @@
 //! Servers with empty disks wait for peers that have something, or a wiped library could pass for a new one. So a
 //! library begins by an operator's explicit act: installing the genesis.
 
-use std::collections::BTreeSet;
 use std::fs::{self, DirEntry};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +17,7 @@ use lanternfold_protocol::catalog::{
 };
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
-use lanternfold_protocol::trust::{Digest, Place, PublicKey, Role, SigningKey};
+use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use serde::{Deserialize, Serialize};
@@ -80,30 +79,27 @@ impl Genesis {
     }
 }
 
-/// Takes the pieces of one slice of one stripe, by share.
-pub type Sink<'a> = dyn Fn(usize, &[Piece]) -> Result<()> + Sync + 'a;
+/// Takes the pieces of one stripe, by share.
+pub type Sink<'a> = dyn Fn(&[Piece]) -> Result<()> + Sync + 'a;
 
-/// Codes one of a new library's stripes, and hands `sink` its pieces in these slices.
+/// Codes one of a new library's stripes, and hands `sink` its pieces.
 pub fn code_stripe(
     scheme: &Scheme,
     number: usize,
     width: u32,
     seats: &[Option<Seated>],
-    slices: &[usize],
     sink: &Sink,
 ) -> Result<Stripe> {
     let (digest, seats) = Seated::lay_out(scheme, width, seats);
-    let root = |&slice: &usize| {
-        let pieces = Piece::encode(scheme, CommitAttempt::default(), number as u32, slice, width, &seats);
-        sink(slice, &pieces).map(|()| pieces[0].label.root())
-    };
-    Ok(Stripe { width, digest, roots: slices.iter().map(root).collect::<Result<_>>()? })
+    let pieces = Piece::encode(scheme, CommitAttempt::default(), number as u32, width, &seats);
+    sink(&pieces)?;
+    Ok(Stripe { width, digest, root: pieces[0].label.root() })
 }
 
 /// The nodes of one machine that are to begin a library.
 pub struct Founders {
-    /// With each one's slice and share.
-    servers: Vec<(usize, usize, Arc<Folder>)>,
+    /// With each one's share.
+    servers: Vec<(usize, Arc<Folder>)>,
     librarians: Vec<NodeSettings>,
 }
 
@@ -114,11 +110,11 @@ impl Founders {
         let mut founders = Self { servers: Vec::new(), librarians: Vec::new() };
         for node in nodes {
             let key = node.load_keys()?.signing.public();
-            if let Some((cell, share)) = roster.cell_and_share(&key) {
+            if let Some(share) = roster.share_of(&key) {
                 let folder = crate::open_shard(node, &roster, key).await?;
                 let is_used = folder.list().await?.iter().any(|name| matches!(File::parse(name), Some(File::Head(_))));
                 if !is_used {
-                    founders.servers.push((cell.slice, share, folder));
+                    founders.servers.push((share, folder));
                 }
             } else if roster.nodes().any(|(role, other)| role == Role::Librarian && other.key == key) {
                 founders.librarians.push(node.clone());
@@ -129,14 +125,13 @@ impl Founders {
 
     /// Stands in for servers on other machines. Each one's pieces go into a folder beside the file of the genesis.
     pub fn elsewhere(genesis_file: &Path, scheme: &Scheme) -> Result<Self> {
-        let places = (0..scheme.slices).flat_map(|slice| (0..scheme.servers).map(move |share| (slice, share)));
-        let open = |(slice, share)| Ok((slice, share, Arc::new(Folder::open(&shard(genesis_file, slice, share))?)));
-        Ok(Self { servers: places.map(open).collect::<Result<_>>()?, librarians: Vec::new() })
+        let open = |share| Ok((share, Arc::new(Folder::open(&shard(genesis_file, share))?)));
+        Ok(Self { servers: (0..scheme.servers).map(open).collect::<Result<_>>()?, librarians: Vec::new() })
     }
 
-    /// The folder beside the file of the genesis with the pieces for this place, if the genesis holds anything.
-    pub fn shard_for(genesis: &Genesis, file: &Path, Place { slice, share, .. }: Place) -> Result<Option<PathBuf>> {
-        let folder = shard(file, slice, share);
+    /// The folder beside the file of the genesis with the pieces for this share, if the genesis holds anything.
+    pub fn shard_for(genesis: &Genesis, file: &Path, share: usize) -> Result<Option<PathBuf>> {
+        let folder = shard(file, share);
         let why = "is missing. This library begins with documents, so ask the tenant for that folder too";
         require!(folder.is_dir() || !genesis.has_pieces, "{} {why}", folder.display());
         Ok(genesis.has_pieces.then_some(folder))
@@ -152,7 +147,7 @@ impl Founders {
                 Some(File::Piece(_) | File::Volume(_) | File::Blob(..))
             )
         });
-        for (_, _, folder) in &self.servers {
+        for (_, folder) in &self.servers {
             for batch in files.chunks(PIECES_AT_ONCE) {
                 folder.write(batch.iter().map(read).collect::<Result<_>>()?).await?;
             }
@@ -160,19 +155,19 @@ impl Founders {
         Ok(())
     }
 
-    /// Writes one slice of one stripe, given by share, into the folders of the servers that hold it.
-    pub fn keep(&self, slice: usize, pieces: &[Piece]) -> Result<()> {
-        self.keep_as(File::Piece, slice, pieces)
+    /// Writes the pieces of one stripe, given by share, into the folders of the servers that hold it.
+    pub fn keep(&self, pieces: &[Piece]) -> Result<()> {
+        self.keep_as(File::Piece, pieces)
     }
 
     /// The same for one of the archive's volumes.
-    pub fn keep_volume(&self, slice: usize, pieces: &[Piece]) -> Result<()> {
-        self.keep_as(File::Volume, slice, pieces)
+    pub fn keep_volume(&self, pieces: &[Piece]) -> Result<()> {
+        self.keep_as(File::Volume, pieces)
     }
 
-    fn keep_as(&self, file: fn(Digest) -> File, slice: usize, pieces: &[Piece]) -> Result<()> {
+    fn keep_as(&self, file: fn(Digest) -> File, pieces: &[Piece]) -> Result<()> {
         let name = file(pieces[0].label.root()).to_string();
-        for (_, share, folder) in self.servers.iter().filter(|&&(own, ..)| own == slice) {
+        for (share, folder) in &self.servers {
             folder.write_unsynced(&name, &piece_file(&pieces[*share])).context("cannot write a piece")?;
         }
         Ok(())
@@ -188,14 +183,14 @@ impl Founders {
         Ok(())
     }
 
-    /// The slices that these servers hold.
-    pub fn slices(&self) -> Vec<usize> {
-        self.servers.iter().map(|&(slice, ..)| slice).collect::<BTreeSet<_>>().into_iter().collect()
+    /// Whether any of them is a server.
+    pub fn has_servers(&self) -> bool {
+        !self.servers.is_empty()
     }
 
     /// Writes the files of `genesis` into these servers' folders.
     pub async fn install(self, genesis: &Genesis) -> Result<()> {
-        for (_, _, folder) in &self.servers {
+        for (_, folder) in &self.servers {
             folder.sync_everything()?;
             folder.write(genesis.files()).await?;
         }
@@ -207,16 +202,14 @@ impl Founders {
     }
 }
 
-fn shard(genesis_file: &Path, slice: usize, share: usize) -> PathBuf {
-    genesis_file.with_file_name("shards").join(format!("slice-{slice}-share-{share}"))
+fn shard(genesis_file: &Path, share: usize) -> PathBuf {
+    genesis_file.with_file_name("shards").join(format!("share-{share}"))
 }
 
-/// Whether a server of the cell of the node `me`, or of the first cell, holds more than the genesis.
+/// Whether any server holds more than the genesis.
 /// To found a node then would have it vouch for a snapshot that is long gone.
-pub async fn has_moved_on(members: &Members, me: &PublicKey) -> bool {
-    let cell =
-        members.cells.iter().find(|cell| cell.iter().any(|peer| peer.node.key == *me)).unwrap_or(&members.cells[0]);
-    let statuses = join_all(cell.iter().map(|peer| timeout(2 * LINK_PATIENCE, peer.call(GetStatus)))).await;
+pub async fn has_moved_on(members: &Members) -> bool {
+    let statuses = join_all(members.servers.iter().map(|peer| timeout(2 * LINK_PATIENCE, peer.call(GetStatus)))).await;
     let mut heads = statuses.into_iter().filter_map(|status| status.ok()?.ok()?.head);
     heads.any(|head| head.id.number > 1 && members.verify(&head).is_ok())
 }

@@ -154,7 +154,7 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
     let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
     let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;
     membership.belongs_to(keys.signing.public());
-    if !roster.is_draft || roster.gives_notice_to(&keys.signing.public()) {
+    if !roster.is_draft {
         membership.resume(signed)?;
     }
     Ok(membership)
@@ -203,10 +203,10 @@ async fn start(
 
 /// The folder of the server with this key, unless it holds something other than that server's shard.
 async fn open_shard(settings: &NodeSettings, roster: &Roster, server: PublicKey) -> Result<Arc<Folder>> {
-    let (cell, _) = roster.cell_and_share(&server).context("the roster has no server with this key")?;
+    roster.share_of(&server).context("the roster has no server with this key")?;
     let open = async {
         let folder = Arc::new(Folder::open(&settings.data)?);
-        Mark { library: settings.library, slice: cell.slice, server }.put_on(folder.clone()).await.map(|()| folder)
+        Mark { library: settings.library, server }.put_on(folder.clone()).await.map(|()| folder)
     };
     open.await.with_context(|| format!("cannot use {}", settings.data.display()))
 }

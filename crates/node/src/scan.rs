@@ -12,7 +12,7 @@ use crate::cores;
 use crate::settings::NodeSettings;
 use crate::{BadInput, bad_input};
 
-/// What a server scans with. The answers are the same, so one cell can have servers of each kind.
+/// What a server scans with. The answers are the same, so one library can have servers of each kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum ScanWith {

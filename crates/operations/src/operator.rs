@@ -82,10 +82,10 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
                    Ask the tenant for the file once it has run `lanternfold tenant publish`";
         ensure!(!new.is_draft, bad(why));
         // In another place a server would drop its shard, and fetch another.
-        let started_for = read_roster(&settings.given_roster(), &settings.library).ok().map(|it| it.1.place_of(&key));
-        if let Some(served) = own.place_of(&key).filter(|place| started_for == Some(Some(*place))) {
+        let started_for = read_roster(&settings.given_roster(), &settings.library).ok().map(|it| it.1.share_of(&key));
+        if let Some(served) = own.share_of(&key).filter(|place| started_for == Some(Some(*place))) {
             let why = format!("would move this server, which holds {served}; for another place, make a new node");
-            ensure!(new.place_of(&key) == Some(served), bad(&why));
+            ensure!(new.share_of(&key) == Some(served), bad(&why));
         }
     }
     create_folder_for_owner(&settings.data).with_context(|| format!("cannot create {}", settings.data.display()))?;
@@ -101,10 +101,10 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
     let (genesis, members): (Genesis, _) = (read_binary(file)?, membership(settings, &keys)?.members());
     require!(members.verify(&genesis.head).is_ok(), "this is another library's genesis");
     require!(
-        !has_moved_on(&members, &key).await,
+        !has_moved_on(&members).await,
         "the library has begun already; join without --genesis, and the node will catch up"
     );
-    let shard = new.place_of(&key).map(|place| Founders::shard_for(&genesis, file, place)).transpose()?;
+    let shard = new.share_of(&key).map(|place| Founders::shard_for(&genesis, file, place)).transpose()?;
     let founders = Founders::open(std::slice::from_ref(settings)).await?;
     if let Some(shard) = shard.flatten() {
         founders.copy_pieces(&shard).await?;
@@ -139,7 +139,7 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSe
     let keys = settings.load_keys()?;
     // A server that was retired is in the roster no more, and nor is a librarian that was revoked.
     let (key, roster) = (keys.signing.public(), settings.load_roster()?.1);
-    let is_revoked = roster.revoked.contains(&key) && !roster.gives_notice_to(&key);
+    let is_revoked = roster.revoked.contains(&key);
     let is_other = is_revoked || roster.librarians.iter().chain(&roster.relays).any(|n| n.key == key);
     require!(!is_other, "this is not a server; a librarian's data is the register");
     let folder = copy.map_or(settings.data.clone(), |name| settings.data.with_file_name(name));
@@ -164,11 +164,11 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSe
         folder.display()
     );
 
-    if let Some(mark) = marks.first() {
+    if !marks.is_empty() {
         let members = membership(asker, &asker.load_keys()?)?.members();
         let deadline = Instant::now() + NODE_PATIENCE;
         // While writes go on, a few servers are short of a piece at any moment.
-        while let Err(refusal) = check_spare(&members, mark).await {
+        while let Err(refusal) = check_spare(&members).await {
             ensure!(Instant::now() < deadline, refusal);
             sleep(Duration::from_millis(100)).await;
         }
@@ -183,18 +183,14 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSe
     Ok(std::fs::remove_dir(&folder).is_err().then_some(folder))
 }
 
-/// Fails unless a write quorum of this server's cell holds the documents now, or of any cell of its slice if it has left
-/// the roster. That the tenant let it go is not enough: `--gone` does so with fewer, and others may have failed since.
-async fn check_spare(members: &Members, mark: &Mark) -> Result<(), lanternfold_client::Error> {
-    let own = members.cells.iter().position(|cell| cell.iter().any(|server| server.node.key == mark.server));
-    let statuses = async |cell: usize| {
-        join_all(members.cells[cell].iter().map(|server| timeout(NODE_PATIENCE, server.call(GetStatus)))).await
-    };
-    let cells = join_all(own.map_or(members.replicas(mark.slice), |own| vec![own]).into_iter().map(statuses)).await;
-    let holders = cells.iter().map(|cell| cell.iter().flatten().flatten().filter(|it| holds_its_shard(it)).count());
-    let denials = cells.iter().flatten().flatten().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
+/// Fails unless a write quorum holds the documents now. That the tenant let a server go is not enough: `--gone` does so
+/// with fewer, and others may have failed since.
+async fn check_spare(members: &Members) -> Result<(), lanternfold_client::Error> {
+    let replies = join_all(members.servers.iter().map(|server| timeout(NODE_PATIENCE, server.call(GetStatus)))).await;
+    let holding = replies.iter().flatten().flatten().filter(|it| holds_its_shard(it)).count();
+    let denials = replies.iter().flatten().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
 
-    let (holding, scheme) = (holders.max().unwrap_or(0), members.roster.scheme);
+    let scheme = members.roster.scheme;
     let (quorum, seats) = (scheme.write_quorum(), scheme.seats);
     if holding >= quorum {
         return Ok(());
@@ -204,7 +200,7 @@ async fn check_spare(members: &Members, mark: &Mark) -> Result<(), lanternfold_c
                  documents. Add --ask and the folder of a node that is in service"
             .into(),
         false => format!(
-            "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {seats} \
+            "nothing was deleted: only {holding} servers hold the documents, and with fewer than {seats} \
              they are lost for good. Keep this disk until {quorum} are ready"
         ),
     }))

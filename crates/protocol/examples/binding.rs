@@ -47,6 +47,6 @@ fn main() {
     println!("write, hashing a stripe that was read back: {:.1?}", median(|| seated().collect::<Vec<_>>()));
     println!("write, laying a stripe out with its paths: {:.1?}", median(|| Seated::lay_out(&scheme, width, &stripe)));
     let (_, seats) = Seated::lay_out(&scheme, width, &stripe);
-    let code = || lanternfold_protocol::catalog::Piece::encode(&scheme, Default::default(), 0, 0, width, &seats);
+    let code = || lanternfold_protocol::catalog::Piece::encode(&scheme, Default::default(), 0, width, &seats);
     println!("write, coding and labelling it, in any design: {:.1?}", median(code));
 }

@@ -21,8 +21,6 @@ const COMPUTATIONS_AT_ONCE: usize = 4;
 const NODE_MESSAGES_PER_SECOND: f64 = 5000.0;
 /// A server that repairs its shard reads 120 MB a second, which is 5 MB from each of 24 peers.
 const BYTES_PER_SECOND: f64 = 16e6;
-/// From a sibling, which belongs to the same operator, it reads all of that, and every commit besides.
-const SIBLING_BYTES_PER_SECOND: f64 = 512e6;
 /// Stands for no limit.
 const PLENTY: f64 = 1e15;
 
@@ -58,9 +56,7 @@ pub(crate) enum Holder {
     Person {
         retrievals_per_second: u32,
     },
-    Server {
-        is_sibling: bool,
-    },
+    Server,
     Relay,
     /// A librarian, or the node itself.
     Trusted,
@@ -90,14 +86,13 @@ impl Account {
         let (connections, call_mebibytes) = match holder {
             Holder::Person { .. } => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
             // Some servers may be hostile, and an honest one asks its peers for little at a time.
-            Holder::Server { .. } => (64, 64),
+            Holder::Server => (64, 64),
             Holder::Relay | Holder::Trusted => (256, LARGEST_ACCOUNT_MIB),
         };
         let (messages, bytes) = match holder {
             // Twice as many messages as the cheapest requests that the rate allows, so that a person is told of the rate.
             Holder::Person { .. } => (200.0 * rate.max(5) as f64, BYTES_PER_SECOND * rate.max(10) as f64 / 10.0),
-            Holder::Server { is_sibling: true } => (NODE_MESSAGES_PER_SECOND, SIBLING_BYTES_PER_SECOND),
-            Holder::Server { is_sibling: false } | Holder::Relay => (NODE_MESSAGES_PER_SECOND, BYTES_PER_SECOND),
+            Holder::Server | Holder::Relay => (NODE_MESSAGES_PER_SECOND, BYTES_PER_SECOND),
             Holder::Trusted => (PLENTY, PLENTY),
         };
         Arc::new(Self {
@@ -128,11 +123,6 @@ impl Account {
     /// Whether it is a person's, or a relay's, which asks on people's behalf.
     pub fn is_for_people(&self) -> bool {
         self.holder.is_person() || self.holder == Holder::Relay
-    }
-
-    /// Whether it is a server's.
-    pub fn is_a_servers(&self) -> bool {
-        matches!(self.holder, Holder::Server { .. })
     }
 
     /// For a person, the rate that the tenant allows them. It is the measure of their share of anything else.

@@ -128,7 +128,7 @@ fit!(LONGEST_SETTLING + STRAGGLER_LIMIT, within WRITER_PATIENCE_IN_DOUBT);
 
 // Sealing keys.
 
-/// A share offers a new key this often, and erases each within twice this time of its making.
+/// A server offers a new key this often, and erases each within twice this time of its making.
 pub const KEY_PERIOD: Duration = ms(3_600_000);
 
 // A reader makes its prepared queries anew two pins' lifetimes before a period is over. The second is for their parking.
@@ -198,13 +198,11 @@ fit!(LINK_PATIENCE + REGISTER_LIMIT + STRAGGLER_LIMIT, within WRITER_PATIENCE_IN
 pub const REGISTER_LIMIT: Duration = ms(3000);
 /// A look at the register that a librarian can do without: as it starts, and after staging has failed.
 pub const REGISTER_LOOK_LIMIT: Duration = ms(1000);
-/// How long a server may hold up a commit, by being late with a piece or a head, or once half of its cell have staged.
+/// How long a server may hold up a commit, by being late with a piece or a head, or once half of the others have staged.
 /// Also how long a call may hold up a node that is stopping, which is promised to take at most 4 s.
 pub const STRAGGLER_LIMIT: Duration = ms(3500);
 /// How long a librarian waits for a server that shows signs of life but does not finish staging.
 pub const STAGING_CALL_LIMIT: Duration = ms(20_000);
-/// The longest that a server waits for a piece that it copies from another replica of its share.
-pub const STAGING_COPY_LIMIT: Duration = ms(6000);
 
 // Staging fails, for servers that are gone or that stall, and the writers are still refused in time.
 fit!(LINK_PATIENCE + REGISTER_LOOK_LIMIT, within REFUSAL_DUE);
@@ -213,7 +211,6 @@ fit!(STRAGGLER_LIMIT + REGISTER_LOOK_LIMIT, within REFUSAL_DUE);
 fit!(WRITER_SHORT_PATIENCE + WRITER_SHORT_PATIENCE + CONNECT_LIMIT + BEAT, within REFUSAL_DUE);
 // Whoever is waited for gives up first, so that its own reason is the one that is reported.
 fit!(CATCH_UP_WAIT, within STRAGGLER_LIMIT);
-fit!(STAGING_COPY_LIMIT, within STAGING_CALL_LIMIT);
 fit!(BODY_LIMIT + STAGING_CALL_LIMIT + REGISTER_LIMIT + STRAGGLER_LIMIT, within WRITER_CALL_LIMIT);
 // When one librarian gives up on the servers, another's news of them is at least as fresh.
 fit!(WATCH_PAUSE, within LINK_PATIENCE);

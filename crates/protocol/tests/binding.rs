@@ -10,7 +10,7 @@ use proptest::prelude::*;
 const NAMES: usize = 30;
 
 fn scheme() -> Scheme {
-    Settings { seats: 6, lanes: 3, slices: 2, slot_bytes: 3000, ..Settings::default() }.try_into().unwrap()
+    Settings { seats: 6, lanes: 3, slot_bytes: 3000, ..Settings::default() }.try_into().unwrap()
 }
 
 fn name(number: usize) -> Name {
@@ -39,18 +39,18 @@ impl Library {
         let documents: Vec<_> = (0..scheme.seats).map(seated).collect();
         let width = scheme.stripe_width(documents.iter().flatten().map(|one| one.bytes.len()).max()?) as u32;
         let (digest, seats) = Seated::lay_out(&scheme, width, &documents);
-        Some((Stripe { width, digest, roots: [].into() }, seats))
+        Some((Stripe { width, digest, root: Default::default() }, seats))
     }
 
-    /// What each slice of a retrieval of `slot` unfolds to.
-    fn decoded(&self, slot: Slot) -> Vec<Vec<u8>> {
+    /// What a retrieval of `slot` unfolds to.
+    fn decoded(&self, slot: Slot) -> Vec<u8> {
         let (scheme, (stripe, seat)) = (scheme(), scheme().stripe_and_seat(slot));
         let mut all = vec![0; scheme.padded_bytes()];
         if let Some((stripe, seats)) = self.stripe(stripe) {
             let parts = all.chunks_mut(scheme.answer_bytes()).zip(seats[seat].chunks(stripe.width as usize));
             parts.for_each(|(lane, part)| lane[..part.len()].copy_from_slice(part));
         }
-        all.chunks(scheme.lanes * scheme.answer_bytes()).map(<[u8]>::to_vec).collect()
+        all
     }
 
     /// Each write is a name, and a length or a delete.
@@ -125,10 +125,10 @@ fn damage_to_any_decoded_byte_fails_for_empty_short_full_and_missing_documents()
         let (library, index) = library_of(&[(1, Some(5)), (0, length)]);
         let location = location(&index, 0);
         let mut decoded = library.decoded(location.slot);
-        for (slice, at) in (0..2).flat_map(|slice| (0..scheme().padded_bytes() / 2).map(move |at| (slice, at))) {
-            decoded[slice][at] ^= 1;
+        for at in 0..scheme().padded_bytes() {
+            decoded[at] ^= 1;
             assert!(location.open(&scheme(), &decoded).is_err());
-            decoded[slice][at] ^= 1;
+            decoded[at] ^= 1;
         }
         assert_eq!(location.open(&scheme(), &decoded).unwrap().map(|bytes| bytes.len()), length);
     }

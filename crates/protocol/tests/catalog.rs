@@ -20,7 +20,7 @@ fn entry(number: u32) -> Entry {
 }
 
 fn stripe(number: u32) -> Stripe {
-    Stripe { width: number, digest: Digest([0xee; 32]), roots: [Digest([number as u8; 32])].into() }
+    Stripe { width: number, digest: Digest([0xee; 32]), root: Digest([number as u8; 32]) }
 }
 
 fn after(catalog: &Catalog, commit: Commit) -> Manifest {
@@ -210,7 +210,7 @@ fn a_piece_proves_its_share_and_its_stripe() {
         Scheme::default(),
         [b"a ruling".to_vec(), b"a brief".to_vec()].into_iter().cycle().take(24).collect::<Vec<_>>(),
     );
-    let encode = |number| Piece::encode(&scheme, CommitAttempt::default(), number, 0, 64, &documents);
+    let encode = |number| Piece::encode(&scheme, CommitAttempt::default(), number, 64, &documents);
     let (pieces, root) = (encode(0), encode(0)[0].label.root());
     assert!(pieces.iter().enumerate().all(|(share, piece)| piece.is(&root, share)));
     assert!(!pieces[0].is(&root, 7) && !pieces[0].is(&root, usize::MAX) && !encode(1)[0].is(&root, 0));
@@ -265,7 +265,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
             purged: vec![NameTag::of(&name("a"))],
             splices: vec![Splice {
                 shelf: Shelf::Versions, at: 0, replaces: 0,
-                with: Some(Coded { bytes: 8, roots: [Digest([0x55; 32])].into() }),
+                with: Some(Coded { bytes: 8, root: Digest([0x55; 32]) }),
                 added: vec![KeptVersion { entry: 1, tag: NameTag::of(&name("a")) }],
             }],
         },
@@ -285,12 +285,12 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 62 00",                            // and "b" deleted
         "01 06 782061 09 09 37",               // the details of "a"
         "01 09",                               // one slot vacated
-        "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
+        "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
         "01", &write, "01",                    // one write, whose name existed
         "01", text_index,                      // a switch to an index with a header and one generation
         "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
         "01", tag,                             // one name purged
-        "01 01 00 00", "01 08 01", &root,      // one splice, at the start of the versions: a volume of 8 bytes,
+        "01 01 00 00", "01 08", &root,         // one splice, at the start of the versions: a volume of 8 bytes,
         "01 01", tag,                          // with the version that entry 1 displaced
         "00",                                  // no signatures
     ]));
@@ -312,11 +312,11 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     ]));
     assert_eq!(checkpoint.section(Section::Summary), &bytes(&[
         "01", &id,                             // snapshot
-        "01 01 55", &digest, "01", &root,      // stripes
+        "01 01 55", &digest, &root,            // stripes
         "01", &write, "01 01 00",              // receipts, and none forgotten
         text_index,
         "09 01", &Digest::of(&bytes(&[&zeros, &digest])).to_string(),  // age, and the end of the log
-        "00", "01 08 01", &root,               // no volume of the log, and one of versions,
+        "00", "01 08", &root,                  // no volume of the log, and one of versions,
         "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged
         "00 01", &Digest::of(&bytes(&["00", &id])).to_string(),  // no tile of the history, and one leaf
     ]));

@@ -67,7 +67,7 @@ fn between_the_two_rosters_of_a_new_root_key_a_thiefs_roster_gains_no_other_head
 
     assert!(is_valid(head(9, ERA + 6, &librarian)), "readers have no other head yet");
     assert!(!is_valid(head(9, 6, &librarian)), "an earlier theft stays undone");
-    assert!(!is_valid(head(7, ERA + 6, &liar)), "a new cell would pass for informed");
+    assert!(!is_valid(head(7, ERA + 6, &liar)));
 }
 
 #[test]

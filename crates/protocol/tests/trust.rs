@@ -14,7 +14,7 @@ fn tenant() -> SigningKey {
 
 fn roster() -> Roster {
     let node = |seed| Node { address: format!("node-{seed}:7400"), key: key(seed).public() };
-    let share = |seed| Share { operator: format!("operator {seed}"), keys_since: 0 };
+    let share = |seed| Share { operator: format!("operator {seed}") };
     Roster {
         name: "Quillmarsh".into(),
         version: 1,
@@ -24,7 +24,7 @@ fn roster() -> Roster {
         keeping: Default::default(),
         scheme: Scheme::default(),
         shares: (0..40).map(share).collect(),
-        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+        servers: (0..40).map(node).collect(),
         relays: vec![node(40)],
         librarians: vec![node(41)],
         revoked: Default::default(),
@@ -121,18 +121,18 @@ fn every_made_key_is_sound() {
 #[test]
 fn both_ends_derive_one_keystream_and_no_other_answer_meets_it() {
     let seal = || opening_key(1).public().seal(b"", &Query::from(vec![7]));
-    let stream = |mask: &Mask, slice, width, nonce| {
+    let stream = |mask: &Mask, width, nonce| {
         let mut bytes = [0; 100];
-        mask.apply(slice, width, &[nonce; 12], &mut bytes);
+        mask.apply(width, &[nonce; 12], &mut bytes);
         bytes
     };
     let ((sealed, seed), aimed) = (seal(), Digest::of(b"an aim"));
     let readers = seed.mask(&aimed);
-    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1.mask(&aimed), 0, 1, 0);
-    assert_eq!(own, stream(&readers, 0, 1, 0));
-    assert_ne!(own, stream(&seed.mask(&Digest::of(b"another aim")), 0, 1, 0));
-    let others = [(1, 1, 0), (0, 2, 0), (0, 1, 1)].map(|(slice, width, nonce)| stream(&readers, slice, width, nonce));
-    assert!(!others.contains(&own) && ![stream(&seal().1.mask(&aimed), 0, 1, 0), [0; 100]].contains(&own));
+    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1.mask(&aimed), 1, 0);
+    assert_eq!(own, stream(&readers, 1, 0));
+    assert_ne!(own, stream(&seed.mask(&Digest::of(b"another aim")), 1, 0));
+    let others = [(2, 0), (1, 1)].map(|(width, nonce)| stream(&readers, width, nonce));
+    assert!(!others.contains(&own) && ![stream(&seal().1.mask(&aimed), 1, 0), [0; 100]].contains(&own));
 }
 
 #[test]
@@ -152,11 +152,11 @@ fn one_operator_may_have_more_than_four_shares_only_in_a_test() {
 fn an_incomplete_roster_or_one_with_a_key_twice_is_refused() {
     let flaws: [fn(&mut Roster); 7] = [
         |roster| _ = roster.shares.pop(),
-        |roster| _ = roster.cells[0].servers.pop(),
-        |roster| roster.cells[0].slice = 1,
-        |roster| roster.cells.clear(),
+        |roster| _ = roster.servers.pop(),
+        |roster| roster.servers.push(Node { address: "host:1".into(), key: SigningKey::generate().public() }),
+        |roster| roster.servers.clear(),
         |roster| roster.librarians.clear(),
-        |roster| roster.librarians[0].key = roster.cells[0].servers[3].key,
+        |roster| roster.librarians[0].key = roster.servers[3].key,
         |roster| roster.relays[0].key = roster.librarians[0].key,
     ];
     for (at, flaw) in flaws.iter().enumerate() {

@@ -48,7 +48,7 @@ fn requests_keep_their_bytes() {
         (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
         (Attest(digest).into(), "05 aa*32"),
         (ask.into(), &format!("06 {HEAD} 03 616263 02 6465 00 8001 24 01 ee*16")),
-        (GetSums { answer: [0xee; 16], widths }.into(), "10 ee*16 24"),
+        (GetSums { answer: [0xee; 16], widths }.into(), "0e ee*16 24"),
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
@@ -59,21 +59,19 @@ fn requests_keep_their_bytes() {
         (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00*3"),
         (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07 00*3"),
         (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00*3"),
-        (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
-        (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "14 09 01 dd*16"),
-        (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),
-        (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
-        (Settle(300).into(), "16 ac02"),
-        (GetProof { snapshot: 300, is_settled: false, with_manifests: true }.into(), "1d ac02 00 01"),
+        (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),
+        (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "13 dd*16 01 03 616263 01"),
+        (GetCatchUp { after: 9, part: 2 }.into(), "15 09 02"),
+        (Settle(300).into(), "14 ac02"),
+        (GetProof { snapshot: 300, is_settled: false, with_manifests: true }.into(), "1a ac02 00 01"),
         (
             Write { warrant, ..write(Change::Delete) }.into(),
             "0b dd*16 09 02 c3a9 00 00 00 02 01 ac02 ee*16 01 01 0174 00 bb*32 cc*64",
         ),
-        (Certify(head).into(), &format!("1f {HEAD}")),
-        (ReadRegister.into(), "20"),
-        (GetAncestry { earlier: 9, later: SnapshotId { number: 300, manifest: digest } }.into(), "21 09 ac02 aa*32"),
-        (GetTile(digest).into(), "22 aa*32"),
-        (AwaitPiece(digest).into(), "0f aa*32"),
+        (Certify(head).into(), &format!("1c {HEAD}")),
+        (ReadRegister.into(), "1d"),
+        (GetAncestry { earlier: 9, later: SnapshotId { number: 300, manifest: digest } }.into(), "1e 09 ac02 aa*32"),
+        (GetTile(digest).into(), "1f aa*32"),
     ];
     for (request, expected) in known {
         assert_eq!(encode(&request), bytes(expected), "{}", request.name());
@@ -106,8 +104,8 @@ fn a_request_that_the_role_may_not_send_is_refused_unread() {
 #[test]
 fn a_list_of_a_million_empty_items_is_refused() {
     assert!(decode::<Page>(&encode(&vec![Bytes::new(); 1_000_000])).is_err());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*6").into()).is_ok());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*6000000").into()).is_err());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*5").into()).is_ok());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*5000000").into()).is_err());
 }
 
 #[test]

@@ -134,7 +134,6 @@ impl Relay {
 
     fn peers(&self, account: &Arc<Account>, wanted: Digest) -> Peers {
         let members = self.membership.members();
-        Peers::new(self.all_cells(&members).into_iter().flat_map(|cell| &members.cells[cell]), wanted.0[0].into())
-            .on_behalf_of(account, members.roster.scheme)
+        Peers::new(&members.servers, wanted.0[0].into()).on_behalf_of(account, members.roster.scheme)
     }
 }

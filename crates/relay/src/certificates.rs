@@ -29,7 +29,7 @@ impl Relay {
     pub(crate) async fn certify(&self, account: &Arc<Account>, head: Head) -> Result<Certificate, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
-        let (key, cells) = ((head.id, members.roster.version), self.all_cells(&members));
+        let key = (head.id, members.roster.version);
         // Otherwise a reader could go round more old heads than are kept, at our cost.
         if head.number().saturating_add(KEPT as u64) < self.status.lock().applied {
             (0..members.roster.scheme.servers).for_each(|_| account.charge_for_a_call(&members.roster.scheme));
@@ -38,7 +38,7 @@ impl Relay {
             let mut rounds = self.certificates.0.lock();
             rounds.get(&key).filter(|round| !matches!(round.peek(), Some(Err(_)))).unwrap_or_else(|| {
                 // In a task of its own, so that it ends whether or not its first reader stays.
-                let round = async move { certify(&members, &cells, head).await }.boxed().shared();
+                let round = async move { certify(&members, head).await }.boxed().shared();
                 tokio::spawn(round.clone());
                 rounds.insert(key, round.clone(), 1);
                 round

@@ -85,8 +85,7 @@ impl Relay {
 
     async fn look_for_news(&self, turn: u128) -> Result<(), Refusal> {
         let members = self.membership.members();
-        let servers = self.all_cells(&members).into_iter().flat_map(|cell| &members.cells[cell]);
-        let servers: Vec<_> = servers.filter(|server| !server.health().is_doubtful()).collect();
+        let servers: Vec<_> = members.servers.iter().filter(|server| !server.health().is_doubtful()).collect();
         // In no fixed order, so that servers which withhold their heads cannot count on being asked in a row.
         let [low, high, ..] = Digest::of(&encode(&(self.key, turn))).0;
         let server = usize::from(u16::from_le_bytes([low, high])).checked_rem(servers.len()).ok_or(Refusal::Behind)?;
@@ -97,7 +96,7 @@ impl Relay {
         let known = self.newest_valid(&members);
         // A reader that followed us to a head that lost would report a fork from then on.
         let is_rival = known.is_some_and(|known| known.number() == head.number() && known.id != head.id);
-        let head = if is_rival { newest_head(&members, &self.all_cells(&members), &self.key).await? } else { head };
+        let head = if is_rival { newest_head(&members, &self.key).await? } else { head };
         let known = known.map_or(0, |known| known.number());
         if head.number() > known {
             // Fetched before the head is given out, or every reader's call would fetch them.

@@ -94,12 +94,8 @@ impl Relay {
     async fn pin_round(&self, turn: usize, waiters: Vec<Waiter>) {
         let (nonces, senders): (Vec<_>, Vec<_>) = waiters.into_iter().unzip();
         let members = self.membership.members();
-        let mut cells = self.all_cells(&members);
-        let first = turn % cells.len();
-        cells.rotate_left(first);
         let pinned =
-            timeout(2 * LINK_PATIENCE, attestations(&members, &cells, &self.records, PinRound::challenge(&nonces)))
-                .await;
+            timeout(2 * LINK_PATIENCE, attestations(&members, &self.records, PinRound::challenge(&nonces))).await;
         let round =
             pinned.unwrap_or(Err(Refusal::TimedOut)).map(|pinned| PinRound { nonces, pinned, keys: Vec::new() });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
@@ -107,9 +103,8 @@ impl Relay {
         // These readers are about to ask for the newer roster, and will not go on without it.
         let Ok(PinRound { pinned, .. }) = round else { return };
         let ahead = pinned.shares_ahead_of(members.roster.version);
-        let cell = members.roster.cells.iter().position(|cell| cell.id == pinned.cell);
-        if let Some(cell) = cell.filter(|_| ahead.len() > members.roster.scheme.colluders) {
-            _ = self.membership.learn_from(&members.cells[cell][ahead[turn % ahead.len()]]).await;
+        if ahead.len() > members.roster.scheme.colluders {
+            _ = self.membership.learn_from(&members.servers[ahead[turn % ahead.len()]]).await;
         }
     }
 }

@@ -1,6 +1,5 @@
 //! All that the reading room asks of a library: a [`Client`], or in tests something that records each call.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -62,7 +61,7 @@ pub struct Status {
     pub shares: usize,
     /// How many of them a retrieval needs.
     pub shares_needed: usize,
-    /// In the slice with the fewest. A share is up if any replica of it is ready.
+    /// A share is up if its server is ready.
     pub shares_up: usize,
     /// Each node's state.
     #[serde(flatten)]
@@ -117,13 +116,7 @@ impl Library for Client {
         let library = self.status().await?;
         let members = self.members();
         let scheme = members.roster.scheme;
-        let up_in = |slice| {
-            let cells: Vec<_> =
-                members.replicas(slice).into_iter().map(|at| Some(members.roster.cells[at].id)).collect();
-            let ready = library.nodes.iter().filter(|node| node.state == "ready" && cells.contains(&node.cell));
-            ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
-        };
-        let shares_up = (0..scheme.slices).map(up_in).min().unwrap_or(0);
+        let shares_up = library.nodes.iter().filter(|node| node.share.is_some() && node.state == "ready").count();
         Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
     }
 

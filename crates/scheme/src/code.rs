@@ -1,7 +1,7 @@
 //! Storage: documents to coded pieces and back.
 //!
 //! In each lane a stripe's parts are the values of one polynomial at the seats' points, and a share holds its value
-//! at the share's point. A *piece* is one share's lanes of one stripe and slice, `width` bytes each, end to end.
+//! at the share's point. A *piece* is one share's lanes of one stripe, `width` bytes each, end to end.
 
 use lanternfold_field::multiply_add;
 
@@ -9,14 +9,14 @@ use crate::Scheme;
 use crate::linear::{lagrange, product};
 
 impl Scheme {
-    /// Every share's piece of one slice of a stripe. A free seat is an empty document.
-    pub fn encode(&self, documents: &[&[u8]], slice: usize, width: usize) -> Vec<Vec<u8>> {
+    /// Every share's piece of a stripe. A free seat is an empty document.
+    pub fn encode(&self, documents: &[&[u8]], width: usize) -> Vec<Vec<u8>> {
         assert_eq!(documents.len(), self.seats, "one document for each seat");
         let seats: Vec<u8> = (0..self.seats as u8).collect();
         let matrix = lagrange(&seats, (0..self.servers).map(|share| self.alpha(share)));
         let mut pieces = vec![vec![0; self.lanes * width]; self.servers];
         for lane in 0..self.lanes {
-            let mut parts: Vec<&[u8]> = documents.iter().map(|document| self.part(document, slice, lane)).collect();
+            let mut parts: Vec<&[u8]> = documents.iter().map(|document| self.part(document, lane)).collect();
             parts.rotate_right(lane);
             let mut outputs: Vec<_> = pieces.iter_mut().map(|piece| &mut piece[lane * width..][..width]).collect();
             multiply_add(&matrix, &parts, &mut outputs);
@@ -33,37 +33,35 @@ impl Scheme {
         product(&lagrange(&points, [self.alpha(share)].into_iter()), &pieces, pieces[0].len())
     }
 
-    /// A stripe's documents, given each one's length and the pieces of `seats` shares in each slice.
-    pub fn extract(&self, slices: &[Vec<(usize, &[u8])>], lengths: &[usize]) -> Vec<Vec<u8>> {
+    /// A stripe's documents, given each one's length and the pieces of `seats` shares.
+    pub fn extract(&self, known: &[(usize, &[u8])], lengths: &[usize]) -> Vec<Vec<u8>> {
         let mut documents: Vec<Vec<u8>> = lengths.iter().map(|&length| Vec::with_capacity(length)).collect();
-        for (points, pieces) in slices.iter().map(|known| self.points_and_pieces(known)) {
-            let width = pieces[0].len() / self.lanes;
-            for lane in 0..self.lanes {
-                let coded: Vec<_> = pieces.iter().map(|piece| &piece[lane * width..][..width]).collect();
-                let parts =
-                    product(&lagrange(&points, (0..self.seats).map(|seat| self.beta(seat, lane))), &coded, width);
-                for ((document, &length), part) in documents.iter_mut().zip(lengths).zip(parts.chunks_exact(width)) {
-                    document.extend_from_slice(&part[..self.part_bytes(length).min(length - document.len())]);
-                }
+        let (points, pieces) = self.points_and_pieces(known);
+        let width = pieces[0].len() / self.lanes;
+        for lane in 0..self.lanes {
+            let coded: Vec<_> = pieces.iter().map(|piece| &piece[lane * width..][..width]).collect();
+            let parts = product(&lagrange(&points, (0..self.seats).map(|seat| self.beta(seat, lane))), &coded, width);
+            for ((document, &length), part) in documents.iter_mut().zip(lengths).zip(parts.chunks_exact(width)) {
+                document.extend_from_slice(&part[..self.part_bytes(length).min(length - document.len())]);
             }
         }
         documents
     }
 
-    /// Reorders what each slice [unfolded](Self::unfold) to, so that the document of `length` bytes comes first and
+    /// Reorders the lanes that were [unfolded](Self::unfold), so that the document of `length` bytes comes first and
     /// every other decoded byte follows it. If nothing went wrong those are zeros. The work is the same for any length.
-    pub fn assemble(&self, slices: &[Vec<u8>], length: usize) -> Vec<u8> {
+    pub fn assemble(&self, lanes: &[u8], length: usize) -> Vec<u8> {
         let used = self.part_bytes(length).min(self.answer_bytes());
-        let parts = || slices.iter().flat_map(|slice| slice.chunks_exact(self.answer_bytes()));
+        let parts = || lanes.chunks_exact(self.answer_bytes());
         let mut padded = Vec::with_capacity(self.padded_bytes());
         parts().for_each(|part| padded.extend_from_slice(&part[..used]));
         parts().for_each(|part| padded.extend_from_slice(&part[used..]));
         padded
     }
 
-    fn part<'a>(&self, document: &'a [u8], slice: usize, lane: usize) -> &'a [u8] {
+    fn part<'a>(&self, document: &'a [u8], lane: usize) -> &'a [u8] {
         let mut parts = document.chunks(self.part_bytes(document.len()).max(1));
-        parts.nth(slice * self.lanes + lane).unwrap_or_default()
+        parts.nth(lane).unwrap_or_default()
     }
 
     fn points_and_pieces<'a>(&self, known: &[(usize, &'a [u8])]) -> (Vec<u8>, Vec<&'a [u8]>) {

@@ -8,7 +8,7 @@ use crate::Widths;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Servers in a cell, one for each share (n).
+    /// Servers, one for each share (n).
     pub servers: usize,
     /// Documents in a stripe (k).
     pub seats: usize,
@@ -20,15 +20,13 @@ pub struct Settings {
     pub lanes: usize,
     /// Factors that a query vector is sent as (A).
     pub axes: usize,
-    /// Cells that split every piece between them.
-    pub slices: usize,
     /// The most of a document that one slot holds. A longer one takes several.
     pub slot_bytes: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 6, axes: 2, slices: 1, slot_bytes: 256 << 10 }
+        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 6, axes: 2, slot_bytes: 256 << 10 }
     }
 }
 
@@ -57,7 +55,6 @@ impl TryFrom<Settings> for Scheme {
         require((1..=2).contains(&s.axes), "a query has one or two axes")?;
         require(s.lanes <= s.seats, "each lane of a document needs a seat's point of its own")?;
         require(s.lanes <= Widths::MOST, "a document has at most 32 lanes")?;
-        require((1..=64).contains(&s.slices), "a library has 1 to 64 slices")?;
         require((1..=1 << 20).contains(&s.slot_bytes), "a slot holds 1 byte to 1 MiB")?;
         let scheme = Self(s);
         require(
@@ -97,7 +94,7 @@ impl Scheme {
         self.interference() + 1
     }
 
-    /// Servers of every cell that must hold a write before it is acknowledged. With fewer shares up, retrievals are
+    /// Servers that must hold a write before it is acknowledged. With fewer shares up, retrievals are
     /// refused too.
     pub fn write_quorum(&self) -> usize {
         self.servers - self.silent
@@ -117,7 +114,7 @@ impl Scheme {
         settles.max(self.seats + self.colluders).min(self.write_quorum())
     }
 
-    /// Replies of one cell among which some honest server knows the newest head that anyone has acted on.
+    /// Replies among which some honest server knows the newest head that anyone has acted on.
     /// The least that would do is raised to a majority, for slack.
     pub fn pin_quorum(&self) -> usize {
         let lagging = self.servers - self.fewest_answers();
@@ -152,12 +149,12 @@ impl Scheme {
 
     /// The bytes in each seat of a stripe of this width.
     pub fn capacity(&self, width: u32) -> usize {
-        width as usize * self.lanes * self.slices
+        width as usize * self.lanes
     }
 
     /// What a retrieval decodes and verifies: a seat, and the filler that rounds its parts up.
     pub fn padded_bytes(&self) -> usize {
-        self.answer_bytes() * self.lanes * self.slices
+        self.answer_bytes() * self.lanes
     }
 
     /// The bytes in each lane of a stripe that seats documents of this length. The rest would be zeros.
@@ -180,9 +177,9 @@ impl Scheme {
         self.for_blocks().map_or(0, |narrow| narrow.slot_bytes + Self::HEADER_BYTES)
     }
 
-    /// A document is cut evenly, into one part for each slice and lane.
+    /// A document is cut evenly, into one part for each lane.
     pub(crate) fn part_bytes(&self, document_bytes: usize) -> usize {
-        document_bytes.div_ceil(self.lanes * self.slices).next_multiple_of(64)
+        document_bytes.div_ceil(self.lanes).next_multiple_of(64)
     }
 
     /// The dimension of the polynomial that hides the wanted pieces in the answers.

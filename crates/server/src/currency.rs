@@ -1,23 +1,20 @@
 //! Making sure, after a start, that this disk is not an old copy.
 //!
-//! Nothing on a disk tells a power cut from a restore, and a cell that starts all at once would only confirm itself. So a
+//! Nothing on a disk tells a power cut from a restore, and servers that start all at once would only confirm each other. So a
 //! server takes the word of those who cannot have been restored with it: servers that have run on, or the register. Until
 //! then it follows its peers and repairs itself, but attests to nothing and answers no query.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, SnapshotId};
 use lanternfold_protocol::messages::{GetStatus, ReadRegister, State, Status};
-use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, LINK_PATIENCE, REGISTER_LIMIT, RETRY_PAUSE};
+use lanternfold_protocol::timing::{CHORE_PAUSE, REGISTER_LIMIT, RETRY_PAUSE};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
-
-const SIBLINGS_ASKED_AT_ONCE: usize = 4;
 
 /// Why a server cannot tell that it is current, when too few others have run on.
 #[derive(Clone, Copy, Default, thiserror::Error, Debug)]
@@ -48,9 +45,9 @@ impl Server {
                 sleep(next_pause(&mut round)).await;
             }
         };
-        let of_others = async {
+        let of_register = async {
             let mut round = 0;
-            while let Err(doubt) = self.hear_those_outside(&self.members(), round).await {
+            while let Err(doubt) = self.hear_the_register(&self.members()).await {
                 self.inventory.lock().doubt = Some(doubt);
                 // What it lacks may be on its way from a librarian that has just started.
                 let own = self.inventory.lock().head;
@@ -58,7 +55,7 @@ impl Server {
                 _ = timeout(next_pause(&mut round), has_changed).await;
             }
         };
-        tokio::select! { biased; () = of_peers => {} () = of_others => {} }
+        tokio::select! { biased; () = of_peers => {} () = of_register => {} }
         // Or a pin would still admit the snapshot of an old copy.
         self.change(|inventory| {
             (inventory.doubt, inventory.settled) = (None, inventory.head.map_or(0, |it| it.number()))
@@ -66,40 +63,31 @@ impl Server {
         tracing::info!("made sure that it is current");
     }
 
-    /// Succeeds if a pin quorum of our cell runs. Every acknowledged head is on more of those than can lie.
+    /// Succeeds if a pin quorum runs. Every acknowledged head is on more of those than can lie.
     async fn hear_running_peers(&self, members: &Members) -> Result<(), Refusal> {
-        let cell = &members.cells[self.own_cell(members)];
+        let servers = &members.servers;
         let ask = async |share: usize| {
-            let head = head_if_running(members, &cell[share].call(GetStatus).await?)?;
+            let head = head_if_running(members, &servers[share].call(GetStatus).await?)?;
             // Or we would let in those who were revoked while we were away. A full disk may keep that roster from us.
-            _ = self.membership.learn_from(&cell[share]).await;
+            _ = self.membership.learn_from(&servers[share]).await;
             Ok(head)
         };
-        let heads = of_cell(cell, self.scheme.pin_quorum(), None, ask).await?;
+        let heads = of_cell(servers, self.scheme.pin_quorum(), None, ask).await?;
         self.take_head(heads.into_iter().map(|(_, head)| head)).await
     }
 
-    /// Asks the librarians, and our share's servers in other cells. Every acknowledged head is in each cell.
-    async fn hear_those_outside(&self, members: &Members, round: u32) -> Result<(), Doubt> {
+    /// Succeeds if we have the snapshot that the librarians find there.
+    async fn hear_the_register(&self, members: &Members) -> Result<(), Doubt> {
         // Before the readings: whatever head we have was in the register before we had it.
         let own = self.inventory.lock().head.map(|head| head.id).unwrap_or_default();
-        let others = (1..members.cells.len()).map(|step| (self.own_cell(members) + step) % members.cells.len());
-        let siblings = others.cycle().skip(self.share + round as usize * SIBLINGS_ASKED_AT_ONCE);
-        let siblings = siblings.take(SIBLINGS_ASKED_AT_ONCE.min(members.cells.len() - 1));
         // All of them, since one that was replaced may still run, with a register of its own.
-        let (readings, words) = tokio::join!(
-            biased;
-            join_all(Vec::from_iter(members.librarians.iter().map(|librarian| self.reading_of(librarian)))),
-            join_all(Vec::from_iter(siblings.map(|cell| self.word_of_sibling(members, cell)))),
-        );
-        let words = Vec::from_iter(words.into_iter().flatten());
-        let has_taken = words.is_empty() || self.take_head(words.iter().map(|&(head, _)| head)).await.is_ok();
+        let readings =
+            join_all(Vec::from_iter(members.librarians.iter().map(|librarian| self.reading_of(librarian)))).await;
         let needed = 1 + usize::from(members.roster.checks_commits());
         let is_one_librarians_word = readings.iter().flatten().flatten().count() < needed;
         match readings.into_iter().flatten().max() {
-            _ if has_taken && words.iter().any(|&(_, is_running)| is_running) => Ok(()),
             // A newer roster may list other librarians.
-            _ if !has_taken || self.members().roster.version != members.roster.version => Err(Doubt::NoReading),
+            _ if self.members().roster.version != members.roster.version => Err(Doubt::NoReading),
             None => Err(Doubt::NoReading),
             Some(Some(_)) if is_one_librarians_word => Err(Doubt::OneReading),
             Some(Some(held)) if held == own || held.number > own.number => {
@@ -120,18 +108,6 @@ impl Server {
         let is_listed = || !self.members().roster.revoked.contains(&librarian.node.key);
         (matches!(learned, Ok(()) | Err(Refusal::Unavailable(_))) && is_listed()).then_some(held)
     }
-
-    /// The head of our share's server in another cell, and whether that speaks for the library. Too few of them can be
-    /// behind, or lie, to mislead a quorum of our cell.
-    async fn word_of_sibling(&self, members: &Members, cell: usize) -> Option<(Head, bool)> {
-        let sibling = &members.cells[cell][self.share];
-        let status = timeout(CONNECT_LIMIT, sibling.call(GetStatus)).await.ok()?.ok()?;
-        _ = timeout(LINK_PATIENCE, self.membership.learn_from(sibling)).await;
-        let head = status.head.filter(|head| members.verify(head).is_ok())?;
-        // Commits may not have waited for a cell that is new, or that a roster which we lack has retired.
-        let is_waited_for = head.roster >= members.roster.cells[cell].since && status.roster <= members.roster.version;
-        Some((head, is_waited_for && head_if_running(members, &status).is_ok()))
-    }
 }
 
 fn next_pause(round: &mut u32) -> Duration {
@@ -139,10 +115,11 @@ fn next_pause(round: &mut u32) -> Duration {
     CHORE_PAUSE.min(RETRY_PAUSE * *round)
 }
 
-/// The newest head among as many running servers of `cell` as are `needed`.
-pub(crate) async fn newest_of_running(members: &Members, cell: &[Arc<Peer>], needed: usize) -> Result<Head, Refusal> {
-    let ask = async |share: usize| head_if_running(members, &cell[share].call(GetStatus).await?);
-    let heads = of_cell(cell, needed, None, ask).await?;
+/// The newest head among as many running servers as are `needed`.
+pub(crate) async fn newest_of_running(members: &Members, needed: usize) -> Result<Head, Refusal> {
+    let servers = &members.servers;
+    let ask = async |share: usize| head_if_running(members, &servers[share].call(GetStatus).await?);
+    let heads = of_cell(servers, needed, None, ask).await?;
     heads.into_iter().map(|(_, head)| head).max_by_key(Head::number).ok_or(Refusal::Missing)
 }
 

@@ -19,7 +19,6 @@ const SPARE_BYTES: usize = 8 << 20;
 /// than its lanes.
 pub struct Unsent {
     scheme: Scheme,
-    slice: usize,
     mask: Mask,
     lanes: Vec<u8>,
     given: Widths,
@@ -49,8 +48,8 @@ struct Arrival {
 
 impl Unsent {
     /// From each lane's sum, end to end.
-    pub fn new(scheme: &Scheme, slice: usize, mask: Mask, lanes: Vec<u8>) -> Self {
-        Self { scheme: *scheme, slice, mask, lanes, given: Widths::default() }
+    pub fn new(scheme: &Scheme, mask: Mask, lanes: Vec<u8>) -> Self {
+        Self { scheme: *scheme, mask, lanes, given: Widths::default() }
     }
 
     pub fn take(&mut self, widths: Widths) -> Result<Sums, Refusal> {
@@ -61,7 +60,7 @@ impl Unsent {
         let mut sums = BytesMut::from(Bytes::from(self.scheme.sums(&self.lanes, widths)));
         let mask = |width| {
             let (mut sum, nonce) = (sums.split_to(self.scheme.answer_bytes()), rand::random());
-            self.mask.apply(self.slice, width, &nonce, &mut sum);
+            self.mask.apply(width, &nonce, &mut sum);
             Sum { nonce, masked: sum.freeze() }
         };
         Ok(Sums(widths.iter().map(mask).collect()))
@@ -128,7 +127,7 @@ mod tests {
     fn unsent() -> Unsent {
         let scheme: Scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
         let mask = OpeningKey::generate().public().seal(b"", &vec![0].into()).1.mask(&Default::default());
-        Unsent::new(&scheme, 0, mask, vec![0; scheme.lanes * scheme.answer_bytes()])
+        Unsent::new(&scheme, mask, vec![0; scheme.lanes * scheme.answer_bytes()])
     }
 
     fn widths(widths: &[usize]) -> Widths {

@@ -15,8 +15,6 @@ use crate::store::{File, Store};
 pub struct Mark {
     /// The tenant's public key.
     pub library: PublicKey,
-    /// The slice that its pieces are of.
-    pub slice: usize,
     /// The server's key.
     pub server: PublicKey,
 }
@@ -35,13 +33,8 @@ impl Mark {
             let advice = "nothing was changed. Set `data` in node.toml to this server's own folder, or to an empty one";
             Err(io::Error::new(io::ErrorKind::InvalidData, format!("{why}; {advice}")))
         };
-        for Self { library, slice, server } in &marks {
-            if *library != self.library {
-                return refuse(format!("it holds a shard of another library, {library}"));
-            }
-            if *slice != self.slice && *server != self.server {
-                return refuse(format!("it holds slice {slice}, and this server is for slice {}", self.slice));
-            }
+        if let Some(Self { library, .. }) = marks.iter().find(|mark| mark.library != self.library) {
+            return refuse(format!("it holds a shard of another library, {library}"));
         }
         let head = Store::open(disk.clone()).await?.1.map(|stored| stored.head);
         let is_used = names.iter().any(|name| File::parse(name).is_some());
@@ -54,15 +47,15 @@ impl Mark {
 
     /// The mark that a file of this name is, if any.
     pub fn parse(name: &str) -> Option<Self> {
-        let ["library", library, "slice", slice, "server", server] = name.split('-').collect::<Vec<_>>()[..] else {
+        let ["library", library, "server", server] = name.split('-').collect::<Vec<_>>()[..] else {
             return None;
         };
-        Some(Self { library: library.parse().ok()?, slice: slice.parse().ok()?, server: server.parse().ok()? })
+        Some(Self { library: library.parse().ok()?, server: server.parse().ok()? })
     }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "library-{}-slice-{}-server-{}", self.library, self.slice, self.server)
+        write!(f, "library-{}-server-{}", self.library, self.server)
     }
 }

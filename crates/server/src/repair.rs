@@ -19,8 +19,6 @@ use crate::store::File;
 
 pub(crate) const AT_ONCE: usize = 3;
 const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
-/// One try reads from the own cell and at most this many others, so that a server which is cut off does not call them all.
-const OTHER_CELLS_A_TRY: usize = 3;
 pub(crate) const BYTES_PER_SECOND: f64 = 120e6;
 const TICK: Duration = Duration::from_millis(10);
 
@@ -28,7 +26,6 @@ impl Server {
     pub(crate) async fn repair(&self) {
         let mut running = FuturesUnordered::new();
         let mut started = BTreeSet::new();
-        let mut failures = 0;
         let mut rested_at = Instant::now();
         loop {
             // Readers who are being refused wait for all of it, as much as a query that is kept waiting does.
@@ -38,7 +35,7 @@ impl Server {
                 && let Some(root) = self.next_gap(&started, leisure)
             {
                 started.insert(root);
-                running.push(async move { (root, self.fetch_own(root, failures).await) });
+                running.push(async move { (root, self.fetch_own(root).await) });
             } else if running.is_empty() {
                 self.until(|inventory| (!inventory.gaps.is_empty()).then_some(())).await;
                 sleep(TICK).await;
@@ -55,7 +52,6 @@ impl Server {
                         });
                     }
                     Err(refusal) => {
-                        failures += 1;
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
                         self.inventory.lock().gaps.note_failure(root);
                     }
@@ -68,26 +64,19 @@ impl Server {
         self.inventory.lock().gaps.next(started, leisure)
     }
 
-    /// Our piece under `root`, checked, and the bytes that it took to get it. After `failures`, other cells have their turn.
-    pub(crate) async fn fetch_own(&self, root: Digest, failures: usize) -> Result<(Piece, usize), Refusal> {
+    /// Our piece under `root`, checked, and the bytes that it took to get it.
+    pub(crate) async fn fetch_own(&self, root: Digest) -> Result<(Piece, usize), Refusal> {
         let (members, scheme, share) = (self.members(), self.scheme, self.share);
-        let is_own = |cell: &usize| members.cells[*cell][share].node.key == self.key.public();
-        let (own, mut others): (Vec<usize>, Vec<usize>) = members.replicas(self.slice).into_iter().partition(is_own);
 
-        // A copy costs one piece, and rebuilding as many as a stripe has seats. This share's other replicas have copies,
-        // and a librarian keeps what it could not deliver.
-        let first = (usize::from(root.0[0]) + failures) % others.len().max(1);
-        others.rotate_left(first);
-        let holders = others.iter().map(|&cell| &members.cells[cell][share]).chain(&members.librarians);
-        let holders: Vec<_> = holders.filter(|peer| !peer.health().is_doubtful()).collect();
+        // A copy costs one piece, and rebuilding as many as a stripe has seats. A librarian keeps what it could not deliver.
+        let holders: Vec<_> = members.librarians.iter().filter(|peer| !peer.health().is_doubtful()).collect();
         let copy = any_of(holders, USUAL_CALL, |peer| fetch_piece(peer, root, share));
         if let Ok(Ok(piece)) = timeout(LARGE_CALL, copy).await {
             let fetched_bytes = piece.data.len();
             return Ok((piece, fetched_bytes));
         }
 
-        others.truncate(OTHER_CELLS_A_TRY);
-        let pieces = stripe_pieces(&members, &[own, others].concat(), root).await?;
+        let pieces = stripe_pieces(&members, root).await?;
         offload(move || {
             let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
             let piece = match pieces.iter().find(|(other, _)| *other == share) {

@@ -28,19 +28,18 @@ impl Server {
             return Err(Refusal::Behind);
         }
         members.role_of(&self.key.public()).ok_or(Refusal::Retired)?;
-        Ok(Vote::sign(&members.library, head.id, self.cell, &self.key))
+        Ok(Vote::sign(&members.library, head.id, &self.key))
     }
 
     pub(crate) fn held(&self, at_most: u64) -> Result<Held, Refusal> {
         // The roster first: whatever was acknowledged before it came is then among what is held.
         let (roster, mut inventory) = (self.members().roster.version, self.inventory.lock());
-        // A new replica may have settled more than it has applied so far.
+        // A server that has just started may have settled more than it has applied so far.
         let is_behind = inventory.applied().is_some_and(|applied| applied.number < inventory.settled);
         let manifest = inventory.held().filter(|_| !is_behind).ok_or(Refusal::Behind)?;
         inventory.told = inventory.told.filter(|&(version, _)| version >= roster).or(Some((roster, manifest.number)));
-        let is_running = inventory.doubt.is_none() && inventory.applied().is_some();
         let mut ancestors = std::iter::successors(Some(manifest), |one| inventory.manifest(one.parent_id()));
         let manifest = ancestors.find(|one| one.number <= at_most).ok_or(Refusal::Missing)?;
-        Ok(Held { id: manifest.id(), committed_under: manifest.roster, roster, is_running })
+        Ok(Held { id: manifest.id(), committed_under: manifest.roster, roster })
     }
 }

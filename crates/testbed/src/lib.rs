@@ -12,9 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, write};
-use lanternfold_protocol::trust::{
-    Cell, Credential, Node, Profile, PublicKey, Role, Roster, Share, Signed, SigningKey,
-};
+use lanternfold_protocol::trust::{Credential, Node, Profile, PublicKey, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_scheme::Scheme;
 
 use crate::generated::Generated;
@@ -30,26 +28,20 @@ fn data_folder(role: Role, index: usize) -> PathBuf {
     Path::new("data").join(if role == Role::Librarian { "register".into() } else { format!("{role}-{index:02}") })
 }
 
-/// Makes keys for nodes at these addresses, and their roster. The servers come cell after cell.
+/// Makes keys for nodes at these addresses, and their roster.
 pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, Vec<NodeKeys>) {
     let keys: Vec<NodeKeys> = nodes.iter().map(|_| NodeKeys { signing: SigningKey::generate() }).collect();
     let listed = |wanted: Role| -> Vec<Node> {
         let of_role = nodes.iter().zip(&keys).filter(|((role, _), _)| *role == wanted);
         of_role.map(|((_, address), keys)| Node { address: address.clone(), key: keys.signing.public() }).collect()
     };
-    let cell = |(id, servers): (usize, &[Node])| Cell {
-        id: id as u32,
-        slice: id % scheme.slices,
-        since: 1,
-        servers: servers.to_vec(),
-    };
     let roster = Roster {
         name: name.into(),
         version: 1,
         test: true,
         scheme,
-        shares: vec![Share { operator: "the tester".into(), keys_since: 0 }; scheme.servers],
-        cells: listed(Role::Server).chunks(scheme.servers).enumerate().map(cell).collect(),
+        shares: vec![Share { operator: "the tester".into() }; scheme.servers],
+        servers: listed(Role::Server),
         relays: listed(Role::Relay),
         librarians: listed(Role::Librarian),
         ..Roster::default()

@@ -55,7 +55,7 @@ impl Shape {
 
     /// Its parameters, if they fit together.
     pub fn scheme(&self) -> Result<Scheme, SettingsError> {
-        let &Self { slices, slot_bytes, lanes, axes, .. } = self;
-        Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()
+        let &Self { slot_bytes, lanes, axes, .. } = self;
+        Settings { slot_bytes, lanes, axes, ..Settings::default() }.try_into()
     }
 }

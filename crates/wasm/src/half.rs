@@ -1,7 +1,6 @@
 //! The network half behind its exports: the client, and what the reader's own thread is told without having asked.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -66,13 +65,8 @@ impl Half {
     /// The `LibraryStatus` of `types.ts`, and whether enough shares are up.
     pub async fn status(&self) -> Outcome<(Value, bool)> {
         let status = self.run(self.client().status()).await?;
-        let Roster { scheme, cells, .. } = &self.client().members().roster;
-        let up_in = |slice| {
-            let is_of_slice = |id| cells.iter().any(|cell| cell.id == id && cell.slice == slice);
-            let ready = status.nodes.iter().filter(|node| node.state == "ready" && node.cell.is_some_and(is_of_slice));
-            BTreeSet::from_iter(ready.map(|node| node.share)).len()
-        };
-        let (up, needed) = ((0..scheme.slices).map(up_in).min().unwrap_or(0), scheme.write_quorum());
+        let scheme = self.client().members().roster.scheme;
+        let (up, needed) = (status.shares_up(), scheme.write_quorum());
         let mut plain = json!(status);
         (plain["shares"], plain["shares_needed"], plain["shares_up"]) =
             (scheme.servers.into(), needed.into(), up.into());

@@ -12,7 +12,7 @@ groups:
         expr: min(lanternfold_spare_failures) <= 2
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "A cell can lose only {{ $value }} more servers. Restart nothing." }
+        annotations: { summary: "The library can lose only {{ $value }} more servers. Restart nothing." }
       - alert: NodeBlocked
         expr: lanternfold_blocked == 1
         for: 1m
@@ -102,7 +102,7 @@ groups:
         expr: sum by (instance) (rate(lanternfold_refusals_total{reason="busy"}[5m])) > 0.1
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} turns work away. See 'Add a replica'." }
+        annotations: { summary: "{{ $labels.instance }} turns work away. See the capacity guide." }
       - alert: RosterNotSpreading
         expr: lanternfold_roster_version < scalar(max(lanternfold_roster_version))
         for: 10m

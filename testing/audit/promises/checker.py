@@ -16,8 +16,8 @@ CHECKS = {
     "visible": "a read missed a write that was acknowledged before it began",
     "never-older": "a device went back behind what it had seen",
     "kept": "an acknowledged write is not in the library's history at the end",
-    "quorum": "a write was acknowledged while 7 servers of a cell were down throughout",
-    "on-disk": "at its acknowledgment, a write's piece was on fewer than 34 disks of a cell",
+    "quorum": "a write was acknowledged while 7 servers were down throughout",
+    "on-disk": "at its acknowledgment, a write's piece was on fewer than 34 disks",
     "refused-vanish": "a refused write was applied",
     "at-most-once": "a write was applied twice",
     "log": "the log has a write that nobody made, or contradicts a receipt or the order of events",
@@ -28,15 +28,15 @@ CHECKS = {
     "completes-after-change": "a read failed with at most 6 down at every moment, within 5 s of others being down",
     "completes-without-relay": "the TypeScript reader failed with at most 6 servers down, for want of a relay",
     "recovers": "a read failed with at most 6 down, over 3 s after the end of an outage",
-    "writes-complete": "a write failed though a librarian and 34 of each cell had been up for 5 s",
-    "writes-complete-after-change": "a write failed though a librarian and 34 of each cell were up at every moment",
+    "writes-complete": "a write failed though a librarian and 34 had been up for 5 s",
+    "writes-complete-after-change": "a write failed though a librarian and 34 were up at every moment",
     "refused": "a read was answered over 2 s into an outage",
     "told": "a read that began over 2 s into an outage was not told of one",
     "prompt": "an operation waited over 5 s in an outage (a write without its librarian 17 s), or over 30 s",
     "alive": "a node or a reader ended by itself, or panicked",
     "heals": "a node was not ready in time, or the library did not work, after the faults had ended",
     "status": "`status` or `doctor` did not exit with 4 over 2 s into an outage, or exited with 0 while no read worked",
-    "false-outage": "`status` or `doctor` exited with 4 though 34 of each cell, a librarian and a relay were up throughout",
+    "false-outage": "`status` or `doctor` exited with 4 though 34, a librarian and a relay were up throughout",
     "revoked": "a reader still read after a revocation that the tenant had reason to believe in force",
     "interrupted": "an export that was killed has part of its index",
     "restored": "a restore failed, or did not bring back the earlier version",
@@ -163,14 +163,11 @@ def check_one_order(reads, bad):
 
 
 def check_progress(ops, statuses, troubles, shape, bad, figures):
-    cells, slices = shape["slices"] * shape["replicas"], shape["slices"]
-
     def worst(spans):
-        return max(collections.Counter(i // 40 for i in {s["index"] for s in spans if s["role"] == "server"}).values(), default=0)
+        return len({s["index"] for s in spans if s["role"] == "server"})
 
     def hopeless(spans):
-        lost = collections.Counter((i // 40 % slices, i % 40) for i in {s["index"] for s in spans if s["role"] == "server"})
-        return max(collections.Counter(part for (part, _), n in lost.items() if n == cells // slices).values(), default=0) > 6
+        return worst(spans) > 6
 
     def none_left(spans, role):
         return len({s["index"] for s in spans if s["role"] == role}) == shape[role + "s"]
@@ -221,7 +218,7 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
                 figures["acknowledgments counted on the disks"] += 1
                 # A piece that has been replaced for 8 s may be gone, and so may a disk that was destroyed meanwhile.
                 lost = {s["index"] for s in troubles if s["kind"] in ("wipe", "old disk") and start <= s["sure"][0] and s["may"][0] <= op["counted"]}
-                if op["counted"] - start < 8 and min(sum(i // 40 == cell for i in set(op["disks"]) | lost) for cell in range(cells)) < 34:
+                if op["counted"] - start < 8 and len(set(op["disks"]) | lost) < 34:
                     bad("on-disk", op)
             continue
         if is_read and hopeless(surely(near, start - 2, end)) and not re.search("servers are available|^unavailable", op.get("message", "")):
@@ -287,7 +284,7 @@ def check(lines):
     logs = [[entry for entry in line["log"] if not entry["name"].startswith(SEALED)] for line in lines if "log" in line]
     if logs:
         reads = check_answers(ops, [line for line in lines if "export" in line], logs[0], bad)
-        if shape["settling_ms"] == 0 and shape["replicas"] == 1:
+        if shape["settling_ms"] == 0:
             check_one_order(reads, bad)
     else:
         bad("kept", {"why": "the log could not be read at the end, so no answer was checked"})

@@ -17,9 +17,8 @@ class Episodes:
         self.liar, self.tenant = liar, library.work / "tenant"
 
     def _some(self, count, besides=()):
-        """That many servers of each cell."""
-        cells = [[n for n in self.library.servers[40 * cell:40 * cell + 40] if n not in besides] for cell in range(self.library.cells)]
-        return [node for cell in cells for node in self.lots.sample(cell, count)]
+        """That many servers."""
+        return self.lots.sample([node for node in self.library.servers if node not in besides], count)
 
     def _fail(self, nodes, kinds):
         one = self.lots.choice(kinds) if self.lots.random() < 0.5 else None

@@ -31,7 +31,7 @@ def doctor(lines):
         lines.append(first | {"device": device or first["device"], "start": lines[-1]["at"] + 1, "end": lines[-1]["at"] + 2})
 
     def seven_down(lines, op):
-        for index in range(lines[0]["slices"] * lines[0]["replicas"] * 40):
+        for index in range(40):
             span = [op["start"] - 3, op["end"] + 10]
             lines += [{"trouble": 1, "kind": "kill", "role": "server", "index": index, "may": span, "sure": span}] * (index % 40 < 7)
         return op

@@ -35,9 +35,9 @@ class Library:
     UNSURE = ("cannot call", "stranded", "full disk", "slow", "lossy")  # such a node may still do some of its work
 
     def __init__(self, work, given):
-        self.work, self.home, self.cells, self.etcd = work, work / "library", given.slices * given.replicas, None
+        self.work, self.home, self.etcd = work, work / "library", None
         words = ["up", "--dir", self.home, "--port", 7000, "--no-indexer", "--long-documents"]
-        for option in "slices", "replicas", "relays", "librarians", "slot_bytes", "settling_ms":
+        for option in "relays", "librarians", "slot_bytes", "settling_ms":
             words += ["--" + option.replace("_", "-"), getattr(given, option)]
         if given.etcd:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", work / "etcd"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -48,7 +48,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let small = Settings { servers: SERVERS.into(), seats: 2, colluders: 1, silent: 1, ..Settings::default() };
     let scheme = Settings { lanes: 2, axes: 2, slot_bytes: 100, ..small }.try_into().unwrap();
     let node = |party: u8| Node { address: party.to_string(), key: keys[usize::from(party)].public() };
-    let share = |_| Share { operator: String::new(), keys_since: 0 };
+    let share = |_| Share { operator: String::new() };
     let roster = Roster {
         name: "Fuzzed".into(),
         version: 1,
@@ -58,7 +58,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         keeping: Default::default(),
         scheme,
         shares: (0..SERVERS).map(share).collect(),
-        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..SERVERS).map(node).collect() }],
+        servers: (0..SERVERS).map(node).collect(),
         relays: vec![node(RELAY)],
         librarians: vec![node(LIBRARIAN)],
         revoked: Default::default(),
@@ -82,7 +82,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let profile = Profile { library: tenant.public(), secret_key, generated: None, credential, roster: signed };
 
     let disks = Mutex::new(vec![BTreeMap::new(); SERVERS.into()]);
-    let keep = |_, pieces: &[Piece]| {
+    let keep = |pieces: &[Piece]| {
         for (disk, piece) in disks.lock().iter_mut().zip(pieces) {
             disk.insert(File::Piece(piece.label.root()).to_string(), piece_file(piece));
         }

@@ -45,28 +45,15 @@ pub struct Header {
 /// The shape of the library, as far as the promises depend on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Servers in a cell. Server `i` holds share `i % shares` in cell `i / shares`.
+    /// Server `i` holds share `i`.
     pub shares: usize,
-    /// How many servers a cell may lose.
+    /// How many servers the library may lose.
     pub tolerated: usize,
-    /// The slice that each cell serves. Cells of one slice are replicas.
-    pub cell_slices: Vec<usize>,
     /// Any one of them is enough for writes.
     pub librarians: usize,
     /// Whether writes wait to settle. Two readers may then differ over a write that is not yet acknowledged.
     #[serde(default)]
     pub settles: bool,
-}
-
-impl Layout {
-    /// The cells of each slice.
-    pub(crate) fn slices(&self) -> Vec<Vec<usize>> {
-        let mut slices = BTreeMap::<usize, Vec<usize>>::new();
-        for (cell, slice) in self.cell_slices.iter().enumerate() {
-            slices.entry(*slice).or_default().push(cell);
-        }
-        slices.into_values().collect()
-    }
 }
 
 /// Stands for a document's bytes.

@@ -20,7 +20,7 @@ use crate::shape::Shape;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn shape() -> Shape {
-    Shape { replicas: 1, librarians: 1, relays: 2, ..Shape::small() }
+    Shape { librarians: 1, relays: 2, ..Shape::small() }
 }
 
 async fn commit(load: &Load, times: u64) {
@@ -38,7 +38,7 @@ fn tile_of(server: &Machine) -> Option<(String, bytes::Bytes)> {
 #[test]
 fn a_device_is_served_after_a_thousand_commits_though_every_disk_has_been_replaced_or_has_rotted() {
     holds_once(shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let devices =
             [false, true].map(|direct| library.client(Role::Reader, Options { direct, ..Options::default() }));
         sleep(SECOND).await;

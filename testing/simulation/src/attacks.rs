@@ -53,14 +53,14 @@ fn fold_narrowly(load: &Load, widest: usize) {
         for (share, answer) in try_join_all((0..scheme.fewest_answers()).map(ask)).await?.into_iter().enumerate() {
             for width in 1..=scheme.lanes {
                 let sum = answer.sums.0[widest.saturating_sub(width)].clone();
-                gathered.insert(width, share, sum, servers[share].node.key);
+                gathered.insert(width, share, sum);
             }
         }
-        Retrieve::reply(Ok(Folds(vec![gathered.fold(&scheme).unwrap()])))
+        Retrieve::reply(Ok(gathered.fold(&scheme).unwrap()))
     }
 
     let (library, scheme, network) = (&load.library, load.library.shape.scheme, network_of_node(load, "relay-0"));
-    let servers: Arc<[Peer]> = library.cells()[0].iter().map(|it| Peer::new(it.node(), network.clone())).collect();
+    let servers: Arc<[Peer]> = library.servers().iter().map(|it| Peer::new(it.node(), network.clone())).collect();
     library.machine("relay-0").misbehave(move |honest, request| match request {
         Request::Retrieve(retrieve) => fold(scheme, servers.clone(), retrieve, widest).boxed(),
         request => honest.handle(request),
@@ -163,7 +163,7 @@ fn a_server_cannot_swell_the_status_that_a_relay_gives_its_readers() {
     for swollen in [words, accusations] {
         holds_once(Shape { relays: 1, ..Shape::small() }, async |load| {
             let reply = Bytes::from(encode(&swollen));
-            load.library.machine("server-0.0").misbehave(move |_, _| std::future::ready(Ok(reply.clone())));
+            load.library.machine("server-0").misbehave(move |_, _| std::future::ready(Ok(reply.clone())));
             let relay = Peer::new(load.library.machine("relay-0").node(), load.library.network_of(Role::Reader).1);
             let bytes = encode(&relay.call(GetSurvey).await.unwrap()).len();
             assert!(bytes < 20_000, "the survey has {bytes} bytes");
@@ -176,14 +176,14 @@ fn a_server_cannot_swell_the_status_that_a_relay_gives_its_readers() {
 fn a_node_cannot_have_a_relay_search_the_servers_for_history() {
     holds_once(Shape { relays: 2, ..Shape::small() }, async |load| {
         let asked = Arc::new(AtomicUsize::new(0));
-        for server in load.library.cells().concat() {
+        for server in load.library.servers() {
             let asked = asked.clone();
             server.misbehave(move |honest, request| {
                 asked.fetch_add(matches!(request, Request::GetBlob(_)).into(), Relaxed);
                 honest.handle(request)
             });
         }
-        for node in ["server-0.0", "relay-1"] {
+        for node in ["server-0", "relay-1"] {
             let relay = Peer::new(load.library.machine("relay-0").node(), network_of_node(load, node));
             join_all((0..40).map(|_| relay.call(GetBlob { checkpoint: 0, digest: Digest::default() }))).await;
         }
@@ -197,7 +197,7 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
     holds_once(Shape { relays: 1, ..Shape::small() }, async |load| {
         let (library, longest) = (&load.library, Arc::new(AtomicUsize::new(0)));
         let note = longest.clone();
-        library.machine("server-0.0").misbehave(move |honest, request| {
+        library.machine("server-0").misbehave(move |honest, request| {
             note.fetch_max(encode(&request).len(), Relaxed);
             honest.handle(request)
         });
@@ -223,7 +223,7 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
 fn a_reader_whose_retrievals_cannot_finish_does_not_keep_others_from_the_relay() {
     for is_down in [false, true] {
         holds_once(real_code(100, 8), async |load| {
-            let (library, straggler) = (&load.library, load.library.machine("server-0.39"));
+            let (library, straggler) = (&load.library, load.library.machine("server-39"));
             if is_down {
                 inject(library, &straggler, MachineFault::Kill);
             } else {

@@ -57,7 +57,7 @@ async fn episode(load: &Load) {
         // A call that was long on its way, and that no librarian's check can have stopped.
         report::count("heads that surfaced late");
         let (newest, id) = (library.truth.lock().newest(), load.person(Role::Reader).client.members().library);
-        let (head, server) = (Head::sign(&id, &newest, &librarians[0].key), dice::pick(&library.cells().concat()));
+        let (head, server) = (Head::sign(&id, &newest, &librarians[0].key), dice::pick(&library.servers()));
         let service = server.state.lock().service.clone().expect("it runs");
         _ = service.handle(Publish { head, is_settled: false }.into()).await;
         sleep(dice::millis(0..=12_000)).await;
@@ -73,9 +73,9 @@ async fn catch(librarians: &[Arc<Machine>], trap: (Step, usize)) -> bool {
     librarians.iter().filter(|machine| machine.state.lock().trap.take().is_none()).count() > 0
 }
 
-/// The same shares in every cell, and more of them than the code can spare at once.
+/// More of them than the code can spare at once.
 async fn replace_disks(library: &Arc<Library>) {
-    let (scheme, cells) = (library.shape.scheme, library.cells());
+    let (scheme, servers) = (library.shape.scheme, library.servers());
     let shares = dice::some(dice::within(scheme.servers - scheme.seats + 1..=scheme.servers), 0..scheme.servers);
     let is_whole = |machine: &Arc<Machine>| {
         let status = machine.state.lock().server.as_ref().map(|server| server.status());
@@ -83,14 +83,14 @@ async fn replace_disks(library: &Arc<Library>) {
     };
     let until_whole = async || {
         let deadline = Instant::now() + PATIENCE;
-        while !cells.iter().flatten().all(is_whole) {
+        while !servers.iter().all(is_whole) {
             assert!(Instant::now() < deadline, "the servers do not become whole");
             sleep(Duration::from_millis(100)).await;
         }
     };
     for shares in shares.chunks(dice::within(scheme.silent.div_ceil(2)..=scheme.silent)) {
         until_whole().await;
-        for machine in cells.iter().flat_map(|cell| shares.iter().map(|&share| &cell[share])) {
+        for machine in shares.iter().map(|&share| &servers[share]) {
             report::count("disks wiped");
             inject(library, machine, MachineFault::Kill);
             machine.drive.replace(Files::new());

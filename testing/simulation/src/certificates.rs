@@ -28,7 +28,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn a_revocation_drops_only_a_thiefs_head_that_no_device_could_list_or_read() {
     for (reached, is_kept) in [(10, false), (31, true), (32, true), (40, true)] {
         holds_once(Shape { librarians: 2, ..real_code(100, 0) }, async |load| {
-            let (library, servers) = (&load.library, &load.library.cells()[0]);
+            let (library, servers) = (&load.library, &load.library.servers());
             steal(load);
             inject(library, &library.machine("librarian-1"), MachineFault::Kill);
             let device = library.client(Role::Reader, Options { direct: true, ..Options::default() });
@@ -82,7 +82,7 @@ fn a_relay_that_drops_repeats_or_reuses_votes_gets_no_head_remembered() {
             device.get(&load.name(0)).await.unwrap();
             load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
             // It has no other way to the servers.
-            for server in &library.cells()[0] {
+            for server in &library.servers() {
                 inject(library, server, MachineFault::CutFrom(&[Role::Reader]));
             }
             assert!(device.get(&load.name(0)).await.is_err());
@@ -94,7 +94,7 @@ fn a_relay_that_drops_repeats_or_reuses_votes_gets_no_head_remembered() {
 #[test]
 fn reads_go_on_with_six_servers_down_and_two_more_that_withhold_their_votes() {
     tell(1, real_code(100, 1), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
         servers[..6].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         for server in &servers[6..8] {

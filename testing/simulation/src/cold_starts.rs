@@ -1,4 +1,4 @@
-//! A cell whose servers all start at once, after a power cut or from old copies of their disks.
+//! A library whose servers all start at once, after a power cut or from old copies of their disks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use crate::shape::Shape;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn shape() -> Shape {
-    Shape { replicas: 1, librarians: 1, relays: 1, ..Shape::small() }
+    Shape { librarians: 1, relays: 1, ..Shape::small() }
 }
 
 fn kill(load: &Load, machines: &[Arc<Machine>]) {
@@ -50,7 +50,7 @@ async fn is_served(load: &Load) -> bool {
 
 async fn assert_waits(load: &Load, words: &str) {
     assert!(!is_served(load).await);
-    for server in load.library.cells()[0].iter().filter(|server| server.is_running()) {
+    for server in load.library.servers().iter().filter(|server| server.is_running()) {
         let status = status(server);
         assert!(status.state == State::Starting && status.trouble.as_ref().unwrap().contains(words), "{status:?}");
     }
@@ -60,7 +60,7 @@ async fn assert_waits(load: &Load, words: &str) {
 #[test]
 fn after_a_power_cut_reads_need_a_librarian_and_its_register_once() {
     tell(3, shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let librarian = [library.machine("librarian-0")];
         correct(load).await;
         servers.iter().chain(&librarian).for_each(|node| inject(library, node, MachineFault::PowerLoss));
@@ -82,7 +82,7 @@ fn after_a_power_cut_reads_need_a_librarian_and_its_register_once() {
 fn old_copies_answer_nothing_whether_the_librarian_ran_on_was_restarted_or_is_off() {
     for (is_killed, is_started) in [(false, true), (true, true), (true, false)] {
         tell(2, shape(), async |load| {
-            let (servers, librarian) = (&load.library.cells()[0], [load.library.machine("librarian-0")]);
+            let (servers, librarian) = (&load.library.servers(), [load.library.machine("librarian-0")]);
             let swap_disks = |disks: Vec<_>| {
                 kill(load, servers);
                 let before = Vec::from_iter(servers.iter().map(|server| server.drive.files()));
@@ -109,7 +109,7 @@ fn old_copies_answer_nothing_whether_the_librarian_ran_on_was_restarted_or_is_of
 fn copies_that_have_the_last_commit_only_staged_do_not_serve_the_one_before() {
     tell(3, shape(), async |load| {
         let (library, servers, librarian) =
-            (&load.library, &load.library.cells()[0], load.library.machine("librarian-0"));
+            (&load.library, &load.library.servers(), load.library.machine("librarian-0"));
         librarian.state.lock().trap = Some((Step::AfterSwap, 1));
         let copy = async {
             librarian.trapped.notified().await;
@@ -150,7 +150,7 @@ fn a_register_that_is_lost_or_older_than_the_disks_shows_nothing() {
 #[test]
 fn a_librarian_that_ran_on_does_not_vouch_for_a_register_that_went_back_with_the_disks() {
     tell(2, shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let copy = || (Vec::from_iter(servers.iter().map(|it| it.drive.files())), library.register.lock().value);
         let put_back = async |(disks, register): (Vec<_>, _)| {
             kill(load, servers);
@@ -172,7 +172,7 @@ fn a_librarian_that_ran_on_does_not_vouch_for_a_register_that_went_back_with_the
 fn servers_that_ran_on_but_missed_a_write_do_not_let_a_register_be_recovered_from_copies() {
     tell(2, shape(), async |load| {
         let (library, librarian) = (&load.library, [load.library.machine("librarian-0")]);
-        let servers = &library.cells()[0];
+        let servers = &library.servers();
         let (paused, rest) = servers.split_at(library.shape.scheme.silent);
         let copies = Vec::from_iter(rest.iter().map(|server| server.drive.files()));
         paused.iter().for_each(|server| inject(library, server, MachineFault::Pause));
@@ -197,7 +197,7 @@ fn servers_that_ran_on_but_missed_a_write_do_not_let_a_register_be_recovered_fro
 #[test]
 fn servers_need_no_librarian_while_a_pin_quorum_runs_on_and_one_fewer_is_not_enough() {
     tell(3, shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let spare = servers.len() - library.shape.scheme.pin_quorum();
         correct(load).await;
         kill(load, &[library.machine("librarian-0")]);
@@ -210,10 +210,10 @@ fn servers_need_no_librarian_while_a_pin_quorum_runs_on_and_one_fewer_is_not_eno
 }
 
 #[test]
-fn a_revoked_admin_stays_out_of_a_cell_that_restarts_on_full_disks() {
+fn a_revoked_admin_stays_out_of_a_library_that_restarts_on_full_disks() {
     tell(2, shape(), async |load| {
         let (library, servers, librarian) =
-            (&load.library, &load.library.cells()[0], load.library.machine("librarian-0"));
+            (&load.library, &load.library.servers(), load.library.machine("librarian-0"));
         let ((profile, network), tenant) = (library.network_of(Role::Admin), library.network_of(Role::Admin).1);
         correct(load).await;
         let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
@@ -239,7 +239,7 @@ fn a_revoked_admin_stays_out_of_a_cell_that_restarts_on_full_disks() {
 #[test]
 fn servers_that_wait_give_no_names_to_a_person_nor_to_a_relay_for_one() {
     tell(1, shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let (relay, network) = (library.machine("relay-0"), library.network_of(Role::Admin).1);
         correct(load).await;
         let wanted = GetManifests { newest: library.truth.lock().newest().id(), above: 0 };

@@ -25,7 +25,7 @@ use crate::shape::Shape;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn shape() -> Shape {
-    Shape { replicas: 1, librarians: 1, ..Shape::small() }
+    Shape { librarians: 1, ..Shape::small() }
 }
 
 fn tenant(library: &Arc<Library>) -> Arc<Membership> {
@@ -72,7 +72,7 @@ async fn read(load: &Load) -> Result<Vec<u8>, Error> {
 #[test]
 fn what_is_declared_lost_stays_so_and_only_a_device_that_saw_it_is_told() {
     with_a_loss(async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let [unharmed, harmed] = [(); 2].map(|()| load.person(Role::Writer).client);
         sleep(SECOND).await;
         let kept = unharmed.put(load.name(0), vec![7]).await.unwrap().snapshot;

@@ -320,7 +320,7 @@ mod tests {
     /// The story gets a disk that holds head 1, and the files of heads by their numbers.
     fn on_a_disk(story: impl AsyncFnOnce(Arc<Drive>, &dyn Fn(u64) -> Bytes)) {
         let report = run(0, Shape::small, async |load| {
-            let genesis = load.library.machine("server-0.0").drive.files()[&HEAD.to_string()].clone();
+            let genesis = load.library.machine("server-0").drive.files()[&HEAD.to_string()].clone();
             let (head, drive) = (parse_head(&genesis).unwrap(), Arc::new(Drive::default()));
             drive.install([(HEAD.to_string(), genesis)]);
             let numbered = |number| {

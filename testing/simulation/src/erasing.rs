@@ -20,7 +20,7 @@ const SECOND: Duration = Duration::from_secs(1);
 #[test]
 fn a_removal_that_failed_is_tried_again() {
     tell(6, Shape::small(), async |load| {
-        let (server, old) = (load.library.machine("server-0.0"), first_piece(load).await);
+        let (server, old) = (load.library.machine("server-0"), first_piece(load).await);
         let admin = load.person(Role::Admin).client;
         let purged = admin.admin().purge(load.name(0)).await.unwrap().snapshot;
         let have_erased = async || {
@@ -68,10 +68,10 @@ fn a_relay_that_nobody_reads_through_forgets_what_was_purged_and_says_so_no_soon
 #[test]
 fn disks_do_not_grow_for_ever_after_a_volume_was_lost() {
     tell(2, Shape::small(), async |load| {
-        let (library, servers, writer) = (&load.library, &load.library.cells()[0], load.person(Role::Writer).client);
+        let (library, servers, writer) = (&load.library, &load.library.servers(), load.person(Role::Writer).client);
         writer.put(load.name(0), vec![1]).await.unwrap();
         let (_, archive) = load.person(Role::Admin).client.admin().archive().await.unwrap();
-        let lost = File::Volume(archive.shelf(Shelf::Versions)[0].coded.roots[0]).to_string();
+        let lost = File::Volume(archive.shelf(Shelf::Versions)[0].coded.root).to_string();
         for server in library.nodes() {
             inject(library, &server, MachineFault::Kill);
             server.drive.replace(server.drive.files().into_iter().filter(|(name, _)| *name != lost).collect());
@@ -92,8 +92,8 @@ fn disks_do_not_grow_for_ever_after_a_volume_was_lost() {
 /// More than may be down come back with a head that the others lack, and its librarian is gone.
 #[test]
 fn reads_go_on_when_servers_restart_with_a_head_that_has_not_spread() {
-    tell(12, Shape { replicas: 1, librarians: 1, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+    tell(12, Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.servers());
         let reader = load.person(Role::Reader).client;
         reader.get(&load.name(1)).await.unwrap();
         let (librarian, before) = (write_until_swapped(load).await, status(&servers[0]).head);
@@ -123,7 +123,7 @@ fn a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
 
     crate::attacks::holds_once(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
-        let servers = &library.cells()[0];
+        let servers = &library.servers();
         writer.put(load.name(0), vec![7]).await.unwrap();
         sleep(SECOND).await;
         let head = status(&servers[0]).head.unwrap();

@@ -17,7 +17,7 @@ fn violations(victims: &[&str], seconds: u64, outcome: Outcome) -> Vec<String> {
     let report = run(0, Shape::small, async |load| {
         let (library, writer, name) = (&load.library, load.person(Role::Writer), load.name(0));
         sleep(Duration::from_secs(10)).await;
-        let called = writer.begin();
+        let called = crate::report::now();
         note_write(library, name.as_str(), &library.machine("librarian-0"));
         victims.iter().for_each(|victim| inject(library, &library.machine(victim), MachineFault::Kill));
         sleep(Duration::from_secs(seconds)).await;
@@ -37,7 +37,7 @@ fn a_standby_librarian_that_is_out_excuses_no_failed_write() {
 #[test]
 fn only_the_loss_of_its_own_librarian_lets_a_write_wait_longer_in_an_outage() {
     let without = |librarian| {
-        let victims = ["server-0.0", "server-0.1", "server-0.2", librarian];
+        let victims = ["server-0", "server-1", "server-2", librarian];
         violations(&victims, 6, Outcome::Unknown { message: String::new() })
     };
     assert_eq!(without("librarian-1"), ["PromptRefusal"]);

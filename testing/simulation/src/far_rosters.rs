@@ -78,7 +78,7 @@ fn a_direct_read_goes_on_under_a_roster_that_came_while_it_pinned() {
     holds(one_librarian(), async |load| {
         replace_the_librarian(load).await;
         let reader = device(load, Role::Reader, |address, request| match request {
-            Request::GetRoster(_) | Request::Attest(_) if address != "server-0.0" => 700,
+            Request::GetRoster(_) | Request::Attest(_) if address != "server-0" => 700,
             _ => 0,
         });
         reader.get(&load.name(0)).await.unwrap();
@@ -143,7 +143,7 @@ fn servers_whose_roster_is_refused_fail_verification_also_from_far_away() {
 fn a_distant_writer_that_learns_of_a_new_librarian_in_an_outage_is_refused_in_time() {
     holds(one_librarian(), async |load| {
         replace_the_librarian(load).await;
-        let down = &load.library.cells()[0][..3];
+        let down = &load.library.servers()[..3];
         down.iter().for_each(|server| inject(&load.library, server, MachineFault::Pause));
         let began = Instant::now();
         device(load, Role::Writer, |_, _| 800).put(load.name(0), vec![7]).await.unwrap_err();

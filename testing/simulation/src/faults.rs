@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::messages::OfferRoster;
 use lanternfold_protocol::timing::LINK_PATIENCE;
-use lanternfold_protocol::trust::{Cell, Node, Role, Roster};
+use lanternfold_protocol::trust::{Node, Role, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{self, Files};
@@ -95,11 +95,9 @@ pub async fn publish(library: &Arc<Library>, roster: Roster) {
         }
     };
     // Those who leave must stop attesting before a librarian stops waiting for them.
-    for cell in &old.cells {
-        let leaving = cell.servers.iter().filter(|node| new.cell_and_share(&node.key).is_none());
-        tell(leaving.collect(), scheme.pin_quorum() - scheme.colluders - 1).await;
-    }
-    join_all(new.cells.iter().map(|cell| tell(cell.servers.iter().collect(), scheme.silent))).await;
+    let leaving = old.servers.iter().filter(|node| new.share_of(&node.key).is_none());
+    tell(leaving.collect(), scheme.pin_quorum() - scheme.colluders - 1).await;
+    tell(new.servers.iter().collect(), scheme.silent).await;
     tell(new.relays.iter().chain(&new.librarians).collect(), usize::MAX).await;
     library.outages.lock().outgoing_roster = None;
     observe(library);
@@ -140,23 +138,20 @@ impl Faults {
     async fn servers(&self) {
         let silent = self.library.shape.scheme.silent;
         match dice::below(12) {
-            0..3 => self.outage("outages within the limit", self.in_every_cell(silent)).await,
+            0..3 => self.outage("outages within the limit", self.some_servers(silent)).await,
             3..5 => self.moving_outage().await,
-            5..7 => self.outage("outages beyond the limit", self.in_every_cell(silent + dice::within(1..=2))).await,
-            7 => self.outage("cells lost", dice::pick(&self.library.cells())).await,
+            5..7 => self.outage("outages beyond the limit", self.some_servers(silent + dice::within(1..=2))).await,
+            7 => self.outage("all servers lost", self.library.servers()).await,
             8 => self.everything_at_once().await,
             _ => self.damage().await,
         }
     }
 
-    /// Different shares in each cell, and first those that are out already, so that the count is what it says.
-    fn in_every_cell(&self, count: usize) -> Vec<Arc<Machine>> {
-        let of_cell = |cell: Vec<Arc<Machine>>| {
-            let mut cell = dice::some(cell.len(), cell);
-            cell.sort_by_cached_key(|machine| is_sound(machine));
-            cell.into_iter().take(count)
-        };
-        self.library.cells().into_iter().flat_map(of_cell).collect()
+    /// First those that are out already, so that the count is what it says.
+    fn some_servers(&self, count: usize) -> Vec<Arc<Machine>> {
+        let mut servers = dice::some(self.library.shape.scheme.servers, self.library.servers());
+        servers.sort_by_cached_key(|machine| is_sound(machine));
+        servers.into_iter().take(count).collect()
     }
 
     fn strike_servers(&self, victims: &[Arc<Machine>]) {
@@ -186,14 +181,14 @@ impl Faults {
     async fn moving_outage(&self) {
         report::count("moving outages");
         let (library, silent) = (&self.library, self.library.shape.scheme.silent);
-        let first = self.in_every_cell(silent);
+        let first = self.some_servers(silent);
         self.strike_servers(&first);
         sleep(dice::millis(1000..=5000)).await;
         first.iter().for_each(|machine| restore(library, machine));
         sleep(dice::spell(1000)).await;
         let is_other = |machine: &Arc<Machine>| first.iter().all(|other| other.name != machine.name);
-        let others = library.cells().into_iter().flat_map(|cell| dice::some(silent, cell.into_iter().filter(is_other)));
-        self.outage("outages within the limit", others.collect()).await;
+        let others = dice::some(silent, library.servers().into_iter().filter(is_other));
+        self.outage("outages within the limit", others).await;
     }
 
     async fn everything_at_once(&self) {
@@ -206,9 +201,9 @@ impl Faults {
 
     async fn damage(&self) {
         let library = &self.library;
-        let fragile =
-            |cell: &Vec<Arc<Machine>>| self.fragile.iter().map(|&share| cell[share].clone()).collect::<Vec<_>>();
-        let victims: Vec<_> = library.cells().iter().flat_map(fragile).filter(|_| !dice::one_in(4)).collect();
+        let servers = library.servers();
+        let victims: Vec<_> =
+            self.fragile.iter().map(|&share| servers[share].clone()).filter(|_| !dice::one_in(4)).collect();
         let backups: Vec<Files> = victims.iter().map(|machine| machine.drive.files()).collect();
         sleep(dice::spell(6000)).await;
         for (machine, backup) in victims.iter().zip(backups) {
@@ -237,7 +232,7 @@ impl Faults {
             inject(library, &victim, dice::pick(&faults));
             victim
         } else {
-            let calls = dice::within(1..=library.cells().len() * scheme.servers);
+            let calls = dice::within(1..=scheme.servers);
             let (step, passes, kind) = dice::pick(&[
                 (Step::Staging, calls, "librarians stopped while staging"),
                 (Step::BeforeSwap, 1, "librarians stopped before the swap"),
@@ -321,35 +316,20 @@ impl Faults {
         tracing::info!("Weather over");
     }
 
-    /// Adds a replica, retires one, or replaces a server.
+    /// Replaces a server.
     async fn roster(&self) {
-        let (library, scheme) = (&self.library, self.library.shape.scheme);
+        let library = &self.library;
         let mut roster = Roster::clone(&library.roster());
         roster.version += 1;
-        let (at, version) = (dice::below(roster.cells.len()), roster.version);
-        let (id, slice) = (roster.cells[at].id, roster.cells[at].slice);
-        // An operator retires only a replica that another, which readers know of, can stand in for.
-        let stands_in = |cell: &Cell| cell.id != id && cell.slice == slice && cell.since == 1;
-        let gone = if dice::one_in(2) {
-            report::count("servers replaced");
-            let share = dice::pick(&self.fragile);
-            let new = library.add_machine(format!("server-{id}.{share}-v{version}"), Role::Server).node();
-            vec![std::mem::replace(&mut roster.cells[at].servers[share], new)]
-        } else if roster.cells.iter().any(stands_in) {
-            report::count("replicas retired");
-            roster.cells.remove(at).servers
-        } else if roster.cells.len() * scheme.servers <= 40 {
-            report::count("replicas added");
-            roster.cells.push(library.new_cell(100 + version as usize, slice, version));
-            Vec::new()
-        } else {
-            return;
-        };
+        report::count("servers replaced");
+        let share = dice::pick(&self.fragile);
+        let new = library.add_machine(format!("server-{share}-v{}", roster.version), Role::Server).node();
+        let gone = std::mem::replace(&mut roster.servers[share], new);
         publish(library, roster).await;
-        // Those who left may well be forgotten and left running.
+        // The one that left may well be forgotten and left running.
         sleep(dice::millis(3000..=6000)).await;
         if dice::one_in(2) {
-            library.machines_of(&gone).iter().for_each(|machine| inject(library, machine, PowerLoss));
+            inject(library, &library.machine(&gone.address), PowerLoss);
         }
     }
 }

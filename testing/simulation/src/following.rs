@@ -135,7 +135,7 @@ fn servers_that_lie_about_what_is_settled_neither_hide_a_write_nor_force_a_secon
         holds(shape(1), async |load| {
             let library = &load.library;
             let tenant = load.person(Role::Reader).client.members().library;
-            for server in &library.cells()[0][..library.shape.scheme.colluders] {
+            for server in &library.servers()[..library.shape.scheme.colluders] {
                 let key = server.key.clone();
                 server.misbehave(move |honest, request| {
                     let (Request::Attest(Attest(challenge)), key) = (&request, key.clone()) else {
@@ -174,7 +174,7 @@ fn servers_that_lie_about_what_is_settled_neither_hide_a_write_nor_force_a_secon
 fn a_write_is_not_acknowledged_while_too_few_servers_will_settle_it() {
     holds(Shape { librarians: 1, ..shape(1) }, async |load| {
         let library = &load.library;
-        for server in &library.cells()[0][..=library.shape.scheme.silent] {
+        for server in &library.servers()[..=library.shape.scheme.silent] {
             server.misbehave(|honest, request| match request {
                 Request::Publish(Publish { is_settled: true, .. }) => pending().boxed(),
                 request => honest.handle(request),
@@ -424,7 +424,7 @@ fn a_writer_who_keeps_taking_back_its_call_to_settle_causes_one_round_of_calls()
         let writer = load.person(Role::Writer).client.provisional();
         let snapshot = writer.delete(load.name(0)).await.unwrap().snapshot;
         let rounds = Arc::new(Mutex::new(0));
-        for server in &library.cells()[0] {
+        for server in &library.servers() {
             let rounds = rounds.clone();
             server.misbehave(move |honest, request| {
                 let settles = matches!(request, Request::Publish(Publish { is_settled: true, .. }));

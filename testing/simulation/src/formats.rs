@@ -15,7 +15,7 @@ use crate::shape::Shape;
 
 /// Restarts a server with the files of one `kind` changed. Returns what it was started on.
 async fn restart_with(load: &Load, kind: &str, change: impl Fn(&[u8]) -> Vec<u8>) -> Files {
-    let (library, server) = (&load.library, load.library.machine("server-0.0"));
+    let (library, server) = (&load.library, load.library.machine("server-0"));
     let outcome = load.write(&load.person(Role::Writer), load.name(0), true).await;
     assert!(matches!(outcome, Outcome::Acknowledged { .. }));
     sleep(Duration::from_secs(1)).await;
@@ -31,7 +31,7 @@ async fn restart_with(load: &Load, kind: &str, change: impl Fn(&[u8]) -> Vec<u8>
 
 fn is_refused_untouched(kind: &str, found: &str, change: impl Fn(&[u8]) -> Vec<u8>) {
     holds(Shape::small(), async |load| {
-        let (before, server) = (restart_with(load, kind, &change).await, load.library.machine("server-0.0"));
+        let (before, server) = (restart_with(load, kind, &change).await, load.library.machine("server-0"));
         assert!(server.drive.files() == before, "the folder was changed");
         let why = server.state.lock().last_words.clone().expect("the server started");
         assert!(why.contains(found) && why.contains("format 5"), "{why}");
@@ -54,7 +54,7 @@ fn a_folder_in_the_format_before_is_refused_untouched() {
 fn a_folder_whose_pieces_all_claim_a_later_format_is_refused_untouched() {
     holds(Shape { documents: 20, ..Shape::small() }, async |load| {
         let before = restart_with(load, "piece", |file| [&[6], &file[1..]].concat()).await;
-        assert!(load.library.machine("server-0.0").drive.files() == before, "the folder was changed");
+        assert!(load.library.machine("server-0").drive.files() == before, "the folder was changed");
     });
 }
 

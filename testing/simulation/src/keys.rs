@@ -10,7 +10,7 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{KEY_PERIOD, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey, Signed};
+use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,6 @@ use crate::machine::{Machine, WallClock};
 use crate::readers::tapped_with;
 use crate::regressions::holds;
 use crate::shape::Shape;
-use crate::spoilers::network_of_node;
 use crate::{dice, report};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -35,7 +34,7 @@ const GLANCE: Duration = Duration::from_millis(250);
 pub async fn see_keys_erased(library: &Library) {
     let mut first_seen = BTreeMap::new();
     loop {
-        for machine in library.cells().concat().iter().filter(|machine| machine.is_running()) {
+        for machine in library.servers().iter().filter(|machine| machine.is_running()) {
             for key in keys_of(machine) {
                 let since = first_seen.entry(key).or_insert_with(|| {
                     report::count("sealing keys made");
@@ -61,7 +60,7 @@ fn keys_of(machine: &Machine) -> Vec<SealingKey> {
 pub async fn upset_clocks(library: &Library, end: Instant) {
     while Instant::now() < end {
         sleep(dice::millis(2000..=8000)).await;
-        let servers = library.cells().concat();
+        let servers = library.servers();
         for machine in dice::some(dice::pick(&[1, 3, servers.len()]), servers) {
             report::count("clocks set wrongly");
             let now = machine.clock.lock().now();
@@ -98,10 +97,10 @@ async fn restart(load: &Load, servers: &[Arc<Machine>]) {
 fn an_open_reader_needs_one_round_trip_and_one_more_set_an_hour_however_long_it_has_been_idle() {
     holds_once(Shape { relays: 1, librarians: 1, ..Shape::small() }.followed(), async |load| {
         let reader = Reader::honest(load).await;
-        let first = offer_of(&load.library.machine("server-0.0"));
+        let first = offer_of(&load.library.machine("server-0"));
         // Just after the first keys have been erased.
         sleep(2 * KEY_PERIOD + 10 * SECOND).await;
-        assert!(!keys_of(&load.library.machine("server-0.0")).contains(&first.issue.key));
+        assert!(!keys_of(&load.library.machine("server-0")).contains(&first.issue.key));
         assert_eq!(reader.count("Prepare"), 3);
         reader.assert_one_round_trip(load).await;
     });
@@ -111,7 +110,7 @@ fn an_open_reader_needs_one_round_trip_and_one_more_set_an_hour_however_long_it_
 fn an_open_reader_prepares_anew_at_its_next_pin_after_a_restart() {
     holds_once(Shape { relays: 1, ..Shape::small() }.followed(), async |load| {
         let reader = Reader::honest(load).await;
-        restart(load, &load.library.cells()[0]).await;
+        restart(load, &load.library.servers()).await;
         sleep(PIN_LIFETIME).await;
         reader.assert_one_round_trip(load).await;
     });
@@ -125,7 +124,7 @@ fn six_servers_down_and_all_other_keys_lost_cost_one_more_try() {
             for reader in &others {
                 assert_reads(load, reader).await;
             }
-            let servers = &load.library.cells()[0];
+            let servers = &load.library.servers();
             servers[..6].iter().for_each(|server| inject(&load.library, server, fault));
             // Three are one too many for the spare answers, and then the rest.
             for restarted in [&servers[6..9], &servers[9..]] {
@@ -146,7 +145,7 @@ fn six_servers_down_and_all_other_keys_lost_cost_one_more_try() {
 /// Five servers are down, and the others restart in turn. As a page does, the reader reaches the relay alone, 600 ms away.
 fn read_on_a_long_line_while_servers_restart_every(period: Duration) {
     holds_once(real_code(100, 1), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let reader = reader(load, false).client;
         reader.get(&load.name(0)).await.unwrap();
         servers.iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
@@ -209,7 +208,7 @@ fn six_servers_down_and_a_jump_of_the_others_clocks_cost_less_than_a_second() {
             let (open, other) = (Reader::honest(load).await, reader(load, kind == "direct"));
             let reader = if kind == "open" { &open.person } else { &other };
             assert_reads(load, reader).await;
-            let servers = &load.library.cells()[0];
+            let servers = &load.library.servers();
             servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
             // The jumps fall at every point between two of a server's looks at its keys.
             for (turn, jumping) in [&servers[6..9], &servers[6..]].repeat(5).into_iter().enumerate() {
@@ -226,63 +225,33 @@ fn six_servers_down_and_a_jump_of_the_others_clocks_cost_less_than_a_second() {
     }
 }
 
-/// With no answer to spare, a key that one sibling lacked for a moment would cost a second try.
+/// With no answer to spare, a key that a server lacked for a moment would cost a second try.
 #[test]
-fn slices_and_replicas_change_keys_together_and_no_retrieval_notices() {
-    let settings = lanternfold_scheme::Settings { slices: 2, silent: 2, lanes: 1, seats: 6, ..*Shape::small().scheme };
-    let shape = Shape { scheme: settings.try_into().unwrap(), replicas: 3, relays: 2, ..Shape::small() };
+fn servers_change_keys_and_no_retrieval_notices() {
+    let settings = lanternfold_scheme::Settings { silent: 2, lanes: 1, seats: 6, ..*Shape::small().scheme };
+    let shape = Shape { scheme: settings.try_into().unwrap(), relays: 2, ..Shape::small() };
     holds_once(Shape { key_period: 8 * SECOND, ..shape }, async |load| {
         let (library, tries) = (&load.library, Arc::new(Mutex::new(0)));
-        library.cells().iter().flat_map(|cell| &cell[..2]).for_each(|it| inject(library, it, MachineFault::Kill));
+        library.servers()[..2].iter().for_each(|it| inject(library, it, MachineFault::Kill));
         let counted = tries.clone();
         let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
             *counted.lock() += usize::from(matches!(request, Request::Retrieve(_)));
             reply
         });
-        let (reader, first) = (Person { number: 100, client }, offer_of(&library.cells()[5][9]));
+        let (reader, first) = (Person { number: 100, client }, offer_of(&library.servers()[9]));
         for _ in 0..300 {
             assert_reads(load, &reader).await;
             sleep(SECOND / 10).await;
-            let siblings: Vec<_> = library.cells().iter().map(|cell| cell[9].clone()).collect();
-            let is_with_all = |key| siblings.iter().all(|sibling| keys_of(sibling).contains(&key));
-            assert!(siblings.iter().all(|sibling| is_with_all(offer_of(sibling).issue.key)));
         }
         assert_eq!(*tries.lock(), 300);
-        assert!(!keys_of(&library.cells()[5][9]).contains(&first.issue.key));
-    });
-}
-
-#[test]
-fn a_server_with_siblings_loses_no_key_in_a_restart_and_they_carry_on_without_it() {
-    holds(Shape { replicas: 3, key_period: 8 * SECOND, ..Shape::small() }, async |load| {
-        let [first, second, third] = [0, 1, 2].map(|cell| load.library.cells()[cell][4].clone());
-        let before = offer_of(&second).issue;
-        restart(load, std::slice::from_ref(&first)).await;
-        assert_eq!(offer_of(&first).issue, before);
-
-        inject(&load.library, &first, MachineFault::Cut);
-        sleep(20 * SECOND).await;
-        assert!(offer_of(&second).issue != before && keys_of(&third).contains(&offer_of(&second).issue.key));
-        assert_eq!(keys_of(&first), [], "one that is cut off makes no key of its own");
-    });
-}
-
-#[test]
-fn a_server_whose_sibling_is_paused_is_never_without_a_key() {
-    holds(Shape { replicas: 2, key_period: 6 * SECOND, ..Shape::small() }, async |load| {
-        let [first, second] = [0, 1].map(|cell| load.library.cells()[cell][4].clone());
-        inject(&load.library, &first, MachineFault::Pause);
-        for _ in 0..200 {
-            offer_of(&second);
-            sleep(SECOND / 10).await;
-        }
+        assert!(!keys_of(&library.servers()[9]).contains(&first.issue.key));
     });
 }
 
 #[test]
 fn a_clock_that_is_set_back_or_stands_still_keeps_no_key_and_a_suspended_machine_erases_on_waking() {
     holds(Shape { relays: 1, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
-        let [stopped, suspended] = [0, 1].map(|share| load.library.cells()[0][share].clone());
+        let [stopped, suspended] = [0, 1].map(|share| load.library.servers()[share].clone());
         let [early, earlier] = [&suspended, &stopped].map(|server| offer_of(server).issue.key);
         *stopped.clock.lock() = WallClock::showing(SystemTime::UNIX_EPOCH, 0);
         let later = suspended.clock.lock().now() + 3 * HOUR;
@@ -301,11 +270,11 @@ fn a_relay_that_withholds_replays_or_forges_keys_is_left_and_gets_nothing_that_i
         holds(Shape { relays: 2, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
             let (library, own, relay) =
                 (&load.library, OpeningKey::generate().public(), load.library.machine("relay-0"));
-            let old = Vec::from_iter(library.cells()[0].iter().map(|server| offer_of(server)).enumerate());
+            let old = Vec::from_iter(library.servers().iter().map(|server| offer_of(server)).enumerate());
             let (tenant, signer) = (library.network_of(Role::Reader).0.library, relay.key.clone());
             let keys_for = move |nonce| {
                 let forge = |&(share, old): &(usize, KeyOffer)| {
-                    (share, KeyOffer::new(tenant, 0, share, Issue { key: own, ..old.issue }, nonce, &signer))
+                    (share, KeyOffer::new(tenant, share, Issue { key: own, ..old.issue }, nonce, &signer))
                 };
                 match trick {
                     "withholds" => Vec::new(),
@@ -329,12 +298,12 @@ fn a_relay_that_withholds_replays_or_forges_keys_is_left_and_gets_nothing_that_i
     }
 }
 
-/// The old key bears the signature of a sibling that is still in the roster, and the thief has its secret half.
+/// The thief has the secret half of the old key, and can sign offers of it.
 #[test]
 fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
-    holds(Shape { replicas: 2, relays: 1, ..Shape::small() }, async |load| {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
-        let (stolen, thief) = (offer_of(&library.cells()[0][3]), network_of_node(load, "server-1.3"));
+        let stolen = offer_of(&library.servers()[3]);
         let was_used = Arc::new(Mutex::new(false));
         let (noted, offer) = (was_used.clone(), offering(load, 3, stolen.issue));
         let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
@@ -351,45 +320,23 @@ fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
             }
             reply
         });
-        let (reader, sibling) = (Person { number: 100, client }, Peer::new(library.cells()[0][3].node(), thief));
-        let fetch = GetOpeningKeys { held: Vec::new(), wrap_to: OpeningKey::generate().public(), roster: u64::MAX };
+        let reader = Person { number: 100, client };
         assert_reads(load, &reader).await;
-        assert!(*was_used.lock() && sibling.call(fetch.clone()).await.is_ok());
+        assert!(*was_used.lock());
 
         let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.cells[1].servers[3] = library.add_machine("heir".into(), Role::Server).node();
-        roster.shares[3].keys_since = 2;
+        roster.servers[3] = library.add_machine("heir".into(), Role::Server).node();
         publish(library, roster).await;
         sleep(3 * SECOND).await;
         assert_reads(load, &reader).await;
-        assert!(!*was_used.lock() && matches!(sibling.call(fetch).await, Err(Refusal::Denied(_))));
-        assert!([0, 1].iter().all(|&cell| offer_of(&library.cells()[cell][3]).issue.roster == 2));
+        assert!(!*was_used.lock());
     });
 }
 
-/// A thief of the root key can list servers of its own. They must not open what a relay recorded before.
-#[test]
-fn a_server_that_joins_a_share_gets_no_key_from_before() {
-    for replicas in [1, 2] {
-        holds(Shape { replicas, ..Shape::small() }, async |load| {
-            let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
-            let earlier = offer_of(&library.cells()[0][3]).issue;
-            roster.version += 1;
-            roster.cells.push(library.new_cell(9, 0, 1));
-            publish(library, roster).await;
-            sleep(15 * SECOND).await;
-            let newcomer = library.machine("server-9.3");
-            assert!(!keys_of(&newcomer).contains(&earlier.key));
-            assert!(library.cells().iter().all(|cell| offer_of(&cell[3]).issue == offer_of(&newcomer).issue));
-        });
-    }
-}
-
-/// Has the first cell's server of this share sign for any nonce that it offers this key.
+/// Has the server of this share sign for any nonce that it offers this key.
 fn offering(load: &Load, share: usize, issue: Issue) -> impl Fn([u8; 16]) -> KeyOffer + use<> {
-    let (tenant, signer) =
-        (load.library.network_of(Role::Reader).0.library, load.library.cells()[0][share].key.clone());
-    move |nonce| KeyOffer::new(tenant, 0, share, issue, nonce, &signer)
+    let (tenant, signer) = (load.library.network_of(Role::Reader).0.library, load.library.servers()[share].key.clone());
+    move |nonce| KeyOffer::new(tenant, share, issue, nonce, &signer)
 }
 
 fn with_offer(mut round: PinRound, share: usize, offer: KeyOffer) -> PinRound {
@@ -398,23 +345,11 @@ fn with_offer(mut round: PinRound, share: usize, offer: KeyOffer) -> PinRound {
     round
 }
 
-#[test]
-fn a_shares_keys_go_to_its_own_servers_alone() {
-    holds_once(Shape { replicas: 2, relays: 1, ..Shape::small() }, async |load| {
-        let fetch = GetOpeningKeys { held: Vec::new(), wrap_to: OpeningKey::generate().public(), roster: 1 };
-        for caller in ["server-1.3", "server-0.4", "server-1.4", "relay-0", "librarian-0"] {
-            let reply =
-                Peer::new(load.library.cells()[0][3].node(), network_of_node(load, caller)).call(fetch.clone()).await;
-            assert_eq!(matches!(reply, Err(Refusal::Denied(_))), caller != "server-1.3", "{caller}");
-        }
-    });
-}
-
 /// Every query under the key that it gave the relay could be a probe, so it answers those rightly.
 #[test]
 fn a_liar_that_gives_the_relay_a_key_of_its_own_is_caught() {
     holds_once(Shape { relays: 1, key_period: 300 * SECOND, ..Shape::small() }, async |load| {
-        let (liar, relay) = (load.library.machine("server-0.3"), load.library.machine("relay-0"));
+        let (liar, relay) = (load.library.machine("server-3"), load.library.machine("relay-0"));
         let old = offer_of(&liar);
         let offer = offering(load, 3, old.issue);
         let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
@@ -442,33 +377,4 @@ fn a_liar_that_gives_the_relay_a_key_of_its_own_is_caught() {
         }
         assert!(is_caught);
     });
-}
-
-/// `tenant publish` is killed once the first cell has its notice, so the second still takes that for its siblings.
-#[test]
-fn the_cell_that_stays_has_keys_though_only_the_other_has_heard_that_it_retires() {
-    for restarts in [false, true] {
-        holds(Shape { replicas: 2, relays: 1, key_period: 8 * SECOND, ..Shape::small() }, async |load| {
-            let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
-            let leaving = library.machines_of(&roster.cells.remove(0).servers);
-            let staying = library.machines_of(&roster.cells[0].servers);
-            roster.version += 1;
-            let notice = Signed::new(&roster.notice_to(leaving.iter().map(|it| it.node().key)), &library.root());
-            Peer::new(leaving[0].node(), library.network_of(Role::Admin).1).call(OfferRoster(notice)).await.unwrap();
-            sleep(2 * SECOND).await;
-            if restarts {
-                library.nodes().iter().for_each(|node| inject(library, node, MachineFault::PowerLoss));
-                library.nodes().iter().for_each(|node| restore(library, node));
-            }
-            sleep(20 * SECOND).await;
-            assert!(staying.iter().all(|server| crate::late_heads::status(server).state == State::Ready));
-            for direct in [false, true] {
-                library
-                    .client(Role::Reader, Options { direct, ..Options::default() })
-                    .get(&load.name(0))
-                    .await
-                    .unwrap();
-            }
-        });
-    }
 }

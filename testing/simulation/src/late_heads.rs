@@ -45,18 +45,18 @@ pub fn status(machine: &Machine) -> Status {
 
 /// How many disks have this file.
 pub fn holders(load: &Load, file: File) -> usize {
-    load.library.cells().concat().iter().filter(|server| server.drive.files().contains_key(&file.to_string())).count()
+    load.library.servers().iter().filter(|server| server.drive.files().contains_key(&file.to_string())).count()
 }
 
 /// The piece of the stripe that has the first documents.
 pub async fn first_piece(load: &Load) -> File {
     let catalog = load.person(Role::Admin).client.admin().catalog(None).await.unwrap();
-    File::Piece(catalog.stripes()[0].as_ref().unwrap().roots[0])
+    File::Piece(catalog.stripes()[0].as_ref().unwrap().root)
 }
 
 /// The piece that the newest commit writes.
 fn newest_piece(load: &Load) -> File {
-    File::Piece(load.library.truth.lock().newest().stripes[0].1.as_ref().unwrap().roots[0])
+    File::Piece(load.library.truth.lock().newest().stripes[0].1.as_ref().unwrap().root)
 }
 
 /// A new reader must get a document that nobody has touched, long after the last fault.
@@ -127,7 +127,7 @@ fn a_commit_that_is_published_after_disks_were_replaced_destroys_nothing() {
     tell(6, small(), async |load| {
         let librarian = write_until_swapped(load).await;
         inject(&load.library, &librarian, MachineFault::Kill);
-        replace_disks_one_at_a_time(load, &load.library.cells()[0], 5 * SECOND).await;
+        replace_disks_one_at_a_time(load, &load.library.servers(), 5 * SECOND).await;
         assert_eq!(holders(load, newest_piece(load)), 10, "a disk that is ready has what is staged");
         restore(&load.library, &librarian);
         assert_readable(load).await;
@@ -138,7 +138,7 @@ fn a_commit_that_is_published_after_disks_were_replaced_destroys_nothing() {
 #[test]
 fn a_head_behind_a_partition_destroys_nothing() {
     tell(1, real_code(100, 1), async |load| {
-        let (library, servers, old) = (&load.library, &load.library.cells()[0], first_piece(load).await);
+        let (library, servers, old) = (&load.library, &load.library.servers(), first_piece(load).await);
         let librarian = write_until_swapped(load).await;
         inject(library, &librarian, MachineFault::Kill);
         inject(library, &servers[0], MachineFault::Cut);
@@ -154,7 +154,7 @@ fn a_head_behind_a_partition_destroys_nothing() {
 fn a_short_pause_after_the_swap_destroys_nothing() {
     tell(1, real_code(100, 1), async |load| {
         let librarian = write_until_swapped(load).await;
-        replace_disks_one_at_a_time(load, &load.library.cells()[0][..17], SECOND * 13 / 10).await;
+        replace_disks_one_at_a_time(load, &load.library.servers()[..17], SECOND * 13 / 10).await;
         restore(&load.library, &librarian);
         assert_readable(load).await;
     });
@@ -164,7 +164,7 @@ fn a_short_pause_after_the_swap_destroys_nothing() {
 fn a_commit_that_too_few_disks_hold_is_not_published() {
     tell(6, small(), async |load| {
         let librarian = write_until_swapped(load).await;
-        let servers = &load.library.cells()[0];
+        let servers = &load.library.servers();
         lose_the_newest_piece(load, &servers[..7]);
         sleep(5 * SECOND).await;
         restore(&load.library, &librarian);
@@ -184,7 +184,7 @@ fn a_commit_that_too_few_disks_hold_is_not_published() {
 #[test]
 fn what_a_lost_commit_displaces_stays_even_through_a_restart() {
     tell(6, small(), async |load| {
-        let (library, servers, old) = (&load.library, &load.library.cells()[0], first_piece(load).await);
+        let (library, servers, old) = (&load.library, &load.library.servers(), first_piece(load).await);
         let librarian = write_until_swapped(load).await;
         inject(library, &librarian, MachineFault::Kill);
         lose_the_newest_piece(load, &servers[..7]);
@@ -204,7 +204,7 @@ fn a_stolen_librarians_commit_of_a_stripe_that_exists_nowhere_erases_nothing() {
     tell(6, small(), async |load| {
         let (library, thief, old) = (&load.library, load.library.machine("librarian-0"), first_piece(load).await);
         let (parent, network) = (library.truth.lock().newest(), network_of_node(load, "librarian-0"));
-        let hollow = Stripe { width: 64, digest: Digest::default(), roots: [Digest::of(b"nowhere")].into() };
+        let hollow = Stripe { width: 64, digest: Digest::default(), root: Digest::of(b"nowhere") };
         let manifest = Manifest::new(Commit {
             history: library.truth.lock().history_after(&[]),
             number: parent.number + 1,
@@ -213,7 +213,7 @@ fn a_stolen_librarians_commit_of_a_stripe_that_exists_nowhere_erases_nothing() {
             ..Commit::clone(&parent)
         });
         let head = Head::sign(&load.person(Role::Reader).client.members().library, &manifest, &thief.key);
-        for server in library.cells()[0].iter().map(|server| Peer::new(server.node(), network.clone())) {
+        for server in library.servers().iter().map(|server| Peer::new(server.node(), network.clone())) {
             // The server refuses this for want of pieces, and keeps the manifest all the same.
             _ = server.call(Stage { manifest: manifest.bytes().clone(), pieces: Vec::new() }).await;
             _ = server.call(Publish { head, is_settled: true }).await;
@@ -229,7 +229,7 @@ fn a_checkpoint_whose_naming_is_published_late_loses_no_catalog() {
         tell(2, small(), async |load| {
             let librarian = name_a_checkpoint_until_swapped(load).await;
             inject(&load.library, &librarian, fault);
-            replace_disks_one_at_a_time(load, &load.library.cells()[0], 5 * SECOND).await;
+            replace_disks_one_at_a_time(load, &load.library.servers(), 5 * SECOND).await;
             restore(&load.library, &librarian);
             assert_readable(load).await;
             load.person(Role::Writer).client.put(load.name(0), vec![2]).await.expect("writes go on");
@@ -241,7 +241,7 @@ fn a_checkpoint_whose_naming_is_published_late_loses_no_catalog() {
 #[test]
 fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
     tell(2, small(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let librarian = name_a_checkpoint_until_swapped(load).await;
         inject(library, &librarian, MachineFault::Kill);
         replace_disks_one_at_a_time(load, servers, 5 * SECOND).await;
@@ -266,7 +266,7 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
 fn list_and_then_read_while_a_head_spreads(late: Duration) {
     tell(3, small(), async |load| {
         let (library, name) = (&load.library, lanternfold_protocol::catalog::Name::new("new").unwrap());
-        let servers = &library.cells()[0];
+        let servers = &library.servers();
         inject(library, &servers[0], MachineFault::CutFrom(&[Role::Server]));
         for server in &servers[1..] {
             server.misbehave(move |honest, request| async move {
@@ -302,38 +302,4 @@ fn a_read_has_what_another_device_has_listed_where_writes_do_not_settle() {
 #[test]
 fn a_read_has_what_was_listed_however_slowly_its_head_spreads() {
     list_and_then_read_while_a_head_spreads(3 * SECOND);
-}
-
-/// A pin asks the cell of one slice, so it cannot show that the others have the head.
-#[test]
-#[should_panic(expected = "a read lacks what was listed before it")]
-fn known_bug_761_a_read_has_what_was_listed_by_the_cell_of_another_slice() {
-    let scheme = lanternfold_scheme::Settings { slices: 2, ..*small().scheme }.try_into().unwrap();
-    tell(3, Shape { scheme, ..small() }, async |load| {
-        let (library, name) = (&load.library, lanternfold_protocol::catalog::Name::new("new").unwrap());
-        let cells = library.cells();
-        for server in &cells[1] {
-            inject(library, server, MachineFault::CutFrom(&[Role::Server]));
-            server.misbehave(async |honest, request| {
-                if matches!(request, Request::Publish(_)) {
-                    sleep(SECOND).await;
-                }
-                honest.handle(request).await
-            });
-        }
-        let reader_at = |home| {
-            let (profile, network) = library.network_of(Role::Reader);
-            let options = Options { direct: true, follow: false, home, ..Default::default() };
-            library.open_at_home(&profile, options, network)
-        };
-        let (writer, before) = (load.person(Role::Writer).client, status(&cells[0][0]).head);
-        let list_and_read = async {
-            while status(&cells[0][0]).head == before {
-                sleep(SECOND / 100).await;
-            }
-            assert!(reader_at(0).refresh_listing().await.unwrap() > before.unwrap().number());
-            assert!(reader_at(1).get(&name).await.unwrap().bytes.is_some(), "a read lacks what was listed before it");
-        };
-        _ = tokio::join!(biased; list_and_read, writer.put(name.clone(), vec![7]));
-    });
 }

@@ -22,7 +22,7 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// A reader that has yet to pin, and the shares that it has ever made an empty query for.
 fn new_reader(load: &Load, direct: bool) -> (Client, Arc<Mutex<BTreeSet<usize>>>) {
-    let (empty, servers) = (Arc::new(Mutex::new(BTreeSet::new())), load.library.roster().cells[0].servers.clone());
+    let (empty, servers) = (Arc::new(Mutex::new(BTreeSet::new())), load.library.roster().servers.clone());
     let (noted, options) = (empty.clone(), Options { direct, follow: false, ..Options::default() });
     let client = tapped_with(load, options, move |node, request, reply| {
         match request {
@@ -58,7 +58,7 @@ async fn time_a_read(load: &Load, reader: &Client) -> Duration {
 #[test]
 fn a_first_pin_has_the_keys_of_servers_that_have_just_hung_up_on_the_relay() {
     holds_once(real_code(100, 1), async |load| {
-        let servers = &load.library.cells()[0];
+        let servers = &load.library.servers();
         servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
         sleep(ms(3000)).await;
         // At every point between two of the relay's looks at its servers.
@@ -76,7 +76,7 @@ fn a_first_pin_has_the_keys_of_servers_that_have_just_hung_up_on_the_relay() {
 fn a_new_reader_has_the_key_of_a_server_that_is_late_with_it() {
     for direct in [false, true] {
         holds_once(real_code(100, 1), async |load| {
-            hold_back_its_key(&load.library.cells()[0][3], ms(700));
+            hold_back_its_key(&load.library.servers()[3], ms(700));
             let (reader, empty) = new_reader(load, direct);
             time_a_read(load, &reader).await;
             assert_eq!(*empty.lock(), BTreeSet::new(), "direct: {direct}");
@@ -88,7 +88,7 @@ fn a_new_reader_has_the_key_of_a_server_that_is_late_with_it() {
 fn servers_that_never_give_their_keys_cost_a_reader_under_a_second_and_only_once() {
     for direct in [false, true] {
         holds_once(real_code(100, 1), async |load| {
-            load.library.cells()[0][..4].iter().for_each(|server| hold_back_its_key(server, ms(60_000)));
+            load.library.servers()[..4].iter().for_each(|server| hold_back_its_key(server, ms(60_000)));
             let reader = new_reader(load, direct).0;
             let (first, second) = (time_a_read(load, &reader).await, time_a_read(load, &reader).await);
             let usual = if direct { ms(350) } else { ms(150) };
@@ -101,7 +101,7 @@ fn servers_that_never_give_their_keys_cost_a_reader_under_a_second_and_only_once
 fn a_relay_does_not_wait_long_for_servers_that_are_out_or_that_refuse() {
     for fault in [Some(MachineFault::Kill), Some(MachineFault::Pause), None] {
         holds_once(real_code(100, 1), async |load| {
-            for server in &load.library.cells()[0][..6] {
+            for server in &load.library.servers()[..6] {
                 match fault {
                     Some(fault) => inject(&load.library, server, fault),
                     None => server.misbehave(async |_, _| Err(Refusal::Behind)),

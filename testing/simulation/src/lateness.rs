@@ -105,8 +105,8 @@ fn device_on_a_line(load: &Load, role: Role, kilobits: u64) -> (Client, Arc<Line
 }
 
 fn full_slots(relays: usize) -> Shape {
-    let (lanes, axes, slices, slot_bytes) = (3, 2, 1, 256 << 10);
-    let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slices, slot_bytes };
+    let (lanes, axes, slot_bytes) = (3, 2, 256 << 10);
+    let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slot_bytes };
     Shape { scheme: settings.try_into().unwrap(), relays, documents: 4, long_documents: true, ..Shape::small() }
 }
 
@@ -203,7 +203,7 @@ fn a_relay_that_drips_a_download_at_the_pace_of_a_slow_line_cannot_use_up_the_de
                 let (reader, line) = reader_on_a_line(load, 50_000);
                 *line.drip.lock() = Some((held, 17_000, SECOND * tenths / 10));
                 // A turn of the scan takes a second.
-                load.library.cells()[0].iter().for_each(|server| server.state.lock().time_for_a_query = SECOND / 8);
+                load.library.servers().iter().for_each(|server| server.state.lock().time_for_a_query = SECOND / 8);
                 let read = reader.get(&load.name(0)).await;
                 read.unwrap_or_else(|error| panic!("{held} for {tenths} tenths, with {relays} relays: {error}"));
             });
@@ -242,7 +242,7 @@ fn a_relay_that_says_that_all_is_well_does_not_put_off_the_refusal_in_an_outage(
 
 async fn pause_too_many_servers(load: &Load) {
     let library = &load.library;
-    library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|it| inject(library, it, MachineFault::Pause));
+    library.servers()[..=library.shape.scheme.silent].iter().for_each(|it| inject(library, it, MachineFault::Pause));
     sleep(3 * SECOND).await;
 }
 
@@ -316,7 +316,7 @@ fn a_relay_that_falsely_reports_an_outage_spoils_no_read_on_a_slow_line() {
             }
         });
         assert_eq!(relay.call(GetStatus).await.unwrap().state, State::Blocked);
-        library.cells()[0][0].set_paused(false);
+        library.servers()[0].set_paused(false);
         sleep(3 * SECOND).await;
         let started = Instant::now();
         reader.get(&load.name(0)).await.unwrap();
@@ -454,7 +454,7 @@ fn a_reader_that_is_held_up_as_servers_say_that_they_are_full_does_not_take_that
         let machine = library.machine(&profile.credential.open(&profile.library).unwrap().holder);
         let (reader, name) = (library.open(&profile, Options::default(), network), load.name(0));
         reader.get(&name).await.unwrap();
-        let servers = library.cells().concat();
+        let servers = library.servers();
         for server in &servers {
             let asked = asked.clone();
             server.misbehave(move |honest, request| match request {
@@ -487,7 +487,7 @@ fn a_reader_that_is_held_up_as_servers_say_that_they_are_full_does_not_take_that
 fn servers_that_get_no_processor_for_some_seconds_are_not_taken_for_an_outage() {
     holds_once(Shape { relays: 0, ..Shape::small() }, async |load| {
         let (library, name) = (&load.library, load.name(0));
-        let (reader, servers) = (library.client(Role::Reader, Options::default()), library.cells().concat());
+        let (reader, servers) = (library.client(Role::Reader, Options::default()), library.servers());
         let starve = |is_starved| servers.iter().for_each(|server| server.set_paused(is_starved));
         reader.get(&name).await.unwrap();
         starve(true);
@@ -510,7 +510,7 @@ fn a_relay_that_is_nearly_late_at_every_step_leaves_time_for_the_servers() {
                 }
                 honest.handle(request).await
             });
-            for server in &load.library.cells()[0] {
+            for server in &load.library.servers() {
                 server.misbehave(async |honest, request| {
                     sleep(SECOND * if matches!(request, Request::Ask(_)) { 16 } else { 0 } / 10).await;
                     honest.handle(request).await
@@ -537,21 +537,5 @@ fn a_relay_that_throttles_a_download_cannot_then_hold_the_next_pin_for_ever() {
             }
         });
         load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
-    });
-}
-
-#[test]
-fn a_replica_that_falls_silent_just_after_a_pin_is_not_asked_for_history_server_by_server() {
-    holds_once(Shape { replicas: 2, ..crate::attacks::real_code(100, 0) }, async |load| {
-        let (library, started) = (&load.library, Instant::now());
-        let (silent, heard) = (library.cells()[0].clone(), library.clone());
-        let reader = crate::readers::tapped(load, true, move |_, request, reply| {
-            if matches!(request, Request::GetOutline(_)) {
-                silent.iter().for_each(|server| inject(&heard, server, MachineFault::Pause));
-            }
-            reply
-        });
-        reader.get(&load.name(0)).await.unwrap();
-        assert!(started.elapsed() < 3 * SECOND, "{:?}", started.elapsed());
     });
 }

@@ -84,80 +84,60 @@ fn a_server_that_lies_to_every_eighth_query_is_left_out_by_every_relay() {
 
 #[test]
 fn a_server_that_lies_only_in_its_narrower_sums_is_left_out() {
-    story(STEADY, async |cell| {
-        cell.take_down(4);
-        cell.corrupt(FOUR[0], 1, |seen| seen.width < Settings::default().lanes);
-        cell.expect_left_out(&FOUR[..1]).await;
+    story(STEADY, async |scene| {
+        scene.take_down(4);
+        scene.corrupt(FOUR[0], 1, |seen| seen.width < Settings::default().lanes);
+        scene.expect_left_out(&FOUR[..1]).await;
     });
 }
 
 #[test]
 fn a_server_that_lies_only_in_sums_that_are_fetched_later_is_left_out() {
-    story(STEADY, async |cell| {
-        for straggler in &cell.load.library.cells()[0][30..] {
+    story(STEADY, async |scene| {
+        for straggler in &scene.load.library.servers()[30..] {
             straggler.misbehave(async |honest, request| {
                 sleep(SECOND / 5 * u32::from(matches!(request, Request::Ask(_)) && dice::one_in(4))).await;
                 honest.handle(request).await
             });
         }
-        cell.corrupt(FOUR[0], 1, |seen| seen.is_further);
-        cell.expect_left_out(&FOUR[..1]).await;
+        scene.corrupt(FOUR[0], 1, |seen| seen.is_further);
+        scene.expect_left_out(&FOUR[..1]).await;
     });
 }
 
 #[test]
 fn a_server_that_lies_to_one_relay_of_six_is_left_out_by_that_one() {
-    story(Traffic { relays: 6, ..STEADY }, async |cell| {
-        cell.corrupt(FOUR[0], 1, |seen| seen.relay == Some(2));
+    story(Traffic { relays: 6, ..STEADY }, async |scene| {
+        scene.corrupt(FOUR[0], 1, |seen| seen.relay == Some(2));
         sleep(LIMIT).await;
-        assert_eq!(cell.left_out().await.iter().map(BTreeSet::len).collect::<Vec<_>>(), [0, 0, 1, 0, 0, 0]);
-    });
-}
-
-#[test]
-fn a_liar_is_left_out_and_its_honest_replica_is_not() {
-    story(Traffic { replicas: 2, ..STEADY }, async |cell| {
-        cell.corrupt(FOUR[0], 1, |_| true);
-        cell.expect_left_out(&FOUR[..1]).await;
-    });
-}
-
-/// Two of the four relays use its cell.
-#[test]
-fn status_calls_a_server_lying_although_half_of_the_relays_use_other_cells() {
-    story(Traffic { replicas: 4, relays: 4, ..STEADY }, async |cell| {
-        cell.corrupt(FOUR[0], 1, |_| true);
-        sleep(LIMIT).await;
-        let nodes = cell.admin.status().await.unwrap().nodes;
-        let lying = nodes.iter().filter(|node| node.state == "lying").map(|node| node.index);
-        assert_eq!(Vec::from_iter(lying), [FOUR[0]], "{:?}", nodes[FOUR[0]].trouble);
+        assert_eq!(scene.left_out().await.iter().map(BTreeSet::len).collect::<Vec<_>>(), [0, 0, 1, 0, 0, 0]);
     });
 }
 
 #[test]
 fn a_liar_gets_no_ordinary_probe_while_it_is_out_and_stays_out_twice_as_long_the_next_time() {
-    story(SPARSE, async |cell| {
+    story(SPARSE, async |scene| {
         for sentence in [30, 60] {
-            cell.corrupt(FOUR[0], 1, |_| true);
-            cell.expect_left_out(&FOUR[..1]).await;
-            cell.corrupt(FOUR[0], 1, |_| false);
+            scene.corrupt(FOUR[0], 1, |_| true);
+            scene.expect_left_out(&FOUR[..1]).await;
+            scene.corrupt(FOUR[0], 1, |_| false);
             sleep(SECOND).await;
-            assert_eq!(cell.queries_in(FOUR[0], (sentence - 2) * SECOND).await, 0);
-            assert_eq!(cell.left_out().await[0].len(), 1);
+            assert_eq!(scene.queries_in(FOUR[0], (sentence - 2) * SECOND).await, 0);
+            assert_eq!(scene.left_out().await[0].len(), 1);
             sleep(3 * SECOND).await;
-            assert_eq!(cell.left_out().await[0].len(), 0);
+            assert_eq!(scene.left_out().await[0].len(), 0);
         }
     });
 }
 
 #[test]
 fn a_server_that_goes_on_answering_wrongly_is_not_let_back() {
-    story(SPARSE, async |cell| {
-        cell.corrupt(FOUR[0], 1, |_| true);
-        cell.expect_left_out(&FOUR[..1]).await;
+    story(SPARSE, async |scene| {
+        scene.corrupt(FOUR[0], 1, |_| true);
+        scene.expect_left_out(&FOUR[..1]).await;
         for _ in 0..500 {
             sleep(SECOND / 10).await;
-            assert_eq!(cell.left_out().await[0].len(), 1);
+            assert_eq!(scene.left_out().await[0].len(), 1);
         }
     });
 }
@@ -165,9 +145,9 @@ fn a_server_that_goes_on_answering_wrongly_is_not_let_back() {
 #[test]
 fn six_relays_together_send_about_five_probes_a_second_and_one_when_nobody_reads() {
     for (pause, expected) in [(100, 4.0..6.5), (10_000_000, 0.2..1.0)] {
-        story(Traffic { relays: 6, pause, ..STEADY }, async |cell| {
+        story(Traffic { relays: 6, pause, ..STEADY }, async |scene| {
             sleep(if pause > 100 { LIMIT } else { 5 * SECOND }).await;
-            let rate = cell.probes_per_second(LIMIT).await;
+            let rate = scene.probes_per_second(LIMIT).await;
             assert!(expected.contains(&rate), "{rate}");
         });
     }
@@ -175,9 +155,9 @@ fn six_relays_together_send_about_five_probes_a_second_and_one_when_nobody_reads
 
 #[test]
 fn a_relay_that_accuses_everyone_gets_nobody_left_out_and_causes_few_probes() {
-    story(Traffic { relays: 3, ..STEADY }, async |cell| {
-        let library = &cell.load.library;
-        let everyone: Vec<_> = library.roster().cells[0].servers.iter().map(|server| server.key).collect();
+    story(Traffic { relays: 3, ..STEADY }, async |scene| {
+        let library = &scene.load.library;
+        let everyone: Vec<_> = library.roster().servers.iter().map(|server| server.key).collect();
         library.machine("relay-0").misbehave(move |honest, request| {
             let (liars, is_status) = (everyone.clone(), matches!(request, Request::GetStatus(_)));
             async move {
@@ -185,10 +165,10 @@ fn a_relay_that_accuses_everyone_gets_nobody_left_out_and_causes_few_probes() {
                 if is_status { GetStatus::reply(Ok(Status { liars, ..decode(&reply)? })) } else { Ok(reply) }
             }
         });
-        let (at_first, later) = (cell.probes_per_second(LIMIT).await, cell.probes_per_second(LIMIT).await);
+        let (at_first, later) = (scene.probes_per_second(LIMIT).await, scene.probes_per_second(LIMIT).await);
         assert!((7.0..15.0).contains(&at_first) && later < 7.0, "{at_first} and then {later}");
-        assert!(cell.left_out().await[1..].iter().all(BTreeSet::is_empty));
-        let status = cell.admin.status().await.unwrap();
+        assert!(scene.left_out().await[1..].iter().all(BTreeSet::is_empty));
+        let status = scene.admin.status().await.unwrap();
         let (state, trouble) = (status.nodes[0].state, status.nodes[0].trouble.as_deref());
         assert_eq!(
             (status.spare_failures, state, trouble),
@@ -200,14 +180,14 @@ fn a_relay_that_accuses_everyone_gets_nobody_left_out_and_causes_few_probes() {
 #[test]
 fn a_reader_without_a_relay_corrects_and_names_as_many_liars_as_half_its_spare_answers() {
     for (down, liars) in [(0, 3), (2, 2), (4, 1)] {
-        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
-            cell.take_down(down);
-            FOUR[..liars].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
-            let named = cell.admin.get(&cell.load.name(0)).await.unwrap().liars;
-            let guilty: BTreeSet<_> = FOUR[..liars].iter().map(|liar| format!("server-0.{liar}")).collect();
+        story(Traffic { relays: 0, ..SPARSE }, async |scene| {
+            scene.take_down(down);
+            FOUR[..liars].iter().for_each(|&liar| scene.corrupt(liar, liar as u8, |_| true));
+            let named = scene.admin.get(&scene.load.name(0)).await.unwrap().liars;
+            let guilty: BTreeSet<_> = FOUR[..liars].iter().map(|liar| format!("server-{liar}")).collect();
             assert_eq!(named, Vec::from_iter(guilty));
-            cell.corrupt(FOUR[liars], 1, |_| true);
-            assert!(matches!(cell.admin.get(&cell.load.name(0)).await, Err(Error::Verification(_))));
+            scene.corrupt(FOUR[liars], 1, |_| true);
+            assert!(matches!(scene.admin.get(&scene.load.name(0)).await, Err(Error::Verification(_))));
         });
     }
 }
@@ -216,9 +196,9 @@ fn a_reader_without_a_relay_corrects_and_names_as_many_liars_as_half_its_spare_a
 #[test]
 fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_late() {
     for is_late_with_its_key in [false, true] {
-        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
-            FOUR[..3].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
-            cell.load.library.cells()[0][FOUR[3]].misbehave(move |honest, request| async move {
+        story(Traffic { relays: 0, ..SPARSE }, async |scene| {
+            FOUR[..3].iter().for_each(|&liar| scene.corrupt(liar, liar as u8, |_| true));
+            scene.load.library.servers()[FOUR[3]].misbehave(move |honest, request| async move {
                 match request {
                     Request::GetStatus(_) if is_late_with_its_key => sleep(SECOND / 2).await,
                     Request::Ask(_) if !is_late_with_its_key => sleep(SECOND).await,
@@ -226,7 +206,7 @@ fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_la
                 }
                 honest.handle(request).await
             });
-            let read = cell.load.library.client(Role::Reader, Options::default()).get(&cell.load.name(0)).await;
+            let read = scene.load.library.client(Role::Reader, Options::default()).get(&scene.load.name(0)).await;
             assert_eq!(read.map(|read| read.liars.len()).ok(), Some(3), "late with its key: {is_late_with_its_key}");
         });
     }
@@ -234,12 +214,12 @@ fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_la
 
 /// To the reader, a distant server is one that is silent for a `round_trip` after each request.
 fn correct_three_liars_with_a_server_at(round_trip: Duration) {
-    story(Traffic { relays: 0, ..SPARSE }, async |cell| {
-        let (library, name) = (&cell.load.library, cell.load.name(0));
-        let (reader, distant) = (library.client(Role::Reader, Options::default()), &library.cells()[0][FOUR[3]]);
+    story(Traffic { relays: 0, ..SPARSE }, async |scene| {
+        let (library, name) = (&scene.load.library, scene.load.name(0));
+        let (reader, distant) = (library.client(Role::Reader, Options::default()), &library.servers()[FOUR[3]]);
         reader.get(&name).await.unwrap();
         sleep(5 * SECOND).await;
-        FOUR[..3].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
+        FOUR[..3].iter().for_each(|&liar| scene.corrupt(liar, liar as u8, |_| true));
         distant.set_paused(true);
         let reply = async {
             sleep(round_trip).await;
@@ -264,8 +244,8 @@ fn known_bug_464_a_reader_corrects_three_liars_although_an_honest_server_is_over
 #[test]
 fn the_wait_for_a_spare_answer_that_never_comes_is_short() {
     for (others_take, limit) in [(Duration::ZERO, 2 * SECOND), (4 * SECOND, 6 * SECOND)] {
-        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
-            for (share, server) in cell.load.library.cells()[0].iter().enumerate() {
+        story(Traffic { relays: 0, ..SPARSE }, async |scene| {
+            for (share, server) in scene.load.library.servers().iter().enumerate() {
                 server.misbehave(move |honest, request| async move {
                     if matches!(request, Request::Ask(_)) {
                         sleep(if share == 0 { 60 * SECOND } else { others_take }).await;
@@ -273,26 +253,26 @@ fn the_wait_for_a_spare_answer_that_never_comes_is_short() {
                     honest.handle(request).await
                 });
             }
-            let (reader, began) = (cell.load.library.client(Role::Reader, Options::default()), Instant::now());
-            reader.get(&cell.load.name(0)).await.unwrap();
+            let (reader, began) = (scene.load.library.client(Role::Reader, Options::default()), Instant::now());
+            reader.get(&scene.load.name(0)).await.unwrap();
             assert!(began.elapsed() < limit, "{:?}", began.elapsed());
         });
     }
 }
 
 /// Their damage is that of a polynomial which is zero at every other honest server, so the answers are as near, or
-/// nearer, to those of a cell in which the victims lie.
+/// nearer, to those of a library in which the victims lie.
 #[test]
 fn four_liars_who_frame_honest_servers_are_left_out_and_nobody_else() {
     for (down, victims) in [(3, 3), (3, 2), (4, 2), (4, 3), (6, 1), (2, 3), (0, 4)] {
-        story(STEADY, async |cell| {
-            cell.take_down(down);
+        story(STEADY, async |scene| {
+            scene.take_down(down);
             for liar in FOUR {
                 let spared = (0..40 - down - victims).filter(|share| !FOUR.contains(share));
                 let damage = spared.fold(1, |product, share| mul(product, (24 + liar as u8) ^ (24 + share as u8)));
-                cell.corrupt(liar, damage, |_| true);
+                scene.corrupt(liar, damage, |_| true);
             }
-            cell.expect_left_out(&FOUR).await;
+            scene.expect_left_out(&FOUR).await;
         });
     }
 }
@@ -301,7 +281,6 @@ fn four_liars_who_frame_honest_servers_are_left_out_and_nobody_else() {
 #[derive(Clone, Copy)]
 struct Traffic {
     relays: usize,
-    replicas: usize,
     /// The mean time between bursts, in milliseconds.
     pause: usize,
     /// Retrievals that begin together.
@@ -312,8 +291,7 @@ struct Traffic {
     open_readers: bool,
 }
 
-const STEADY: Traffic =
-    Traffic { relays: 1, replicas: 1, pause: 100, burst: 1, delay: 0, writes: false, open_readers: false };
+const STEADY: Traffic = Traffic { relays: 1, pause: 100, burst: 1, delay: 0, writes: false, open_readers: false };
 const SPARSE: Traffic = Traffic { pause: 700, ..STEADY };
 
 /// What a liar has worked out about one query, and the sum of it that is wanted now.
@@ -335,35 +313,28 @@ struct Seen {
 type Rule = fn(&Seen) -> bool;
 
 fn is_left_out(traffic: Traffic, rule: Rule) {
-    story(traffic, async |cell| {
-        cell.corrupt(FOUR[0], 1, rule);
-        cell.expect_left_out(&FOUR[..1]).await;
+    story(traffic, async |scene| {
+        scene.corrupt(FOUR[0], 1, rule);
+        scene.expect_left_out(&FOUR[..1]).await;
         sleep(SECOND).await;
-        assert_eq!(cell.admin.status().await.unwrap().nodes[FOUR[0]].state, "lying");
+        assert_eq!(scene.admin.status().await.unwrap().nodes[FOUR[0]].state, "lying");
     });
 }
 
 /// Runs `plot` in a library of the real code's shape, while readers read.
-fn story(traffic: Traffic, plot: impl AsyncFn(&Cell)) {
+fn story(traffic: Traffic, plot: impl AsyncFn(&Scene)) {
     let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().expect("the settings are valid");
-    let shape = Shape {
-        scheme,
-        replicas: traffic.replicas,
-        librarians: 1,
-        relays: traffic.relays,
-        documents: 24,
-        ..Shape::small()
-    };
+    let shape = Shape { scheme, librarians: 1, relays: traffic.relays, documents: 24, ..Shape::small() };
     let shape = if traffic.open_readers { shape.followed() } else { shape };
     let story = async |load: &Load| {
         // Liars answer first, so that they are always among those asked.
-        let honest = load.library.cells().remove(0).into_iter().enumerate().filter(|(share, _)| !FOUR.contains(share));
+        let honest = load.library.servers().into_iter().enumerate().filter(|(share, _)| !FOUR.contains(share));
         honest.for_each(|(_, server)| server.replug(|cable| cable.delay = 10));
         sleep(SECOND).await;
-        let cell = Cell { load, admin: load.library.client(Role::Admin, Options::default()), lies: Arc::default() };
+        let scene = Scene { load, admin: load.library.client(Role::Admin, Options::default()), lies: Arc::default() };
         tokio::select! {
             biased;
-            () = plot(&cell) => {}
+            () = plot(&scene) => {}
             _ = keep_reading(load, traffic) => {}
             _ = keep_writing(load), if traffic.writes => {}
         }
@@ -398,28 +369,28 @@ async fn keep_writing(load: &Load) {
     }
 }
 
-struct Cell<'a> {
+struct Scene<'a> {
     load: &'a Load,
     admin: Client,
     lies: Arc<AtomicUsize>,
 }
 
-impl Cell<'_> {
+impl Scene<'_> {
     fn corrupt(&self, share: usize, damage: u8, rule: Rule) {
         let (library, lies, pinned) = (&self.load.library, self.lies.clone(), Instant::now().into());
         let (relays, (arrivals, answers)) =
             (library.roster().relays.iter().map(|r| r.key).collect(), Default::default());
         let liar = Arc::new(Liar { rule, damage, lies, relays, pinned, arrivals, answers });
-        library.cells()[0][share].misbehave(move |honest, request| liar.clone().handle(honest, request));
+        library.servers()[share].misbehave(move |honest, request| liar.clone().handle(honest, request));
     }
 
     fn take_down(&self, count: usize) {
         let library = &self.load.library;
-        library.cells()[0][40 - count..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        library.servers()[40 - count..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
     }
 
     async fn queries_in(&self, share: usize, span: Duration) -> u64 {
-        let server = self.admin.members().cells[0][share].clone();
+        let server = self.admin.members().servers[share].clone();
         let before = server.call(GetStatus).await.unwrap().retrievals;
         sleep(span).await;
         server.call(GetStatus).await.unwrap().retrievals - before
@@ -436,10 +407,10 @@ impl Cell<'_> {
         join_all(self.admin.members().relays.iter().map(async |relay| relay.call(GetStatus).await.unwrap())).await
     }
 
-    /// The servers that each relay leaves out, numbered through all cells.
+    /// The servers that each relay leaves out, by share.
     async fn left_out(&self) -> Vec<BTreeSet<usize>> {
         let members = self.admin.members();
-        let number = |key| members.servers().position(|server| server.node.key == key).unwrap();
+        let number = |key| members.servers.iter().position(|server| server.node.key == key).unwrap();
         self.relays().await.into_iter().map(|status| status.liars.into_iter().map(number).collect()).collect()
     }
 

@@ -97,7 +97,7 @@ fn a_librarian_that_doubts_its_servers_for_a_moment_is_asked_again() {
 fn an_idle_librarian_says_that_it_is_blocked_while_it_is_cut_off_from_the_servers() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, admin) = (&load.library, load.person(Role::Admin));
-        let (librarian, servers) = (library.machine("librarian-0"), &library.cells()[0]);
+        let (librarian, servers) = (library.machine("librarian-0"), &library.servers());
         let soon_is = async |state: State| {
             sleep(Duration::from_secs(5)).await;
             assert_eq!(admin.client.members().librarians[0].call(GetStatus).await.unwrap().state, state);

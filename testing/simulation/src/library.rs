@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Held, Request};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{
-    Cell, Charter, Charters, Credential, Digest, Node, PublicKey, Recovery, Role, Roster, Share, Signed, SigningKey,
+    Charter, Charters, Credential, Digest, Node, PublicKey, Recovery, Role, Roster, Share, Signed, SigningKey,
 };
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
@@ -23,6 +23,7 @@ use lanternfold_server::{KeySchedule, Server};
 use lanternfold_testbed::generated::{Generated, Sizes};
 use parking_lot::Mutex;
 
+use crate::disk::Files;
 use crate::hostile::{Fronted, Lies};
 use crate::machine::{Machine, Process, Step};
 use crate::network::Dialer;
@@ -78,8 +79,8 @@ impl Library {
             settling_ms: shape.settling_ms,
             keeping: shape.keeping,
             scheme,
-            shares: vec![Share { operator: "everyone".into(), keys_since: 0 }; scheme.servers],
-            cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
+            shares: vec![Share { operator: "everyone".into() }; scheme.servers],
+            servers: nodes(Role::Server, scheme.servers),
             relays: nodes(Role::Relay, shape.relays),
             librarians: nodes(Role::Librarian, shape.librarians),
             revoked: Default::default(),
@@ -97,19 +98,15 @@ impl Library {
     }
 
     fn install_genesis(&self, roster: &Roster) {
-        let sink = |slice, pieces: &[Piece]| {
-            for cell in roster.cells.iter().filter(|cell| cell.slice == slice) {
-                for (machine, piece) in self.machines_of(&cell.servers).iter().zip(pieces) {
-                    machine.drive.install([(File::Piece(piece.label.root()).to_string(), piece_file(piece))]);
-                }
+        let sink = |pieces: &[Piece]| {
+            for (machine, piece) in self.machines_of(&roster.servers).iter().zip(pieces) {
+                machine.drive.install([(File::Piece(piece.label.root()).to_string(), piece_file(piece))]);
             }
             Ok(())
         };
         let genesis = self.generated.genesis(&self.tenant, &roster.scheme, &sink, &ProgressBar::hidden());
         let genesis = genesis.expect("the sink never fails");
-        for cell in &roster.cells {
-            self.machines_of(&cell.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
-        }
+        self.machines_of(&roster.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
         let manifest = genesis.files().into_iter().find_map(|(_, bytes)| Manifest::parse(bytes).ok());
         self.truth.lock().note_staged(manifest.expect("a genesis has a manifest").bytes().clone());
         self.truth.lock().note_swapped(genesis.head.id);
@@ -120,11 +117,6 @@ impl Library {
         let machine = Machine::new(name.clone(), role);
         self.machines.lock().insert(name, machine.clone());
         machine
-    }
-
-    pub fn new_cell(&self, id: usize, slice: usize, since: u64) -> Cell {
-        let server = |share| self.add_machine(format!("server-{id}.{share}"), Role::Server).node();
-        Cell { id: id as u32, slice, since, servers: (0..self.shape.scheme.servers).map(server).collect() }
     }
 
     /// Signs a roster and starts its new nodes. The others have yet to hear of it.
@@ -186,8 +178,14 @@ impl Library {
     }
 
     /// The servers of the newest roster.
-    pub fn cells(&self) -> Vec<Vec<Arc<Machine>>> {
-        self.roster().cells.iter().map(|cell| self.machines_of(&cell.servers)).collect()
+    pub fn servers(&self) -> Vec<Arc<Machine>> {
+        self.machines_of(&self.roster().servers)
+    }
+
+    /// The files of just enough servers to decode from, each with its share.
+    pub fn some_disks(&self) -> Vec<(usize, Files)> {
+        let servers = dice::some(self.shape.scheme.seats, self.servers().into_iter().enumerate());
+        servers.into_iter().map(|(share, machine)| (share, machine.drive.files())).collect()
     }
 
     pub fn nodes(&self) -> Vec<Arc<Machine>> {
@@ -225,7 +223,7 @@ impl Library {
         };
         match machine.role {
             Role::Server => {
-                if membership.given().roster.cell_and_share(&key.public()).is_none() {
+                if membership.given().roster.share_of(&key.public()).is_none() {
                     return;
                 }
                 let (owner, disk) = (machine.clone(), machine.drive.mount(process));

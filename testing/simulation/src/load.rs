@@ -34,13 +34,6 @@ pub struct Person {
     pub client: Client,
 }
 
-impl Person {
-    /// The time, and the version of the roster that the person knows.
-    pub fn begin(&self) -> (Micros, u64) {
-        (now(), self.client.members().roster.version)
-    }
-}
-
 impl Load {
     pub fn new(library: Arc<Library>) -> Self {
         Self { library, operations: Mutex::default(), people: Mutex::default(), last_written: Mutex::default() }
@@ -60,7 +53,7 @@ impl Load {
     /// Reads and writes until `end`, and waits for what is under way.
     pub async fn run(&self, end: Instant) {
         // Fewer where each costs more.
-        let pause = 300 + 15 * self.library.cells().concat().len();
+        let pause = 300 + 15 * self.library.servers().len();
         let readers = join_all((0..2).map(|_| self.keep_reading(end, pause)));
         let writers = join_all((0..2).map(|_| self.keep_writing(end, pause)));
         tokio::join!(biased; readers, writers, self.import_and_purge(end));
@@ -107,7 +100,7 @@ impl Load {
     pub async fn get(&self, reader: &Person, name: Name) -> Outcome {
         let is_long = self.library.shape.long_documents && dice::one_in(3);
         let (class, action) = if is_long { (Class::Sixteen, Action::GetLong) } else { (Class::Plain, Action::Get) };
-        let called = reader.begin();
+        let called = now();
         let outcome = match timeout(GIVING_UP, reader.client.get_as(&name, class)).await {
             Ok(Err(Error::Long { snapshot })) => {
                 report::count("told of a long one");
@@ -133,7 +126,7 @@ impl Load {
                 Outcome::Read { snapshot: retrieved.snapshot, value: retrieved.bytes.as_deref().map(Digest::of) }
             }
             // It has no place in the history, whose checker knows of no liars. It read nothing and changed nothing.
-            Ok(Err(Error::Verification(why))) if self.was_spoiled(reader, called.0) => {
+            Ok(Err(Error::Verification(why))) if self.was_spoiled(reader, called) => {
                 report::count("retrievals spoiled by a lie");
                 return Outcome::Failed { message: why.to_string() };
             }
@@ -155,7 +148,7 @@ impl Load {
 
     /// Puts bytes that were never put before, or deletes.
     pub async fn write(&self, writer: &Person, name: Name, is_put: bool) -> Outcome {
-        let (called, id) = (writer.begin(), WriteId(dice::array()));
+        let (called, id) = (now(), WriteId(dice::array()));
         let document = is_put.then(|| long::draw_document(&self.library));
         let upload = document.as_deref().map(|bytes| long::pack(&self.library, bytes));
         let is_long = upload.as_ref().is_some_and(|upload| upload.document.is_long());
@@ -186,18 +179,11 @@ impl Load {
         self.record(writer, name, action, called, outcome)
     }
 
-    pub fn record(
-        &self,
-        person: &Person,
-        name: Name,
-        action: Action,
-        (called, roster): (Micros, u64),
-        outcome: Outcome,
-    ) -> Outcome {
+    pub fn record(&self, person: &Person, name: Name, action: Action, called: Micros, outcome: Outcome) -> Outcome {
         let (client, name, returned) = (person.number, name.as_str().to_owned(), now());
         tracing::debug!(client, name, ?called, is_get = action == Action::Get, "{outcome:?}");
         let operation = Operation { client, name, action, at: called, called, returned, outcome: outcome.clone() };
-        self.library.outages.lock().check(&operation, roster);
+        self.library.outages.lock().check(&operation);
         self.operations.lock().push(operation);
         outcome
     }

@@ -65,7 +65,7 @@ fn shape(relays: usize) -> Shape {
 /// Stores a document of 16 slots under the first name.
 async fn put_longest(load: &Load) -> Vec<u8> {
     let (writer, document) = (load.person(Role::Writer), dice::bytes(MAX_PARTS * load.library.shape.scheme.slot_bytes));
-    let called = writer.begin();
+    let called = report::now();
     let receipt = writer.client.put(load.name(0), document.clone()).await.unwrap();
     let outcome = Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed };
     load.record(&writer, load.name(0), Action::PutLong(Digest::of(&document)), called, outcome);

@@ -40,8 +40,8 @@ async fn lose(load: &Load, servers: &[Arc<Machine>], files: &[File]) {
 /// What the newest commit wrote: its stripes, and its volumes.
 fn last_written(load: &Load) -> (Vec<File>, Vec<File>) {
     let newest = load.library.truth.lock().newest();
-    let stripes = newest.stripes.iter().filter_map(|(_, stripe)| Some(File::Piece(stripe.as_ref()?.roots[0])));
-    (stripes.collect(), newest.archive.written().map(|coded| File::Volume(coded.roots[0])).collect())
+    let stripes = newest.stripes.iter().filter_map(|(_, stripe)| Some(File::Piece(stripe.as_ref()?.root)));
+    (stripes.collect(), newest.archive.written().map(|coded| File::Volume(coded.root)).collect())
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn a_library_that_has_lost_a_stripe_never_looks_sound() {
     holds_once(real_code(100, 1), async |load| {
         let writer = load.person(Role::Writer).client;
         writer.put("new".parse().unwrap(), vec![1; 50]).await.unwrap();
-        lose(load, &load.library.cells()[0][..17], &last_written(load).0).await;
+        lose(load, &load.library.servers()[..17], &last_written(load).0).await;
         for _ in 0..50 {
             let status = writer.status().await.unwrap();
             assert_eq!((status.serves_retrievals, status.spare_failures), (false, -11));
@@ -62,7 +62,7 @@ fn a_library_that_has_lost_a_stripe_never_looks_sound() {
 #[test]
 fn a_server_that_lacks_a_volume_says_so_and_answers_all_the_same() {
     holds_once(real_code(100, 1), async |load| {
-        let (writer, servers) = (load.person(Role::Writer).client, &load.library.cells()[0]);
+        let (writer, servers) = (load.person(Role::Writer).client, &load.library.servers());
         writer.put("new".parse().unwrap(), vec![1; 50]).await.unwrap();
         lose(load, &servers[..17], &last_written(load).1).await;
         let status = servers[0].state.lock().server.as_ref().unwrap().status();
@@ -75,7 +75,7 @@ fn a_server_that_lacks_a_volume_says_so_and_answers_all_the_same() {
 #[test]
 fn a_replaced_disk_does_not_pass_for_whole_before_it_has_its_pieces() {
     holds_once(Shape { documents: 3, ..real_code(100, 1) }, async |load| {
-        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        let (library, server) = (&load.library, &load.library.servers()[0]);
         load.person(Role::Writer).client.put("new".parse().unwrap(), vec![1; 50]).await.unwrap();
         sleep(20 * SECOND).await;
         inject(library, server, MachineFault::Kill);
@@ -104,8 +104,8 @@ fn passes_for_whole(server: &Machine) -> bool {
 
 #[test]
 fn a_server_does_not_pass_for_whole_before_it_has_the_checkpoint() {
-    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
-        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+    holds_once(Shape::small(), async |load| {
+        let (library, server) = (&load.library, &load.library.servers()[0]);
         sleep(5 * SECOND).await;
         let files = checkpoint_files(server);
         let mut without = server.drive.files();
@@ -125,8 +125,8 @@ fn a_server_does_not_pass_for_whole_before_it_has_the_checkpoint() {
 /// The servers start without that part, since they need only the list of stripes.
 #[test]
 fn servers_that_all_lack_a_part_of_the_checkpoint_do_not_pass_for_whole() {
-    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+    holds_once(Shape::small(), async |load| {
+        let (library, servers) = (&load.library, &load.library.servers());
         sleep(5 * SECOND).await;
         let sound = Vec::from_iter(servers.iter().map(|server| server.drive.files()));
         for lost in checkpoint_files(&servers[0]) {
@@ -150,8 +150,8 @@ fn servers_that_all_lack_a_part_of_the_checkpoint_do_not_pass_for_whole() {
 /// As after a copy to a new machine that ran out of room.
 #[test]
 fn a_server_that_starts_on_damaged_volumes_mends_them_before_it_passes_for_whole() {
-    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
-        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+    holds_once(Shape::small(), async |load| {
+        let (library, server) = (&load.library, &load.library.servers()[0]);
         load.person(Role::Writer).client.put(load.name(0), vec![1; 50]).await.unwrap();
         let volume = last_written(load).1[0].to_string();
         sleep(20 * SECOND).await;
@@ -172,8 +172,8 @@ fn a_server_that_starts_on_damaged_volumes_mends_them_before_it_passes_for_whole
 /// A folder with pieces and no head is refused at a start, as it may be another library's.
 #[test]
 fn a_running_server_that_loses_its_files_writes_its_head_back_first() {
-    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
-        let (server, writer) = (&load.library.cells()[0][0], load.person(Role::Writer).client);
+    holds_once(Shape::small(), async |load| {
+        let (server, writer) = (&load.library.servers()[0], load.person(Role::Writer).client);
         // So many files that the scrub takes longer over them than a piece waits to be saved.
         for turn in 0..200 {
             writer.put(format!("{turn}").parse().unwrap(), vec![1; 50]).await.unwrap();
@@ -189,8 +189,8 @@ fn a_running_server_that_loses_its_files_writes_its_head_back_first() {
 
 #[test]
 fn a_running_server_that_loses_its_files_writes_its_head_back_before_a_volume() {
-    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
-        let server = &load.library.cells()[0][0];
+    holds_once(Shape::small(), async |load| {
+        let server = &load.library.servers()[0];
         load.person(Role::Writer).client.put(load.name(0), vec![1; 50]).await.unwrap();
         let File::Volume(root) = last_written(load).1[0] else { unreachable!() };
         sleep(22 * SECOND).await;
@@ -250,7 +250,7 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
         rest().await;
         let before = admin.admin().log().await.unwrap().0.end();
         let (stripes, volumes) = last_written(load);
-        lose(load, &load.library.cells()[0][..17], &[stripes, volumes].concat()).await;
+        lose(load, &load.library.servers()[..17], &[stripes, volumes].concat()).await;
         assert!(admin.get(&load.name(0)).await.is_err());
 
         assert_eq!(give_up(load).await.unwrap(), ["new", "newer"]);
@@ -274,7 +274,7 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
 /// Loses the volumes of the last write, and has them given up.
 async fn lose_the_end_of_the_log(load: &Load) {
     rest().await;
-    lose(load, &load.library.cells()[0][..7], &last_written(load).1).await;
+    lose(load, &load.library.servers()[..7], &last_written(load).1).await;
     assert!(give_up(load).await.unwrap().is_empty());
 }
 
@@ -315,11 +315,11 @@ fn undoing_a_thief_removes_no_upload_whose_entry_in_the_log_is_lost() {
 
 #[test]
 fn nothing_is_given_up_that_anyone_may_still_hold() {
-    holds_once(Shape { replicas: 2, ..small() }, async |load| {
+    holds_once(small(), async |load| {
         let (library, admin) = (&load.library, load.person(Role::Admin).client);
         put(load, "new", 1).await;
         rest().await;
-        let (cells, stripes) = (library.cells(), last_written(load).0);
+        let (servers, stripes) = (library.servers(), last_written(load).0);
         let File::Piece(root) = stripes[0] else { unreachable!() };
         let refused = async |words: &str| {
             let refusal = admin.admin().give_up(vec![root]).await.unwrap_err().to_string();
@@ -328,16 +328,16 @@ fn nothing_is_given_up_that_anyone_may_still_hold() {
         };
         refused("can still be rebuilt").await;
 
-        // Three shares are in sight, and the fourth is on one silent server of the other replica.
-        inject(library, &cells[1][6], MachineFault::Pause);
-        lose(load, &[&cells[0][..7], &cells[1][..6]].concat(), &stripes).await;
+        // Three shares are in sight, and the fourth is on one silent server.
+        inject(library, &servers[6], MachineFault::Pause);
+        lose(load, &servers[..6], &stripes).await;
         refused("do not say").await;
-        restore(library, &cells[1][6]);
+        restore(library, &servers[6]);
         rest().await;
         assert_eq!(read(&admin, "new").await, Some(vec![1; 50]));
 
         // A librarian may have pieces that it could not deliver.
-        lose(load, &[&cells[0][..7], &cells[1][..7]].concat(), &stripes).await;
+        lose(load, &servers[..7], &stripes).await;
         inject(library, &library.machine("librarian-1"), MachineFault::Pause);
         refused("librarian-1").await;
         restore(library, &library.machine("librarian-1"));
@@ -349,7 +349,7 @@ fn nothing_is_given_up_that_anyone_may_still_hold() {
 #[test]
 fn what_earlier_stripes_and_volumes_still_hold_is_saved() {
     holds_once(small(), async |load| {
-        let (servers, admin) = (&load.library.cells()[0], load.person(Role::Admin).client);
+        let (servers, admin) = (&load.library.servers(), load.person(Role::Admin).client);
         for (text, byte) in [("untouched", 1), ("replaced", 2)] {
             put(load, text, byte).await;
         }
@@ -387,7 +387,7 @@ fn an_export_takes_no_older_version_that_a_writer_gave_up_as_an_admin() {
         put(load, "replaced", 2).await;
         let (then, stripes) = (exporter.admin().catalog(None).await.unwrap(), last_written(load).0);
         writer.put(name("other"), vec![3; 50]).await.unwrap();
-        lose(load, &library.cells()[0][..7], &[stripes, last_written(load).0].concat()).await;
+        lose(load, &library.servers()[..7], &[stripes, last_written(load).0].concat()).await;
         rest().await;
 
         library.machine(&holder).kill();
@@ -414,42 +414,40 @@ async fn write_on(load: &Load) {
     }
 }
 
-fn with_two_widths(slices: usize) -> Shape {
-    let settings = Settings { slot_bytes: 4096, slices, ..*small().scheme };
+fn with_two_widths() -> Shape {
+    let settings = Settings { slot_bytes: 4096, ..*small().scheme };
     Shape { scheme: settings.try_into().unwrap(), ..small() }
 }
 
 #[test]
 fn an_earlier_stripe_is_found_however_much_is_written_before_giving_up() {
-    for slices in [1, 2] {
-        holds_once(with_two_widths(slices), async |load| {
-            let (servers, admin) = (&load.library.cells()[slices - 1], load.person(Role::Admin).client);
-            put(load, "untouched", 1).await;
-            rest().await;
-            put(load, "new", 2).await;
-            let newest = load.library.truth.lock().newest();
-            let root = newest.stripes[0].1.as_ref().unwrap().roots[slices - 1];
-            lose(load, &servers[..7], &[File::Piece(root)]).await;
-            write_on(load).await;
+    holds_once(with_two_widths(), async |load| {
+        let (servers, admin) = (&load.library.servers(), load.person(Role::Admin).client);
+        put(load, "untouched", 1).await;
+        rest().await;
+        put(load, "new", 2).await;
+        let newest = load.library.truth.lock().newest();
+        let root = newest.stripes[0].1.as_ref().unwrap().root;
+        lose(load, &servers[..7], &[File::Piece(root)]).await;
+        write_on(load).await;
 
-            assert_eq!(give_up(load).await.unwrap(), ["new"]);
-            assert_eq!(read(&admin, "untouched").await, Some(vec![1; 50]));
-            rest().await;
-            put(load, "new", 3).await;
-            rest().await;
-            assert!(load.library.truth.lock().newest().checkpoint.number > 0, "checkpoints are made again");
-        });
-    }
+        assert_eq!(give_up(load).await.unwrap(), ["new"]);
+        assert_eq!(read(&admin, "untouched").await, Some(vec![1; 50]));
+        rest().await;
+        put(load, "new", 3).await;
+        rest().await;
+        assert!(load.library.truth.lock().newest().checkpoint.number > 0, "checkpoints are made again");
+    });
 }
 
 #[test]
 fn an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
-    holds_once(with_two_widths(1), async |load| {
+    holds_once(with_two_widths(), async |load| {
         put(load, "replaced", 1).await;
         put(load, "replaced", 2).await;
         rest().await;
         put(load, "replaced", 3).await;
-        lose(load, &load.library.cells()[0][..7], &last_written(load).1).await;
+        lose(load, &load.library.servers()[..7], &last_written(load).1).await;
         write_on(load).await;
         give_up(load).await.unwrap();
         let restored = load.person(Role::Admin).client.admin().restore(name("replaced"), Some(2)).await;
@@ -465,9 +463,9 @@ fn an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
 #[test]
 fn no_checkpoint_is_made_beside_a_loss_just_after_the_servers_have_started() {
     for is_a_volume in [true, false] {
-        holds_once(with_two_widths(1), async |load| {
+        holds_once(with_two_widths(), async |load| {
             let (library, writer) = (&load.library, load.person(Role::Writer).client);
-            let servers = &library.cells()[0];
+            let servers = &library.servers();
             put(load, "replaced", 1).await;
             put(load, "replaced", 2).await;
             let (stripes, volumes) = last_written(load);
@@ -489,8 +487,8 @@ fn no_checkpoint_is_made_beside_a_loss_just_after_the_servers_have_started() {
 
 #[test]
 fn restarts_beside_a_lost_volume_do_not_pile_up_leftovers() {
-    holds_once(with_two_widths(1), async |load| {
-        let (servers, mut counts) = (&load.library.cells()[0], Vec::new());
+    holds_once(with_two_widths(), async |load| {
+        let (servers, mut counts) = (&load.library.servers(), Vec::new());
         put(load, "replaced", 1).await;
         put(load, "replaced", 2).await;
         lose(load, &servers[..7], &last_written(load).1).await;
@@ -533,10 +531,10 @@ fn a_stripe_that_the_librarian_remembers_is_written_anew() {
         let (library, admin) = (&load.library, load.person(Role::Admin).client);
         put(load, "new", 1).await;
         rest().await;
-        for server in &library.cells()[0][..7] {
+        for server in &library.servers()[..7] {
             inject(library, server, MachineFault::Kill);
         }
-        for server in &library.cells()[0][..7] {
+        for server in &library.servers()[..7] {
             let is_kept = |(file, _): &(String, _)| !file.starts_with("piece") && !file.starts_with("volume");
             server.drive.replace(server.drive.files().into_iter().filter(is_kept).collect());
             restore(library, server);
@@ -561,8 +559,8 @@ fn many_lost_stripes_with_long_documents_across_them_are_all_given_up() {
         rest().await;
         let catalog = admin.admin().catalog(None).await.unwrap();
         let stripes = catalog.stripes().iter().flatten().enumerate().filter(|(at, _)| at % 5 < 3);
-        let (files, digests): (Vec<_>, Vec<_>) = stripes.map(|(_, it)| (File::Piece(it.roots[0]), it.digest)).unzip();
-        lose(load, &load.library.cells()[0][..7], &files).await;
+        let (files, digests): (Vec<_>, Vec<_>) = stripes.map(|(_, it)| (File::Piece(it.root), it.digest)).unzip();
+        lose(load, &load.library.servers()[..7], &files).await;
 
         let gone = give_up(load).await.unwrap();
         assert!(files.len() > 24 && gone.len() < documents.len());
@@ -585,9 +583,9 @@ fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_com
         }
         rest().await;
         let catalog = admin.admin().catalog(None).await.unwrap();
-        let files: Vec<_> = catalog.stripes().iter().flatten().map(|it| File::Piece(it.roots[0])).collect();
+        let files: Vec<_> = catalog.stripes().iter().flatten().map(|it| File::Piece(it.root)).collect();
         assert!(catalog.iter().count() > 4096);
-        lose(load, &load.library.cells()[0][..7], &files).await;
+        lose(load, &load.library.servers()[..7], &files).await;
 
         assert_eq!(give_up(load).await.unwrap().len(), 271);
         assert_eq!(admin.admin().catalog(None).await.unwrap().iter().count(), 0);
@@ -600,14 +598,14 @@ fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_com
 /// Gives up the first part of a long chain of lost stripes. Returns the documents that went, and what brings a disk back.
 async fn cut_a_chain(load: &Load) -> (Vec<Name>, impl FnOnce()) {
     let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
-    let (servers, names) = (load.library.cells().concat(), Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
+    let (servers, names) = (load.library.servers(), Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
     put(load, "first", 1).await;
     for name in &names {
         writer.put(name.clone(), dice::bytes(1550)).await.unwrap();
     }
     rest().await;
     let (catalog, disk) = (admin.admin().catalog(None).await.unwrap(), servers[0].drive.files());
-    let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]));
+    let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.root));
     lose(load, &servers[..7], &Vec::from_iter(roots.iter().copied().map(File::Piece))).await;
     admin.admin().give_up(roots).await.unwrap();
     let catalog = admin.admin().catalog(None).await.unwrap();
@@ -686,7 +684,7 @@ fn the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself() {
             rest().await;
             put(load, "beside", 1).await;
             lost.extend(last_written(load).0.into_iter().filter(|_| is_text_lost));
-            lose(load, &load.library.cells()[0][..7], &lost).await;
+            lose(load, &load.library.servers()[..7], &lost).await;
 
             give_up(load).await.unwrap();
             assert_eq!(read(&admin, "ruling.pdf").await, None);
@@ -713,7 +711,7 @@ async fn replace_a_pdf_and_lose(load: &Load, stripes: std::ops::Range<usize>) ->
         let upload = Change::Put(long::pack(&load.library, pdf));
         Testing(&writer).change(WriteId(dice::array()), name("ruling.pdf"), upload).await.unwrap();
     }
-    lose(load, &load.library.cells()[0][..7], &last_written(load).0[stripes]).await;
+    lose(load, &load.library.servers()[..7], &last_written(load).0[stripes]).await;
     give_up(load).await.unwrap();
     pdfs[0].clone()
 }
@@ -761,7 +759,7 @@ fn losing_blocks_costs_only_the_index_of_the_text() {
             lies_in
         };
         let stripes = index().await;
-        lose(load, &load.library.cells()[0][..17], &stripes).await;
+        lose(load, &load.library.servers()[..17], &stripes).await;
         assert!(give_up(load).await.unwrap().is_empty());
         assert_eq!(admin.catalog(None).await.unwrap().text_index().switched, 0);
         assert!(client.get(&load.name(0)).await.unwrap().bytes.is_some());
@@ -772,7 +770,7 @@ fn losing_blocks_costs_only_the_index_of_the_text() {
 /// Six servers return with empty disks as six others go. Returns how long retrievals were refused.
 async fn wait_after_an_outage_moves(load: &Load) -> Duration {
     let (library, reader) = (&load.library, load.person(Role::Reader).client);
-    let servers = &library.cells()[0];
+    let servers = &library.servers();
     reader.get(&load.name(0)).await.unwrap();
     servers[..12].iter().for_each(|server| inject(library, server, MachineFault::Kill));
     for server in &servers[..6] {
@@ -828,8 +826,7 @@ fn status_reports_an_outage_while_servers_have_too_much_to_catch_up_on() {
 #[test]
 fn status_reports_no_outage_while_servers_that_are_catching_up_answer() {
     holds_once(Shape { documents: 40, ..Shape::small() }, async |load| {
-        let (library, servers, writer) =
-            (&load.library, load.library.cells().concat(), load.person(Role::Writer).client);
+        let (library, servers, writer) = (&load.library, load.library.servers(), load.person(Role::Writer).client);
         servers[..2].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         put(load, "missed", 1).await;
         lose(load, &[], &[]).await;
@@ -855,7 +852,7 @@ fn status_reports_no_outage_while_servers_that_are_catching_up_answer() {
 #[test]
 fn volumes_that_could_not_be_read_for_a_while_are_read_again() {
     holds_once(small(), async |load| {
-        let (servers, admin) = (&load.library.cells()[0], load.person(Role::Admin).client);
+        let (servers, admin) = (&load.library.servers(), load.person(Role::Admin).client);
         put(load, "new", 1).await;
         rest().await;
         servers.iter().for_each(|server| server.drive.ail(Some(Ailment::UnreadableVolumes)));
@@ -872,7 +869,7 @@ fn volumes_that_could_not_be_read_for_a_while_are_read_again() {
 #[test]
 fn a_server_is_ready_as_soon_as_it_can_remove_files_again() {
     holds_once(small(), async |load| {
-        let server = &load.library.cells()[0][0];
+        let server = &load.library.servers()[0];
         for version in 0..4 {
             server.drive.ail(Some(Ailment::FailingRemoval));
             put(load, "new", version).await;

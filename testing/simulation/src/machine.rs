@@ -3,14 +3,13 @@
 //! Production code spawns some tasks of its own, out of our reach. They touch the world only through the network, the
 //! disk and the register, and those wait for [`Process::awake`], which for a dead process is never.
 
-use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime};
 
-use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Service};
 use lanternfold_server::Server;
 use parking_lot::Mutex;
@@ -62,7 +61,6 @@ pub struct State {
     pub calls: CallCount,
     /// What each query adds to a turn of its scan. It is zero unless a story needs a library that can be overloaded.
     pub time_for_a_query: Duration,
-    pub bytes_sent: usize,
     pub reply_bytes_received: u64,
     /// Started, and not yet seen serving.
     pub recovering: bool,
@@ -93,7 +91,6 @@ impl Default for WallClock {
 #[derive(Default)]
 pub struct CallCount {
     pub count: usize,
-    pub peers: BTreeSet<PublicKey>,
 }
 
 /// What is wrong with a machine's network.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
-use lanternfold_protocol::messages::{Request, Stage, StageCopy};
+use lanternfold_protocol::messages::{Request, Stage};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
@@ -67,11 +67,10 @@ impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (line, process) = (&*self.line, &self.line.dialer.process);
         process.awake().await;
-        process.machine.state.lock().calls.peers.insert(line.to.key.public());
         process.machine.state.lock().calls.count += 1;
         if process.machine.role == Role::Librarian {
             match decode(&request) {
-                Ok(Request::Stage(Stage { manifest, .. }) | Request::StageCopy(StageCopy { manifest, .. })) => {
+                Ok(Request::Stage(Stage { manifest, .. })) => {
                     line.dialer.library.truth.lock().note_staged(manifest);
                     process.pass(Step::Staging).await;
                 }
@@ -79,9 +78,6 @@ impl Link for Connection {
                 Ok(Request::Compact(_)) => process.pass(Step::Compacting).await,
                 _ => {}
             }
-        }
-        if process.machine.role == Role::Server && matches!(decode(&request), Ok(Request::AwaitPiece(_))) {
-            report::count("pieces asked of a sibling");
         }
         if let Some(Ok(Request::Write(write))) = (line.to.role == Role::Librarian).then(|| decode(&request)) {
             outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
@@ -229,9 +225,6 @@ impl End {
     }
 
     fn send(&self, frame: Frame) {
-        if let Frame::Caller(Outgoing::Call(_, bytes)) | Frame::Reply(_, Ok(bytes)) = &frame {
-            self.here.state.lock().bytes_sent += bytes.len();
-        }
         _ = self.outgoing.send((Instant::now() + delay(&self.here, &self.there), frame));
     }
 

@@ -36,7 +36,7 @@ async fn commit(load: &Load, commits: usize) {
 async fn contents(load: &Load) -> Contents {
     let id = load.library.truth.lock().newest().checkpoint;
     let wanted = GetBlob { checkpoint: id.number, digest: id.contents };
-    let compressed = load.person(Role::Reader).client.members().cells[0][0].call(wanted).await.unwrap();
+    let compressed = load.person(Role::Reader).client.members().servers[0].call(wanted).await.unwrap();
     Contents::parse(&Blob { digest: id.contents, compressed }.open().unwrap()).unwrap()
 }
 
@@ -153,7 +153,7 @@ fn the_only_relay_cannot_drip_an_open_readers_first_retrieval_to_its_deadline() 
 fn a_hostile_server_cannot_make_a_newcomer_without_a_relay_miss_its_deadline() {
     holds(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
-        library.cells()[0][0].misbehave(|honest, request| match request {
+        library.servers()[0].misbehave(|honest, request| match request {
             Request::GetOutline(_) | Request::GetBlob(_) | Request::GetManifests(_) => std::future::pending().boxed(),
             request => honest.handle(request),
         });

@@ -1,17 +1,15 @@
-//! A replica that comes back whole from old copies of its disks, while the other is out of reach.
+//! Servers that come back from old copies of their disks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::{Client, Doubt, Error, Options};
 use lanternfold_protocol::Peer;
-use lanternfold_protocol::catalog::{Commit, Manifest};
-use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Pin, Stage, State};
+use lanternfold_protocol::messages::{GetLacking, Lacking, Pin, State};
 use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
 use lanternfold_server::store::File;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{first_piece, status, tell};
 use crate::load::Load;
@@ -25,17 +23,17 @@ const SECOND: Duration = Duration::from_secs(1);
 const MANY_STARTS: usize = 34;
 
 fn shape() -> Shape {
-    Shape { replicas: 2, librarians: 1, ..Shape::small() }
+    Shape { librarians: 1, ..Shape::small() }
 }
 
-/// Replaces a document, and then starts the first cell from copies that were made before. The second is down.
+/// Replaces a document, and then starts the servers from copies that were made before.
 async fn come_back_from_old_copies(load: &Load, meanwhile: impl FnOnce()) {
-    let (library, cells) = (&load.library, load.library.cells());
-    let copies: Vec<_> = cells[0].iter().map(|server| server.drive.files()).collect();
+    let (library, servers) = (&load.library, load.library.servers());
+    let copies: Vec<_> = servers.iter().map(|server| server.drive.files()).collect();
     load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-    cells.concat().iter().for_each(|server| inject(library, server, MachineFault::Kill));
+    servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
     meanwhile();
-    for (server, copy) in cells[0].iter().zip(copies) {
+    for (server, copy) in servers.iter().zip(copies) {
         server.drive.replace(copy);
         restore(library, server);
     }
@@ -53,112 +51,20 @@ async fn assert_never_stale(load: &Load) -> bool {
     was_answered
 }
 
-#[test]
-fn a_replica_from_old_copies_answers_nothing_stale_while_a_librarian_knows_better() {
-    tell(6, shape(), async |load| {
-        come_back_from_old_copies(load, || {}).await;
-        assert_never_stale(load).await;
-        load.library.cells()[1].iter().for_each(|server| restore(&load.library, server));
-        sleep(10 * SECOND).await;
-        assert!(assert_never_stale(load).await, "it heals from the other replica");
-    });
-}
-
-#[test]
-fn a_replica_from_old_copies_stops_answering_when_a_librarian_comes_into_reach() {
-    tell(6, shape(), async |load| {
-        let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
-        come_back_from_old_copies(load, || inject(library, &librarian, MachineFault::Cut)).await;
-        sleep(10 * SECOND).await;
-        restore(library, &librarian);
-        sleep(5 * SECOND).await;
-        assert_never_stale(load).await;
-    });
-}
-
-#[test]
-fn a_replica_from_old_copies_that_reaches_nobody_answers_nothing_stale() {
-    tell(6, shape(), async |load| {
-        let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
-        come_back_from_old_copies(load, || inject(library, &librarian, MachineFault::Kill)).await;
-        sleep(10 * SECOND).await;
-        assert_never_stale(load).await;
-        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("waits for a librarian")));
-        library.nodes().iter().for_each(|node| restore(library, node));
-        assert_never_stale(load).await;
-        sleep(10 * SECOND).await;
-        assert!(assert_never_stale(load).await, "it heals from the other replica");
-    });
-}
-
-#[test]
-fn two_replicas_from_old_copies_do_not_confirm_each_other_while_a_third_is_out_of_reach() {
-    tell(6, Shape { replicas: 3, ..shape() }, async |load| {
-        let (library, second) = (&load.library, &load.library.cells()[1]);
-        let copies: Vec<_> = second.iter().map(|server| server.drive.files()).collect();
-        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
-        for (server, copy) in second.iter().zip(copies) {
-            server.drive.replace(copy);
-            restore(library, server);
-        }
-        sleep(10 * SECOND).await;
-        assert_never_stale(load).await;
-    });
-}
-
-/// A server whose disk fails must not pass for one that has made sure of its head.
-#[test]
-fn a_replica_from_old_copies_does_not_take_the_word_of_a_blocked_one_that_is_waiting_too() {
-    tell(6, Shape { replicas: 3, ..shape() }, async |load| {
-        let (library, cells) = (&load.library, load.library.cells());
-        let copies: Vec<_> = cells[1].iter().map(|server| server.drive.files()).collect();
-        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
-        cells[0].iter().for_each(|server| inject(library, server, MachineFault::Kill));
-        for (server, copy) in cells[1].iter().zip(copies) {
-            server.drive.replace(copy);
-            restore(library, server);
-        }
-        sleep(SECOND).await;
-        let manifest = Manifest::new(Commit { number: 100, ..Commit::default() }).bytes().clone();
-        for server in &cells[1] {
-            inject(library, server, MachineFault::Disk(Ailment::Full));
-            let service = server.state.lock().service.clone().unwrap();
-            _ = service.handle(Stage { manifest: manifest.clone(), pieces: Vec::new() }.into()).await;
-            assert!(status(server).trouble.is_some_and(|why| why.contains("cannot write to its disk")));
-        }
-        cells[0].iter().for_each(|server| restore(library, server));
-        sleep(10 * SECOND).await;
-        assert_never_stale(load).await;
-    });
-}
-
 /// Acknowledges a write, and then cuts the power of every node.
 async fn cut_all_power(load: &Load) {
     load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
     load.library.nodes().iter().for_each(|node| inject(&load.library, node, MachineFault::PowerLoss));
 }
 
-#[test]
-fn the_replica_that_is_left_after_a_power_cut_answers_once_a_librarian_runs() {
-    tell(6, shape(), async |load| {
-        let library = &load.library;
-        cut_all_power(load).await;
-        library.cells()[0].iter().for_each(|server| restore(library, server));
-        sleep(10 * SECOND).await;
-        restore(library, &library.machine("librarian-0"));
-        sleep(5 * SECOND).await;
-        assert!(assert_never_stale(load).await);
-    });
-}
-
-/// The tenant asks this before it retires the other replica. Too few have the stripe or the volume to rebuild them, and
+/// Too few have the stripe or the volume to rebuild them, and
 /// of the volume the name is left.
 #[test]
 fn servers_that_wait_say_what_their_disks_lack() {
     tell(2, shape(), async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        let volume = library.truth.lock().newest().archive.written().next().unwrap().roots[0];
+        let volume = library.truth.lock().newest().archive.written().next().unwrap().root;
         let piece @ File::Piece(stripe) = first_piece(load).await else { unreachable!() };
         sleep(5 * SECOND).await;
         library.nodes().iter().for_each(|node| inject(library, node, MachineFault::Kill));
@@ -176,66 +82,18 @@ fn servers_that_wait_say_what_their_disks_lack() {
             let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
             assert_eq!(roots, expected);
         }
-        let is_empty = || servers[0].drive.files()[&File::Volume(volume).to_string()].is_empty();
-        library.nodes().iter().for_each(|node| restore(library, node));
-        sleep(30 * SECOND).await;
-        assert!(!is_empty(), "it is mended once the other replica is back");
-    });
-}
-
-/// Here no server has all of its siblings.
-#[test]
-fn replicas_come_back_from_a_power_cut_with_other_shares_down_in_each() {
-    tell(6, Shape { replicas: 5, ..shape() }, async |load| {
-        let library = &load.library;
-        cut_all_power(load).await;
-        let mut started = Vec::new();
-        for (at, cell) in library.cells().into_iter().enumerate() {
-            started.extend(cell.into_iter().enumerate().filter(|(share, _)| share / 2 != at).map(|(_, server)| server));
-        }
-        started.iter().chain([&library.machine("librarian-0")]).for_each(|node| restore(library, node));
-        sleep(10 * SECOND).await;
-        assert!(started.iter().all(|server| status(server).state == State::Ready));
-        assert!(assert_never_stale(load).await);
-    });
-}
-
-#[test]
-fn a_replica_that_runs_alone_takes_back_the_servers_that_restart() {
-    tell(6, shape(), async |load| {
-        let (library, cells) = (&load.library, load.library.cells());
-        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        cells[1].iter().chain(&cells[0][..4]).for_each(|server| inject(library, server, MachineFault::Kill));
-        cells[0][..4].iter().for_each(|server| restore(library, server));
-        sleep(3 * SECOND).await;
-        assert!(assert_never_stale(load).await);
     });
 }
 
 /// The write is on no disk any more, so there is nothing right to answer.
 #[test]
 fn a_library_from_old_copies_refuses_everyone_once_a_librarian_has_shown_it_what_is_lost() {
-    tell(2, Shape { replicas: 1, ..shape() }, async |load| {
+    tell(2, shape(), async |load| {
         come_back_from_old_copies(load, || {}).await;
         sleep(10 * SECOND).await;
         assert!(!assert_never_stale(load).await);
-        let trouble = status(&load.library.cells()[0][0]).trouble;
+        let trouble = status(&load.library.servers()[0]).trouble;
         assert!(trouble.is_some_and(|why| why.contains("bring back newer ones")));
-    });
-}
-
-/// A retrieval needs the other slice, so that comes back at some moment. The catalog does not.
-#[test]
-fn a_slice_from_old_copies_answers_nothing_stale_while_the_other_is_away_or_starting() {
-    let scheme = lanternfold_scheme::Settings { slices: 2, ..*Shape::small().scheme }.try_into().unwrap();
-    tell(6, Shape { scheme, replicas: 1, ..shape() }, async |load| {
-        let library = &load.library;
-        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
-        sleep(10 * SECOND).await;
-        let catalog = load.person(Role::Admin).client.admin().catalog(None).await;
-        assert!(catalog.is_err(), "a reader got the old catalog");
-        library.cells()[1].iter().for_each(|server| restore(library, server));
-        assert_never_stale(load).await;
     });
 }
 
@@ -243,9 +101,9 @@ fn a_slice_from_old_copies_answers_nothing_stale_while_the_other_is_away_or_star
 #[test]
 fn servers_from_old_copies_heal_on_disks_that_have_no_room_for_two_shards() {
     for count in [3, 6] {
-        tell(2, Shape { replicas: 1, ..shape() }, async |load| {
+        tell(2, shape(), async |load| {
             let (library, writer) = (&load.library, load.person(Role::Writer).client);
-            let old = &library.cells()[0][..count];
+            let old = &library.servers()[..count];
             let fill = async |byte: u8| {
                 for at in 0..40 {
                     writer.put(format!("{at}").parse().unwrap(), vec![byte; 50]).await.unwrap();
@@ -284,7 +142,7 @@ fn notice_an_old_fork(role: Role) {
         let (library, device, name) = (&load.library, load.person(role).client, load.name(0));
         let unharmed = load.person(Role::Reader).client;
         unharmed.get(&name).await.unwrap();
-        let nodes = [library.cells().concat(), vec![library.machine("librarian-0")]].concat();
+        let nodes = [library.servers(), vec![library.machine("librarian-0")]].concat();
         let copies: Vec<_> = nodes.iter().map(|node| node.drive.files()).collect();
         let register = library.register.lock().value;
         if role == Role::Writer {
@@ -313,7 +171,7 @@ fn notice_an_old_fork(role: Role) {
         assert!(matches!(read, Err(Error::Verification(_))), "a device was not told of the fork: {read:?}");
     };
     // The rollback itself loses an acknowledged write, so only the story's own assertions count.
-    let mut violations = run(0, || Shape { replicas: 1, ..shape() }, story).violations;
+    let mut violations = run(0, shape, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
 }
@@ -324,14 +182,14 @@ fn with_a_rollback(story: impl AsyncFnOnce(&Load)) {
 }
 
 fn with_a_rollback_of(librarians: usize, story: impl AsyncFnOnce(&Load)) {
-    let mut violations = run(0, || Shape { replicas: 1, librarians, settling_ms: 1000, ..shape() }, story).violations;
+    let mut violations = run(0, || Shape { librarians, settling_ms: 1000, ..shape() }, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
 /// Takes a backup, does `what`, and goes back to the backup.
 async fn lose<T>(load: &Load, what: impl Future<Output = T>) -> T {
-    lose_on(load, [load.library.cells().concat(), vec![load.library.machine("librarian-0")]].concat(), what).await
+    lose_on(load, [load.library.servers(), vec![load.library.machine("librarian-0")]].concat(), what).await
 }
 
 async fn lose_on<T>(load: &Load, nodes: Vec<Arc<Machine>>, what: impl Future<Output = T>) -> T {
@@ -432,7 +290,7 @@ fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
             stop(1, MachineFault::Pause);
             receipt.unwrap().snapshot
         };
-        let lost_at = lose_on(load, library.cells().concat(), correct).await;
+        let lost_at = lose_on(load, library.servers(), correct).await;
         for at in [2, 1] {
             write_by(at).await;
             let settled = writer.settle(lost_at).await;
@@ -457,7 +315,7 @@ fn an_import_is_not_settled_if_the_library_has_lost_what_was_settled_on_the_way(
 
 #[test]
 fn a_writer_that_has_settled_does_so_again_however_often_the_librarian_has_started_since() {
-    crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
+    crate::attacks::holds_once(Shape { settling_ms: 1000, ..shape() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
         let (librarian, other) = (library.machine("librarian-0"), load.person(Role::Writer).client);
         let put = async || writer.settle(writer.put(load.name(0), vec![7]).await.unwrap().snapshot).await;
@@ -475,7 +333,7 @@ fn a_writer_that_has_settled_does_so_again_however_often_the_librarian_has_start
 
 #[test]
 fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
-    crate::attacks::holds_once(Shape { replicas: 1, settling_ms: 1000, ..shape() }, async |load| {
+    crate::attacks::holds_once(Shape { settling_ms: 1000, ..shape() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client.provisional());
         let (librarian, mut last) = (library.machine("librarian-0"), 0);
         for at in 0..MANY_STARTS {
@@ -492,7 +350,7 @@ fn an_import_is_settled_however_often_the_librarian_starts_meanwhile() {
 /// No librarian starts, and nothing is lost. Each swap goes unanswered, and the other then wins it. Bug 493.
 #[test]
 fn a_write_is_settled_however_many_swaps_have_gone_unanswered_since() {
-    crate::attacks::holds_once(Shape { replicas: 1, librarians: 2, settling_ms: 1000, ..shape() }, async |load| {
+    crate::attacks::holds_once(Shape { librarians: 2, settling_ms: 1000, ..shape() }, async |load| {
         let library = &load.library;
         let librarians = library.machines_of(&library.roster().librarians);
         let writer = load.person(Role::Writer).client.provisional();
@@ -569,7 +427,7 @@ enum Librarian {
 fn list_what_the_backup_has_staged(servers: usize, meanwhile: Librarian) {
     with_a_rollback(async move |load: &Load| {
         let (library, lister) = (&load.library, load.person(Role::Reader).client);
-        let early = &library.cells()[0][..servers];
+        let early = &library.servers()[..servers];
         let correct = async {
             load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
             lister.refresh_listing().await.unwrap();
@@ -603,13 +461,12 @@ fn list_what_the_backup_has_staged(servers: usize, meanwhile: Librarian) {
     });
 }
 
-/// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.
-async fn go_back_to_before_a_replica(load: &Load) {
-    let (library, first) = (&load.library, &load.library.cells()[0]);
+/// Publishes a roster, replaces a document, and cuts all power. The servers are put back to before that, and not started.
+async fn go_back_to_before_a_roster(load: &Load) {
+    let (library, first) = (&load.library, &load.library.servers());
     let copy = |server: &Machine| (server.drive.files(), server.state.lock().roster.clone());
     let copies: Vec<_> = first.iter().map(|server| copy(server)).collect();
-    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-    roster.cells.push(library.new_cell(1, 0, 2));
+    let roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
     crate::faults::publish(library, roster).await;
     sleep(10 * SECOND).await;
     cut_all_power(load).await;
@@ -619,162 +476,25 @@ async fn go_back_to_before_a_replica(load: &Load) {
     }
 }
 
-#[test]
-fn a_cell_from_before_its_replica_was_added_hears_of_that_from_a_librarian_and_waits() {
-    tell(6, Shape { replicas: 1, ..shape() }, async |load| {
-        let library = &load.library;
-        go_back_to_before_a_replica(load).await;
-        library.machines_of(&library.roster().relays).iter().for_each(|relay| restore(library, relay));
-        restore(library, &library.machine("librarian-0"));
-        sleep(SECOND).await;
-        library.cells()[0].iter().for_each(|server| restore(library, server));
-        sleep(10 * SECOND).await;
-        assert_never_stale(load).await;
-        library.nodes().iter().for_each(|node| restore(library, node));
-        sleep(20 * SECOND).await;
-        assert!(assert_never_stale(load).await, "it heals from the other replica");
-    });
-}
-
-/// The servers start before anybody can tell them of the replica.
-async fn start_alone_from_before_a_replica(load: &Load) {
-    go_back_to_before_a_replica(load).await;
-    load.library.cells()[0].iter().for_each(|server| restore(&load.library, server));
+/// The servers start before anybody can tell them of the roster.
+async fn start_alone_from_before_a_roster(load: &Load) {
+    go_back_to_before_a_roster(load).await;
+    load.library.servers().iter().for_each(|server| restore(&load.library, server));
     sleep(10 * SECOND).await;
-}
-
-#[test]
-fn a_cell_from_before_its_replica_was_added_stops_answering_when_a_librarian_starts() {
-    tell(6, Shape { replicas: 1, ..shape() }, async |load| {
-        let library = &load.library;
-        start_alone_from_before_a_replica(load).await;
-        library.machines_of(&library.roster().relays).iter().for_each(|relay| restore(library, relay));
-        restore(library, &library.machine("librarian-0"));
-        sleep(20 * SECOND).await;
-        assert_never_stale(load).await;
-        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("which its disk lacks")));
-        library.nodes().iter().for_each(|node| restore(library, node));
-        assert_never_stale(load).await;
-        sleep(20 * SECOND).await;
-        assert!(assert_never_stale(load).await, "it heals from the other replica");
-    });
 }
 
 /// One of its servers also restarts meanwhile, among peers that run.
 #[test]
-fn a_cell_from_before_its_replica_was_added_stops_answering_when_a_relay_starts() {
-    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
-        start_alone_from_before_a_replica(load).await;
+fn copies_from_before_a_roster_answer_nothing_when_a_relay_starts() {
+    tell(6, Shape { relays: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.servers());
+        start_alone_from_before_a_roster(load).await;
         restore(library, &library.machine("relay-0"));
         sleep(2 * SECOND).await;
         inject(library, &servers[0], MachineFault::Kill);
         restore(library, &servers[0]);
         assert_never_stale(load).await;
         assert!(servers.iter().all(|server| status(server).state == State::Starting));
-    });
-}
-
-async fn offer_as_the_tenant(load: &Load, roster: Roster, servers: &[Arc<Machine>]) {
-    let (signed, network) = (load.library.issue(roster), load.library.network_of(Role::Admin).1);
-    for server in servers {
-        Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
-    }
-}
-
-#[test]
-fn a_cell_from_before_its_replica_was_added_waits_under_a_later_roster_even_if_that_one_is_retired() {
-    tell(2, Shape { replicas: 1, ..shape() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
-        start_alone_from_before_a_replica(load).await;
-        let mut roster = Roster { version: 3, ..Roster::clone(&library.roster()) };
-        offer_as_the_tenant(load, roster.clone(), servers).await;
-        assert_never_stale(load).await;
-        roster.cells.truncate(1);
-        offer_as_the_tenant(load, Roster { version: 4, ..roster }, servers).await;
-        restore(library, &library.machine("librarian-0"));
-        sleep(5 * SECOND).await;
-        assert!(!assert_never_stale(load).await);
-    });
-}
-
-/// Two of the servers miss the tenant's call, and get the roster from their peers.
-#[test]
-fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
-    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
-        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.cells.push(library.new_cell(1, 0, 2));
-        let added = library.machines_of(&roster.cells[1].servers);
-        added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
-        offer_as_the_tenant(load, roster, &servers[2..]).await;
-        for _ in 0..50 {
-            library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
-            sleep(SECOND / 10).await;
-        }
-        assert!(servers.iter().map(|server| status(server)).all(|it| (it.state, it.roster) == (State::Ready, 2)));
-    });
-}
-
-/// Adds a cell that nobody reaches. So many servers are offered the roster.
-async fn add_a_replica_out_of_reach(load: &Load, told: usize) {
-    let (library, servers) = (&load.library, &load.library.cells()[0]);
-    load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-    roster.cells.push(library.new_cell(1, 0, 2));
-    let added = library.machines_of(&roster.cells[1].servers);
-    added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
-    offer_as_the_tenant(load, roster, &servers[..told]).await;
-}
-
-/// `publish` is interrupted after one server has the roster, and the rest get it from their peers, as old copies would.
-#[test]
-fn a_cell_goes_on_answering_when_adding_a_replica_that_it_cannot_reach_is_interrupted() {
-    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
-        add_a_replica_out_of_reach(load, 1).await;
-        for _ in 0..60 {
-            let read = load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
-            assert!(read.is_ok(), "a cell that is current refuses reads");
-            sleep(SECOND / 2).await;
-        }
-        assert!(load.library.cells()[0].iter().all(|server| status(server).roster == 2));
-    });
-}
-
-/// The reader gets the roster from the one server that has it, and from then on counts no server that lacks it.
-#[test]
-fn direct_reads_go_on_when_adding_a_replica_is_interrupted_while_six_servers_are_paused() {
-    let (servers, seats, colluders, silent) = (40, 24, 4, 6);
-    let settings = lanternfold_scheme::Settings { servers, seats, colluders, silent, ..*Shape::small().scheme };
-    tell(4, Shape { scheme: settings.try_into().unwrap(), replicas: 1, ..shape() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
-        servers[34..].iter().for_each(|server| inject(library, server, MachineFault::Pause));
-        add_a_replica_out_of_reach(load, 1).await;
-        let device = library.client(Role::Reader, Options { direct: true, ..Options::default() });
-        for _ in 0..20 {
-            let began = Instant::now();
-            assert!(device.get(&load.name(0)).await.is_ok(), "a read was refused with 34 servers up");
-            assert!(began.elapsed() < 2 * SECOND, "a read waited {:?} for the roster to spread", began.elapsed());
-            sleep(SECOND / 10).await;
-        }
-        // Each asks its peers in turn.
-        sleep(60 * SECOND).await;
-        assert!(servers[..34].iter().all(|server| status(server).roster == 2));
-    });
-}
-
-/// A server that lies could do the same.
-#[test]
-fn they_go_on_even_if_the_one_server_that_has_the_roster_reaches_no_other_node() {
-    tell(4, Shape { replicas: 1, ..shape() }, async |load| {
-        let library = &load.library;
-        inject(library, &library.cells()[0][0], MachineFault::CutFrom(&[Role::Server, Role::Librarian]));
-        add_a_replica_out_of_reach(load, 1).await;
-        for _ in 0..20 {
-            let device = library.client(Role::Reader, Options { direct: true, ..Options::default() });
-            assert!(device.get(&load.name(0)).await.is_ok(), "a read was refused");
-        }
     });
 }
 
@@ -785,57 +505,28 @@ fn informed_device(load: &Load, direct: bool) -> Client {
     library.open(&Profile { roster, ..profile }, Options { direct, ..Options::default() }, network)
 }
 
-/// One of the servers cannot store the roster, and so never knows of the new cell.
-#[test]
-fn devices_that_know_of_a_replica_are_served_while_it_is_being_added() {
-    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
-        add_a_replica_out_of_reach(load, 0).await;
-        inject(library, &servers[0], MachineFault::Disk(Ailment::Full));
-        let read = async |direct| {
-            let device = informed_device(load, direct);
-            for _ in 0..10 {
-                assert_eq!(device.get(&load.name(0)).await.unwrap().bytes.as_deref(), Some(&[7][..]));
-            }
-        };
-        let publish = async {
-            sleep(SECOND / 2).await;
-            let (signed, network) =
-                (Signed::new(&*library.roster(), &library.root()), library.network_of(Role::Admin).1);
-            for server in &servers[1..] {
-                Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
-            }
-        };
-        tokio::join!(biased; read(false), read(true), publish);
-    });
-}
-
 /// The relay is from a backup too.
 #[test]
-fn a_cell_from_before_its_replica_was_added_misleads_no_device_that_knows_of_that() {
+fn copies_from_before_a_roster_mislead_no_device_that_knows_of_that() {
     for direct in [false, true] {
-        tell(2, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        tell(2, Shape { relays: 1, ..shape() }, async |load| {
             let (library, relay) = (&load.library, load.library.machine("relay-0"));
             let copy = relay.state.lock().roster.clone();
-            start_alone_from_before_a_replica(load).await;
+            start_alone_from_before_a_roster(load).await;
             relay.state.lock().roster = copy;
             restore(library, &relay);
             sleep(2 * SECOND).await;
             let read = informed_device(load, direct).get(&load.name(0)).await;
             assert!(read.is_err(), "a reader got replaced bytes");
-            library.nodes().iter().for_each(|node| restore(library, node));
-            sleep(30 * SECOND).await;
-            let read = informed_device(load, direct).get(&load.name(0)).await;
-            assert_eq!(read.unwrap().bytes.as_deref(), Some(&[7][..]));
         });
     }
 }
 
 #[test]
-fn a_relay_that_knows_of_a_replica_passes_on_no_pin_from_before_that_even_as_it_starts() {
-    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+fn a_relay_that_knows_of_a_roster_passes_on_no_pin_from_before_that_even_as_it_starts() {
+    tell(6, Shape { relays: 1, ..shape() }, async |load| {
         let (library, relay) = (&load.library, load.library.machine("relay-0"));
-        start_alone_from_before_a_replica(load).await;
+        start_alone_from_before_a_roster(load).await;
         let peer = Peer::new(relay.node(), library.network_of(Role::Reader).1);
         restore(library, &relay);
         for nonce in 0..20 {
@@ -846,11 +537,11 @@ fn a_relay_that_knows_of_a_replica_passes_on_no_pin_from_before_that_even_as_it_
     });
 }
 
-/// Its disks and messages are those of a library that never had a replica, and has had a power cut.
+/// Their disks and messages are those of a library that never had that roster, and has had a power cut.
 #[test]
-fn a_cell_from_before_its_replica_was_added_answers_nothing_stale_while_it_is_alone() {
-    tell(1, Shape { replicas: 1, ..shape() }, async |load| {
-        start_alone_from_before_a_replica(load).await;
+fn copies_from_before_a_roster_answer_nothing_stale_while_they_are_alone() {
+    tell(1, shape(), async |load| {
+        start_alone_from_before_a_roster(load).await;
         assert_never_stale(load).await;
     });
 }

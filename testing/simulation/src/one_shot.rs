@@ -102,7 +102,7 @@ fn a_get_takes_four_round_trips_from_any_distance() {
 #[test]
 fn a_get_takes_four_round_trips_though_the_log_is_longer_than_a_page() {
     let story = async |load: &Load| {
-        for server in &load.library.cells()[0] {
+        for server in &load.library.servers() {
             server.misbehave(async |honest, request| match request {
                 Request::Compact(_) => Err(Refusal::Busy),
                 _ => honest.handle(request).await,
@@ -146,7 +146,7 @@ fn a_relay_sends_no_part_ahead_of_the_pin() {
     holds(shape(1), async |load| {
         // Its cache is then warm, and its servers much further away than its reader.
         Device::new().round_trips_of_a_get(load).await;
-        load.library.cells()[0].iter().for_each(|server| server.state.lock().cable.delay = 40);
+        load.library.servers().iter().for_each(|server| server.state.lock().cable.delay = 40);
         let replies = Arc::new(Mutex::new(Vec::new()));
         let notes = replies.clone();
         let device = Device::new();

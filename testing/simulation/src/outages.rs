@@ -29,7 +29,7 @@ const LONGEST_WRITE: Micros = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Outages {
-    /// The roster that the tenant is replacing. A librarian waits for its cells until it hears of the new one.
+    /// The roster that the tenant is replacing. A librarian waits for its servers until it hears of the new one.
     pub outgoing_roster: Option<Arc<Roster>>,
     /// Each holds until the next.
     changes: Vec<(Micros, Condition)>,
@@ -44,9 +44,9 @@ struct Condition {
     librarians: BTreeSet<Node>,
     /// Whether two of them must sign each commit.
     checks_commits: bool,
-    /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
-    readable_with: Option<u64>,
-    /// Too many servers of some cell are out, or the register is.
+    /// Too many servers are out.
+    may_refuse_reads: bool,
+    /// Too many servers are out, or the register is.
     may_refuse_writes: bool,
     /// Too many servers have stopped, and the register is in order.
     must_refuse_writes: bool,
@@ -63,34 +63,21 @@ enum Out {
 pub fn observe(library: &Library) {
     let (roster, scheme) = (library.roster(), library.shape.scheme);
     let mut condition = Condition { checks_commits: roster.checks_commits(), ..Condition::default() };
-    let mut sound_since = vec![None; scheme.slices];
     let has_changed = roster.version > 1;
-    for (cell, servers) in roster.cells.iter().zip(library.cells()) {
-        let before = condition.out.len();
-        for (share, machine) in servers.iter().enumerate() {
-            // Whom a new roster replaced may still stand in for a while.
-            let out = is_out(machine).map(|out| if has_changed { Out::Maybe } else { out });
-            condition.out.extend(out.map(|out| (Node::Server(cell.id as usize * scheme.servers + share), out)));
-        }
-        let is_sound = condition.out.len() - before <= scheme.silent;
-        // A new cell speaks for the library only after a commit that waited for it.
-        let counts = library.truth.lock().acknowledged_roster() >= cell.since;
-        if is_sound && counts {
-            sound_since[cell.slice].get_or_insert(cell.since);
-        }
-        condition.may_refuse_writes |= !is_sound;
-        let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
-        condition.must_refuse_writes |= !has_changed && stopped > scheme.silent;
+    let servers = library.servers();
+    for (share, machine) in servers.iter().enumerate() {
+        // Whom a new roster replaced may still stand in for a while.
+        let out = is_out(machine).map(|out| if has_changed { Out::Maybe } else { out });
+        condition.out.extend(out.map(|out| (Node::Server(share), out)));
     }
+    condition.may_refuse_reads = condition.out.len() > scheme.silent;
+    condition.may_refuse_writes = condition.may_refuse_reads;
+    let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
+    condition.must_refuse_writes = !has_changed && stopped > scheme.silent;
     let outgoing = library.outages.lock().outgoing_roster.clone();
-    for cell in outgoing.iter().flat_map(|roster| &roster.cells) {
-        let out = library.machines_of(&cell.servers).iter().filter(|machine| !is_sound(machine)).count();
+    if let Some(outgoing) = outgoing {
+        let out = library.machines_of(&outgoing.servers).iter().filter(|machine| !is_sound(machine)).count();
         condition.may_refuse_writes |= out > scheme.silent && has_an_untold_librarian(library);
-    }
-    let founding = library.rosters.lock()[0].clone();
-    for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
-        let first = retired.id as usize * scheme.servers;
-        condition.out.extend((first..first + scheme.servers).map(|server| (Node::Server(server), Out::Maybe)));
     }
     for (at, machine) in library.machines_of(&roster.librarians).iter().enumerate() {
         match is_out(machine) {
@@ -100,7 +87,6 @@ pub fn observe(library: &Library) {
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
-    condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
     let register = library.register.lock();
     if register.ailment.is_some() || register.late > 0 || !register.delay.is_zero() {
         // The history knows no register, and to a writer this is the same as losing the librarians.
@@ -112,7 +98,7 @@ pub fn observe(library: &Library) {
 
     let changes = &mut library.outages.lock().changes;
     if changes.last().is_none_or(|(_, last)| *last != condition) {
-        tracing::debug!(condition.readable_with, "out: {:?}", condition.out.keys());
+        tracing::debug!(condition.may_refuse_reads, "out: {:?}", condition.out.keys());
         changes.push((now(), condition));
     }
 }
@@ -149,7 +135,7 @@ fn is_out(machine: &Machine) -> Option<Out> {
 
 impl Outages {
     /// `roster` is the version that the client knew when it began.
-    pub fn check(&self, operation: &Operation, roster: u64) {
+    pub fn check(&self, operation: &Operation) {
         let Operation { client, name, called, returned, outcome, .. } = operation;
         let is_get = operation.is_get();
         let what = || {
@@ -165,7 +151,7 @@ impl Outages {
             report::violation(format!("PromptRefusal: {} waited over 5 s in an outage of servers alone", what()));
         }
         let is_excused = match is_get {
-            true => self.excuse_read(*called, *returned, roster),
+            true => self.excuse_read(*called, *returned),
             false => self.excuse_write(operation),
         };
         if !is_excused && !operation.is_answered() && *outcome != Outcome::NotKept {
@@ -173,9 +159,9 @@ impl Outages {
         }
     }
 
-    /// Whether a reader with that version of the roster met an outage.
-    pub fn excuse_read(&self, from: Micros, until: Micros, roster: u64) -> bool {
-        self.between(from, until).any(|then| then.readable_with.is_none_or(|needed| roster < needed))
+    /// Whether a reader met an outage.
+    pub fn excuse_read(&self, from: Micros, until: Micros) -> bool {
+        self.between(from, until).any(|then| then.may_refuse_reads)
     }
 
     fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {
@@ -231,12 +217,10 @@ impl Outages {
     }
 }
 
-/// The history's checker knows only the cells of the first roster.
 pub fn layout(roster: &Roster) -> Layout {
     Layout {
         shares: roster.scheme.servers,
         tolerated: roster.scheme.silent,
-        cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
         librarians: roster.librarians.len(),
         settles: roster.settling_ms > 0,
     }

@@ -47,7 +47,7 @@ fn writes_are_refused_in_time(most_librarians: usize, trouble: impl Fn(&Library)
 }
 
 fn lose_too_many_servers(library: &Library, fault: MachineFault) {
-    library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
+    library.servers()[..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_librarian_that_has_just_woken_does_not_put_off_the_refusal_of_a_write() {
             let librarian = library.machine("librarian-0");
             sleep(Duration::from_millis(1500)).await;
             inject(library, &librarian, MachineFault::Pause);
-            library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            library.servers().iter().for_each(|server| inject(library, server, MachineFault::Pause));
             let write = async {
                 let began = Instant::now();
                 assert!(writer.delete(load.name(0)).await.is_err());
@@ -118,7 +118,7 @@ fn an_outage_just_after_a_receipt_does_not_put_off_the_doubt() {
                 if !matches!(request, Request::GetProof(_)) || outage.set(Instant::now()).is_err() {
                     return honest.handle(request);
                 }
-                library.cells()[0].iter().for_each(|server| inject(&library, server, MachineFault::Pause));
+                library.servers().iter().for_each(|server| inject(&library, server, MachineFault::Pause));
                 let another_writers = honest.clone().handle(request.clone());
                 join(another_writers, honest.handle(request)).map(|(_, own)| own).boxed()
             });

@@ -10,20 +10,18 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::catalog::{SnapshotId, WriteId};
 use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Status};
 use lanternfold_protocol::timing::{READ_PATIENCE, REFUSAL_DUE};
+use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Role, Roster};
 use lanternfold_protocol::{Refusal, Service};
-use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::attacks::{holds_once, real_code};
 use crate::dice;
 use crate::ending::heal;
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, NAMES};
-use crate::machine::{Cable, Step};
+use crate::machine::Step;
 use crate::regressions::holds;
-use crate::run::run;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -33,7 +31,7 @@ fn a_swap_that_wins_only_because_the_register_was_set_back_forks_no_server() {
     for commits in [1, 3] {
         holds(Shape::small(), async |load| {
             let (library, writer) = (&load.library, load.person(Role::Writer));
-            let (loser, lagging) = (library.machine("librarian-0"), library.machine("server-0.0"));
+            let (loser, lagging) = (library.machine("librarian-0"), library.machine("server-0"));
             let before = library.register.lock().value;
             loser.state.lock().trap = Some((Step::BeforeSwap, 1));
             let cut_off = async {
@@ -99,19 +97,9 @@ fn a_swap_that_lands_after_the_register_was_lost_and_recovered_still_finds_its_d
 }
 
 #[test]
-fn a_newcomer_without_a_relay_does_not_ask_a_lost_replica_for_the_catalog_server_by_server() {
-    holds_once(Shape { replicas: 2, ..real_code(100, 0) }, async |load| {
-        load.library.cells()[1].iter().for_each(|server| inject(&load.library, server, MachineFault::PowerLoss));
-        for _ in 0..10 {
-            load.get(&load.person(Role::Reader), load.name(0)).await;
-        }
-    });
-}
-
-#[test]
 fn a_long_retrieval_with_six_servers_out_does_not_wait_for_a_moment_without_any_reset() {
     holds_once(Shape { long_documents: true, ..real_code(100, 1) }, async |load| {
-        let (library, servers) = (&load.library, load.library.cells().concat());
+        let (library, servers) = (&load.library, load.library.servers());
         servers[..6].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
         for direct in [false, true].repeat(3) {
@@ -133,7 +121,7 @@ fn a_relay_does_not_wait_for_silent_servers_to_bring_manifests_that_are_no_longe
             join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
             sleep(2 * SECOND).await;
         }
-        library.cells()[0][..2].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        library.servers()[..2].iter().for_each(|server| inject(library, server, MachineFault::Pause));
         sleep(3 * SECOND).await;
         let started = Instant::now();
         reader.get(&load.name(0)).await.unwrap();
@@ -145,7 +133,7 @@ fn a_relay_does_not_wait_for_silent_servers_to_bring_manifests_that_are_no_longe
 fn a_relay_that_sends_a_newcomer_back_to_its_pin_cannot_then_hold_it_for_ever() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
-        let head = library.cells()[0][0].state.lock().server.as_ref().unwrap().status().head.unwrap();
+        let head = library.servers()[0].state.lock().server.as_ref().unwrap().status().head.unwrap();
         let has_refused = Arc::new(AtomicBool::new(false));
         library.machine("relay-0").misbehave(move |honest, request| {
             let is_outline = matches!(request, Request::GetOutline(_));
@@ -165,7 +153,7 @@ fn a_relay_that_sends_a_newcomer_back_to_its_pin_cannot_then_hold_it_for_ever() 
 #[test]
 fn asking_for_keys_again_and_again_does_not_pass_for_a_download() {
     holds(Shape::small(), async |load| {
-        for server in &load.library.cells()[0] {
+        for server in &load.library.servers() {
             server.misbehave(async |honest, request| {
                 let is_status = matches!(request, Request::GetStatus(_));
                 let reply = honest.handle(request).await?;
@@ -186,7 +174,7 @@ fn a_newcomer_whose_checkpoint_is_removed_under_it_starts_afresh() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer));
         let gate = Arc::new(tokio::sync::RwLock::new(()));
-        for server in &library.cells()[0] {
+        for server in &library.servers() {
             let gate = gate.clone();
             server.misbehave(move |honest, request| {
                 let gate = matches!(request, Request::GetOutline(_)).then(|| gate.clone());
@@ -216,9 +204,9 @@ async fn reaches_servers(load: &Load) -> bool {
 
 #[test]
 fn a_standby_does_not_vouch_for_servers_that_it_has_not_heard_from_lately() {
-    holds(Shape { replicas: 4, librarians: 1, ..Shape::small() }, async |load| {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         sleep(dice::millis(4000..=8000)).await;
-        load.library.cells()[1].iter().for_each(|server| inject(&load.library, server, MachineFault::PowerLoss));
+        load.library.servers().iter().for_each(|server| inject(&load.library, server, MachineFault::PowerLoss));
         sleep(2 * SECOND).await;
         assert!(!reaches_servers(load).await);
     });
@@ -227,7 +215,7 @@ fn a_standby_does_not_vouch_for_servers_that_it_has_not_heard_from_lately() {
 #[test]
 fn a_librarian_that_commits_through_resets_says_that_it_reaches_the_servers() {
     holds_once(real_code(100, 0), async |load| {
-        let (writer, servers) = (load.person(Role::Writer), load.library.cells().concat());
+        let (writer, servers) = (load.person(Role::Writer), load.library.servers());
         servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
         servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
         let keep_writing = async {
@@ -264,7 +252,7 @@ fn a_writer_that_is_sent_on_late_to_a_dead_librarian_still_finds_the_third() {
 #[test]
 fn a_server_that_returns_stops_looking_for_an_old_head_once_it_knows_that_its_history_is_gone() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
-        let (library, writer, servers) = (&load.library, load.person(Role::Writer), load.library.cells().concat());
+        let (library, writer, servers) = (&load.library, load.person(Role::Writer), load.library.servers());
         let server = |share: usize| servers[share].state.lock().server.clone().unwrap();
         inject(library, &servers[0], MachineFault::Cut);
         load.write(&writer, load.name(0), true).await;
@@ -285,11 +273,11 @@ fn a_server_that_returns_stops_looking_for_an_old_head_once_it_knows_that_its_hi
 }
 
 #[test]
-fn a_reader_asks_again_for_a_key_after_a_reset_rather_than_wait_for_a_silent_sibling() {
-    holds(Shape { replicas: 2, ..real_code(100, 0) }, async |load| {
-        let cells = load.library.cells();
-        cells[1].iter().chain(&cells[0][..6]).for_each(|server| inject(&load.library, server, MachineFault::Pause));
-        cells[0].iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+fn a_reader_asks_again_for_a_key_after_a_reset_while_six_servers_are_silent() {
+    holds(real_code(100, 0), async |load| {
+        let servers = load.library.servers();
+        servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Pause));
+        servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
         for _ in 0..10 {
             load.get(&load.person(Role::Reader), load.name(0)).await;
         }
@@ -297,36 +285,10 @@ fn a_reader_asks_again_for_a_key_after_a_reset_rather_than_wait_for_a_silent_sib
 }
 
 #[test]
-fn a_reader_learns_the_keys_of_shares_that_are_silent_in_one_slice_and_needed_in_the_other() {
-    let scheme = Settings { slices: 2, slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
-    holds_once(Shape { scheme, ..real_code(100, 0) }, async |load| {
-        let (library, cells) = (&load.library, load.library.cells());
-        for (cell, out) in [(&cells[0], 0..6), (&cells[1], 6..12)] {
-            cell[out].iter().for_each(|server| inject(library, server, MachineFault::Pause));
-        }
-        let refusals = Arc::new(AtomicBool::new(false));
-        for server in cells.concat() {
-            let refusals = refusals.clone();
-            server.misbehave(move |honest, request| {
-                let refusals = refusals.clone();
-                async move {
-                    honest
-                        .handle(request)
-                        .await
-                        .inspect_err(|why| _ = refusals.fetch_or(*why == Refusal::UnknownKey, Relaxed))
-                }
-            });
-        }
-        load.get(&load.person(Role::Reader), load.name(0)).await;
-        assert!(!refusals.load(Relaxed), "a query was sealed to no key");
-    });
-}
-
-#[test]
 fn a_download_that_is_slower_than_any_usable_link_does_not_put_off_a_refusal() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
-        library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
+        library.servers().iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
         library.machine("relay-0").misbehave(async |honest, request| {
             let is_outline = matches!(request, Request::GetOutline(_));
             sleep(SECOND * if is_outline { 19 } else { 14 } / 10).await;
@@ -364,60 +326,13 @@ fn a_swap_that_lost_is_not_repeated_once_the_register_has_been_lowered() {
     });
 }
 
-/// Tells a story in a library of two slices, whose cells could not reach each other as they started.
-fn after_making_keys_apart(relays: usize, story: impl AsyncFn(&Load)) {
-    let scheme = Settings { slices: 2, slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
-    let whole = async |load: &Load| {
-        for (island, cell) in load.library.cells().iter().enumerate() {
-            let part = |cable: &mut Cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(island));
-            cell.iter().for_each(|server| server.replug(part));
-        }
-        sleep(3 * SECOND).await;
-        story(load).await;
-    };
-    let report = run(0, || Shape { scheme, ..real_code(100, relays) }, whole);
-    assert!(report.violations.is_empty(), "{:#?}", report.violations);
-}
-
-#[test]
-fn siblings_that_made_keys_apart_and_are_joined_by_a_third_soon_have_one_in_common() {
-    after_making_keys_apart(0, async |load| {
-        let (library, servers) = (&load.library, load.library.cells().concat());
-        let mut roster = Roster::clone(&library.roster());
-        roster.version += 1;
-        roster.cells.push(library.new_cell(2, 1, 2));
-        publish(library, roster).await;
-        servers.iter().for_each(|server| restore(library, server));
-        sleep(3 * SECOND).await;
-        library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
-    });
-}
-
-#[test]
-fn keys_are_not_taken_from_servers_that_are_cut_off_from_their_siblings_and_behind() {
-    for relays in [0, 1] {
-        after_making_keys_apart(relays, async |load| {
-            let (library, cells) = (&load.library, load.library.cells());
-            cells.concat().iter().for_each(|server| restore(library, server));
-            for server in cells[0][..6].iter().chain(&cells[1][6..12]) {
-                inject(library, server, MachineFault::CutFrom(&[Role::Librarian, Role::Server]));
-            }
-            load.write(&load.person(Role::Writer), load.name(0), true).await;
-            sleep(3 * SECOND).await;
-            for _ in 0..4 {
-                library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
-            }
-        });
-    }
-}
-
 #[test]
 fn a_long_retrieval_whose_first_slots_come_late_and_then_no_more_ends_by_its_cap() {
     holds(Shape { long_documents: true, relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
         let reader = library.client(Role::Reader, Options::default());
         reader.get(&load.name(0)).await.unwrap();
-        library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
+        library.servers().iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
         let (began, name) = (Instant::now(), load.name(0));
         library.machine("relay-0").misbehave(move |honest, request| async move {
             let is_slot = matches!(request, Request::Retrieve(_));
@@ -438,7 +353,7 @@ fn a_newcomer_starts_afresh_each_time_that_history_is_removed_under_it_though_on
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer));
         let until = Instant::now() + 2 * SECOND;
-        for (share, server) in library.cells()[0].iter().enumerate() {
+        for (share, server) in library.servers().iter().enumerate() {
             server.misbehave(move |honest, request| async move {
                 match request {
                     _ if Instant::now() > until => honest.handle(request).await,
@@ -456,5 +371,48 @@ fn a_newcomer_starts_afresh_each_time_that_history_is_removed_under_it_though_on
         };
         let (reader, name) = (library.client(Role::Reader, Options::default()), load.name(0));
         tokio::join!(biased; reader.get(&name), keep_writing).0.unwrap();
+    });
+}
+
+#[test]
+fn a_write_is_refused_in_time_when_too_many_servers_and_some_librarians_have_just_been_cut_off() {
+    for silent_librarians in 0..3 {
+        holds(Shape { librarians: 4, ..Shape::small() }, async |load| {
+            let library = &load.library;
+            sleep(14 * SECOND).await;
+            let librarians = library.machines_of(&library.roster().librarians);
+            for machine in library.servers()[..3].iter().chain(&librarians[..silent_librarians]) {
+                inject(library, machine, MachineFault::Cut);
+            }
+            let (writer, started) = (load.person(Role::Writer), Instant::now());
+            assert!(writer.client.put(load.name(0), vec![1]).await.is_err());
+            assert!(started.elapsed() < 5 * SECOND, "{:?} with {silent_librarians} silent", started.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_standby_soon_sees_that_lost_servers_are_back() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        library.servers()[..3].iter().for_each(|server| inject(library, server, MachineFault::Cut));
+        sleep(16 * SECOND).await;
+        library.servers().iter().for_each(|server| restore(library, server));
+        inject(library, &library.machine("librarian-0"), MachineFault::CutFrom(&[Role::Server]));
+        sleep(3 * SECOND).await;
+        load.person(Role::Writer).client.put(load.name(0), vec![1]).await.unwrap();
+    });
+}
+
+/// A new writer asks a few neighbours among the servers for the roster, from a place that it chooses at random.
+#[test]
+fn a_new_writer_does_not_wait_for_silent_neighbours_in_turn() {
+    holds(Shape { librarians: 1, documents: 0, ..Shape::small() }, async |load| {
+        load.library.servers()[8..].iter().for_each(|server| inject(&load.library, server, MachineFault::Mute));
+        for round in 0..22 {
+            let (writer, started) = (load.person(Role::Writer), Instant::now());
+            writer.client.put(load.name(0), vec![round]).await.unwrap();
+            assert!(round < 2 || started.elapsed() < SECOND / 4, "{:?}", started.elapsed());
+        }
     });
 }

@@ -127,7 +127,7 @@ fn get_all(count: usize, direct: bool, plant: Option<&'static str>) -> Visit {
             let open = Open(notes.clone(), matches!(request, Request::Retrieve(_) | Request::Ask(_)));
             open.note(true);
             let delay = match open.1 {
-                true if node.address == "server-0.0" => 60 * SECOND,
+                true if node.address == "server-0" => 60 * SECOND,
                 true => SECOND / 10 + SECOND / 100 * notes.lock().len() as u32,
                 false => Duration::ZERO,
             };

@@ -31,12 +31,12 @@ fn a_write_is_not_acknowledged_because_another_writer_used_its_id() {
         let library = &load.library;
         let (victim, accomplice) = (load.person(Role::Writer).client, load.person(Role::Writer).client);
         accomplice.delete("nothing".parse().unwrap()).await.unwrap();
-        library.cells()[0][1..7].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        library.servers()[1..7].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         sleep(Duration::from_secs(10)).await;
 
         let (seen, noticed) = (Arc::new(Mutex::new(None)), Arc::new(Notify::new()));
         let (id, told) = (seen.clone(), noticed.clone());
-        library.machine("server-0.0").misbehave(move |honest, request| match &request {
+        library.machine("server-0").misbehave(move |honest, request| match &request {
             Request::Stage(Stage { manifest, .. }) if id.lock().is_none() => {
                 *id.lock() = Some(Manifest::parse(manifest.clone()).unwrap().writes[0].0);
                 told.notify_one();
@@ -172,7 +172,7 @@ fn a_revoked_librarian_that_is_left_running_is_sent_no_write() {
             honest.handle(request)
         });
         // So that the writer hears from the librarian first.
-        let pause = |is_paused| library.cells()[0].iter().for_each(|server| server.set_paused(is_paused));
+        let pause = |is_paused| library.servers().iter().for_each(|server| server.set_paused(is_paused));
         pause(true);
         let (writer, resume) =
             (load.person(Role::Writer).client, sleep(Duration::from_millis(200)).map(|()| pause(false)));
@@ -257,7 +257,7 @@ fn settling_in_an_outage_ends_in_time_however_many_librarians_there_are() {
         holds(Shape { librarians: 3, settling_ms, ..Shape::small() }, async |load| {
             let (library, writer) = (&load.library, load.person(Role::Writer).client);
             let stored = writer.provisional().put(Name::new("ruling").unwrap(), "Dismissed.").await.unwrap();
-            let out = &library.cells()[0][..=library.shape.scheme.silent];
+            let out = &library.servers()[..=library.shape.scheme.silent];
             out.iter().for_each(|server| inject(library, server, MachineFault::Pause));
             let started = Instant::now();
             assert!(matches!(writer.settle(stored.snapshot).await, Err(Error::UnknownOutcome(_))));
@@ -286,7 +286,7 @@ fn a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doub
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
         let step = Duration::from_millis(100);
-        for server in &library.cells()[0] {
+        for server in &library.servers() {
             server.misbehave(move |honest, request| {
                 let attests = matches!(request, Request::Attest(_));
                 sleep(2 * step * u32::from(attests)).then(|()| honest.handle(request))

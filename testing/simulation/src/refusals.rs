@@ -12,7 +12,7 @@ use futures::future::join_all;
 use lanternfold_client::{Cause, Client, Error};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{
-    Attestation, Attested, Call, Folds, GetManifests, Page, Pin, PinRound, Request, Retrieve,
+    Attestation, Attested, Call, Fold, GetManifests, Page, Pin, PinRound, Request, Retrieve,
 };
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Role, Roster};
@@ -49,7 +49,7 @@ impl Reader {
 
     /// One whose relays all behave as `conduct` says, and whose servers sign that they are crowded.
     fn among_busy_servers(load: &Load, conduct: Conduct) -> Self {
-        let keys: Vec<_> = load.library.cells()[0].iter().map(|server| server.key.clone()).collect();
+        let keys: Vec<_> = load.library.servers().iter().map(|server| server.key.clone()).collect();
         let library = load.person(Role::Reader).client.members().library;
         Self::new(load, "relay", move |request, reply| {
             let (Request::Pin(_), keys) = (&request, keys.clone()) else { return conduct(request, reply) };
@@ -145,11 +145,11 @@ fn after(wait: Duration, reply: Reply) -> Reply {
     sleep(wait).then(|()| reply).boxed()
 }
 
-fn edit_folds(reply: Reply, edit: fn(&mut Folds)) -> Reply {
+fn edit_folds(reply: Reply, edit: fn(&mut Fold)) -> Reply {
     let edited = async move {
-        let mut folds = decode(&reply.await?)?;
-        edit(&mut folds);
-        Retrieve::reply(Ok(folds))
+        let mut fold = decode(&reply.await?)?;
+        edit(&mut fold);
+        Retrieve::reply(Ok(fold))
     };
     edited.boxed()
 }
@@ -198,7 +198,7 @@ fn a_relay_that_tells_of_a_roster_which_never_comes_is_gone_around() {
 #[test]
 fn a_relay_whose_folds_have_the_wrong_shape_is_gone_around() {
     is_gone_around_even_alone(|request, reply| {
-        on_queries(request, reply, |_, reply| edit_folds(reply, |folds| folds.0[0].masked.truncate(1)))
+        on_queries(request, reply, |_, reply| edit_folds(reply, |fold| fold.masked.truncate(1)))
     });
 }
 
@@ -267,7 +267,7 @@ fn a_relay_that_is_slow_but_never_late_is_passed_over() {
 fn a_relay_that_returns_rubbish_spoils_only_its_turns_and_steers_nothing() {
     holds(with_relays(3), async |load| {
         let rubbish: Conduct = |request, reply| {
-            let spoil = |folds: &mut Folds| folds.0[0].masked = vec![7; folds.0[0].masked.len()].into();
+            let spoil = |fold: &mut Fold| fold.masked = vec![7; fold.masked.len()].into();
             on_queries(request, reply, |_, reply| edit_folds(reply, spoil))
         };
         let mut queried = Vec::new();
@@ -359,7 +359,7 @@ fn an_outage_is_reported_as_one_within_two_seconds() {
         holds(with_relays(relays), async |load| {
             let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
             reader.gets_within(load, SECOND).await;
-            library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
+            library.servers()[..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
             sleep(3 * SECOND).await;
             // More than the relays let in at once.
             for (outcome, took) in join_all((0..500).map(|_| reader.timed_get(load))).await {
@@ -374,11 +374,11 @@ fn an_outage_is_reported_as_one_within_two_seconds() {
 fn behind_a_relay_servers_see_no_reader_for_status_either() {
     holds(with_relays(2), async |load| {
         let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
-        inject(library, &library.machine("server-0.3"), MachineFault::Pause);
+        inject(library, &library.machine("server-3"), MachineFault::Pause);
         inject(library, &library.machine("relay-0"), MachineFault::Kill);
         let status = reader.client.status().await.unwrap();
         let down = status.nodes.iter().filter(|node| node.state == "down");
-        assert_eq!(down.map(|node| &node.address).collect::<Vec<_>>(), ["server-0.3", "relay-0"]);
+        assert_eq!(down.map(|node| &node.address).collect::<Vec<_>>(), ["server-3", "relay-0"]);
         assert_eq!((status.spare_failures, reader.count("relay", "")), (1, reader.count("", "")));
     });
 }
@@ -388,7 +388,7 @@ fn behind_a_relay_servers_see_no_reader_for_status_either() {
 fn status_reports_no_outage_for_a_server_that_its_relay_misses_for_a_moment() {
     holds(with_relays(1), async |load| {
         let (library, reader) = (&load.library, load.person(Role::Reader).client);
-        let servers = &library.cells()[0][..=library.shape.scheme.silent];
+        let servers = &library.servers()[..=library.shape.scheme.silent];
         servers[1..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         let recovered = Instant::now() + SECOND * 3 / 2;
         servers[0].misbehave(move |honest, request| match request {
@@ -412,7 +412,7 @@ fn status_does_not_call_a_relay_blocked_for_what_it_saw_before_the_servers_came_
         let (profile, network) = library.network_of(Role::Reader);
         let reader =
             library.open(&profile, lanternfold_client::Options { direct: true, ..Default::default() }, network);
-        let out = &library.cells()[0][..=library.shape.scheme.silent];
+        let out = &library.servers()[..=library.shape.scheme.silent];
         out.iter().for_each(|server| server.set_paused(true));
         sleep(3 * second).await;
         out.iter().for_each(|server| server.set_paused(false));
@@ -429,7 +429,7 @@ fn an_outage_of_all_servers_is_refused_in_time_however_many_relays_there_are() {
             let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
             reader.gets_within(load, SECOND).await;
             sleep(2 * SECOND).await;
-            library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            library.servers().iter().for_each(|server| inject(library, server, MachineFault::Pause));
             for _ in 0..2 {
                 let (outcome, took) = reader.timed_get(load).await;
                 let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
@@ -462,7 +462,7 @@ fn servers_that_wait_for_a_librarian_after_a_blackout_are_an_outage() {
     for relays in 0..=2 {
         holds(with_relays(relays), async |load| {
             let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
-            let (servers, librarians) = (library.cells().concat(), library.machines_of(&library.roster().librarians));
+            let (servers, librarians) = (library.servers(), library.machines_of(&library.roster().librarians));
             servers.iter().chain(&librarians).for_each(|node| inject(library, node, MachineFault::Kill));
             servers.iter().for_each(|server| crate::faults::restore(library, server));
             sleep(3 * SECOND).await;

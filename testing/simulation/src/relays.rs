@@ -115,7 +115,7 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_one_that_has_
             for relay in &library.machines_of(&library.roster().relays)[1..] {
                 relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
             }
-            library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+            library.servers()[3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
             sleep(Duration::from_secs(4)).await;
             for _ in 0..5 {
                 library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
@@ -138,7 +138,7 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one() 
             for relay in &relays[1..] {
                 relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
             }
-            library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+            library.servers()[3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
             sleep(Duration::from_secs(4)).await;
             for _ in 0..5 {
                 let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
@@ -154,7 +154,7 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one() 
 #[should_panic(expected = "a read was answered in an outage")]
 fn known_bug_495_a_relay_that_resumes_in_an_outage_refuses_at_once() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
-        let (library, relay, servers) = (&load.library, load.library.machine("relay-0"), &load.library.cells()[0]);
+        let (library, relay, servers) = (&load.library, load.library.machine("relay-0"), &load.library.servers());
         let readers = join_all((0..30).map(|_| connected_reader(load))).await;
         let (name, millis) = (load.name(0), Duration::from_millis);
         for server in servers {
@@ -188,7 +188,7 @@ fn nor_do_they_overrule_a_distant_one_for_a_reader_that_cannot_ask_the_servers()
         for relay in &relays[..2] {
             relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
         }
-        library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+        library.servers()[3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
         sleep(Duration::from_secs(4)).await;
         let reader = tapped(load, false, |node, _, reply| match node.address.as_str() {
             "relay-2" => sleep(Duration::from_millis(1200)).then(|()| reply).boxed(),

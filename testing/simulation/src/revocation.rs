@@ -74,7 +74,7 @@ fn a_revocation_that_races_with_commits_loses_no_write_and_fails_no_retrieval() 
 fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwhile() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
-        for silent in &library.cells()[0] {
+        for silent in &library.servers() {
             let (thief, key) = library.client_and_key(Role::Writer, Options { direct: true, ..Options::default() });
             let (honest, seen) = (load.person(Role::Writer), thief.refresh().await.unwrap());
             inject(library, &librarian, MachineFault::Kill);
@@ -115,7 +115,7 @@ fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwh
 #[test]
 fn a_server_that_attests_to_a_revoked_keys_head_holds_up_no_reader() {
     holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
-        let (library, liar) = (&load.library, load.library.machine("server-0.0"));
+        let (library, liar) = (&load.library, load.library.machine("server-0"));
         let readers: Vec<_> = (0..8).map(|_| load.person(Role::Reader)).collect();
         let tenant = readers[0].client.members().library;
         let id = SnapshotId { number: 1 << 60, manifest: Digest::default() };
@@ -160,7 +160,7 @@ fn no_write_is_acknowledged_on_the_strength_of_a_revoked_keys_later_head() {
     holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
         let (thief, honest) = (library.machine("librarian-0"), library.machine("librarian-1"));
-        let (accomplice, tenant) = (library.machine("server-0.0"), writer.members().library);
+        let (accomplice, tenant) = (library.machine("server-0"), writer.members().library);
         inject(library, &thief, MachineFault::Kill);
         let staged = Arc::new(Mutex::new(None));
         let seen = staged.clone();
@@ -184,7 +184,7 @@ fn no_write_is_acknowledged_on_the_strength_of_a_revoked_keys_later_head() {
                 ..Commit::default()
             });
             let head = Head::sign(&tenant, &next, &thief.key);
-            let servers = library.cells().concat().into_iter().filter_map(|server| server.state.lock().service.clone());
+            let servers = library.servers().into_iter().filter_map(|server| server.state.lock().service.clone());
             let calls = servers.map(|server| server.handle(Publish { head, is_settled: false }.into()));
             _ = timeout(SECOND / 10, join_all(calls)).await;
             restore(library, &honest);
@@ -235,7 +235,7 @@ fn a_librarian_and_a_relay_with_full_disks_shut_out_whoever_is_revoked_and_store
         let signed = library.issue(roster);
         let peer = |node: &crate::machine::Machine, network| lanternfold_protocol::Peer::new(node.node(), network);
         let admin = library.network_of(Role::Admin).1;
-        for server in &library.cells()[0] {
+        for server in &library.servers() {
             peer(server, admin.clone()).call(OfferRoster(signed.clone())).await.unwrap();
         }
         sleep(5 * SECOND).await;
@@ -267,7 +267,7 @@ async fn revoke_while_the_disks_are_full(load: &Load) -> Vec<Peer> {
     let mut roster = Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) };
     roster.revoked.insert(profile.secret_key.public());
     let (signed, admin, mut links) = (library.issue(roster), library.network_of(Role::Admin).1, Vec::new());
-    for server in &library.cells()[0] {
+    for server in &library.servers() {
         server.state.lock().cannot_store_rosters = true;
         let link = Peer::new(server.node(), network.clone());
         link.call(GetStatus).await.unwrap();
@@ -287,7 +287,7 @@ async fn assert_denied(links: &[Peer]) {
 #[test]
 fn servers_with_full_disks_shut_out_whoever_is_revoked_without_claiming_the_roster() {
     tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let links = revoke_while_the_disks_are_full(load).await;
         assert_denied(&links).await;
         assert!(servers.iter().all(|server| status(server).roster == 1));
@@ -307,7 +307,7 @@ fn servers_with_full_disks_shut_out_whoever_is_revoked_without_claiming_the_rost
 fn they_still_do_after_a_restart() {
     tell(1, Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, links) = (&load.library, revoke_while_the_disks_are_full(load).await);
-        let server = &library.cells()[0][0];
+        let server = &library.servers()[0];
         inject(library, server, MachineFault::Kill);
         restore(library, server);
         sleep(5 * SECOND).await;
@@ -333,7 +333,7 @@ fn a_relay_that_missed_the_revocation_hears_of_it_while_the_disks_are_full() {
 #[test]
 fn storing_an_older_roster_undoes_no_revocation_that_could_not_be_stored() {
     tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
-        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        let (library, server) = (&load.library, &load.library.servers()[0]);
         let older = library.issue(Roster { version: 2, ..Roster::clone(&library.roster()) });
         let links = revoke_while_the_disks_are_full(load).await;
         let admin = Peer::new(server.node(), library.network_of(Role::Admin).1);
@@ -349,7 +349,7 @@ fn storing_an_older_roster_undoes_no_revocation_that_could_not_be_stored() {
 #[test]
 fn servers_store_a_change_of_root_key_by_themselves_once_there_is_room() {
     tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         let signed = library.issue(library.appoint_a_new_root());
         servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = true);
         for server in servers {
@@ -366,7 +366,7 @@ fn servers_store_a_change_of_root_key_by_themselves_once_there_is_room() {
 #[test]
 fn the_status_says_whether_retrievals_work_while_full_disks_block_the_servers() {
     tell(2, Shape { librarians: 1, relays: 1, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        let (library, servers) = (&load.library, &load.library.servers());
         servers.iter().for_each(|server| inject(library, server, MachineFault::Disk(Ailment::Full)));
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap_err();
         let reader = library.client(Role::Reader, Options::default());
@@ -388,8 +388,8 @@ fn the_status_says_whether_retrievals_work_while_full_disks_block_the_servers() 
 /// applied again, by one whose manifests are on no disk.
 #[test]
 fn a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_they_cannot_follow() {
-    tell(3, Shape { replicas: 1, librarians: 2, ..Shape::small() }, async |load| {
-        let (library, servers, writer) = (&load.library, &load.library.cells()[0], load.person(Role::Writer).client);
+    tell(3, Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, servers, writer) = (&load.library, &load.library.servers(), load.person(Role::Writer).client);
         inject(library, &library.machine("librarian-1"), MachineFault::Kill);
         writer.put(load.name(0), vec![7]).await.unwrap();
         sleep(SECOND).await;
@@ -421,10 +421,11 @@ fn a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_
 /// roster too, and writers are waiting who came after.
 #[test]
 fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be_retired() {
-    tell(3, Shape { replicas: 2, librarians: 1, ..Shape::small() }, async |load| {
+    tell(3, Shape { librarians: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
         let (early, late) = (load.person(Role::Writer).client, load.person(Role::Writer).client);
-        for server in &library.cells()[1] {
+        inject(library, &library.servers()[2], MachineFault::Kill);
+        for server in &library.servers()[..2] {
             server.misbehave(|honest, request| match request {
                 Request::Publish(_) => ready(Err(Refusal::Behind)).boxed(),
                 request => honest.handle(request),
@@ -432,9 +433,7 @@ fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be
         }
         let retire = async {
             sleep(SECOND).await;
-            let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-            roster.cells.truncate(1);
-            publish(library, roster).await;
+            publish(library, with_two_heirs(load)).await;
             late.put(load.name(1), vec![8]).await
         };
         let (_, receipt) = tokio::join!(biased; early.put(load.name(0), vec![7]), retire);
@@ -447,28 +446,37 @@ fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be
 fn a_retired_server_takes_no_later_snapshot_from_those_that_replaced_it() {
     let story = async |load: &Load| {
         sleep(SECOND).await;
-        let (library, cells, both) = (&load.library, load.library.cells(), load.library.roster());
-        let mut roster = Roster { version: 2, ..Roster::clone(&both) };
-        roster.cells.remove(0);
-        publish(library, roster).await;
+        let (library, servers, first) = (&load.library, load.library.servers(), load.library.roster());
+        publish(library, with_two_heirs(load)).await;
         sleep(5 * SECOND).await;
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        let before: Vec<_> = cells[0].iter().map(|server| status(server).head).collect();
+        // Under the third roster it would rightly stage a commit on them, and publish it.
+        inject(library, &library.machine("librarian-0"), MachineFault::Kill);
+        let before: Vec<_> = servers[..2].iter().map(|server| status(server).head).collect();
 
         let (signed, network) =
-            (library.issue(Roster { version: 3, ..Roster::clone(&both) }), library.network_of(Role::Admin).1);
+            (library.issue(Roster { version: 3, ..Roster::clone(&first) }), library.network_of(Role::Admin).1);
         let offer = async |server: &Arc<Machine>| {
             Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await
         };
-        join_all(cells[1].iter().map(offer)).await;
+        join_all(servers[2..].iter().map(offer)).await;
         for _ in 0..500 {
             sleep(SECOND / 100).await;
-            for (Status { roster, head, .. }, before) in cells[0].iter().map(|server| status(server)).zip(&before) {
+            for (Status { roster, head, .. }, before) in servers[..2].iter().map(|server| status(server)).zip(&before) {
                 assert!(roster == 3 || head == *before, "a retired server took a head whose pieces it cannot fetch");
             }
         }
     };
-    let mut violations = run(0, || Shape { replicas: 2, librarians: 1, ..Shape::small() }, story).violations;
+    let mut violations = run(0, || Shape { librarians: 1, ..Shape::small() }, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
+}
+
+/// The second roster, which replaces the first two servers.
+fn with_two_heirs(load: &Load) -> Roster {
+    let mut roster = Roster { version: 2, ..Roster::clone(&load.library.roster()) };
+    for share in 0..2 {
+        roster.servers[share] = load.library.add_machine(format!("heir-{share}"), Role::Server).node();
+    }
+    roster
 }

@@ -60,7 +60,6 @@ fn every_seed_keeps_the_promises() {
         "librarians stopped while making a checkpoint",
         "librarians stopped while publishing",
         "librarians stopped while staging",
-        "pieces asked of a sibling",
         "register calls that landed late",
         "removed files that came back",
         "retrievals refused",

@@ -74,7 +74,7 @@ fn a_dripping_server_does_not_stall_a_direct_reader_that_catches_up() {
         let everyone_reads = || join_all(readers.iter().map(|reader| load.get(reader, load.name(0))));
         everyone_reads().await;
         commit_one_by_one(load, 200).await;
-        load.library.machine("server-0.1").misbehave(drip);
+        load.library.machine("server-1").misbehave(drip);
         timeout(2 * SECOND, everyone_reads()).await.expect("a reader was stalled");
     });
 }
@@ -82,7 +82,7 @@ fn a_dripping_server_does_not_stall_a_direct_reader_that_catches_up() {
 #[test]
 fn a_dripping_server_does_not_stall_a_newcomer_who_downloads_the_catalog() {
     holds(Shape::small(), async |load| {
-        load.library.machine("server-0.1").misbehave(drip);
+        load.library.machine("server-1").misbehave(drip);
         let readers: Vec<_> = (0..10).map(|home| direct_reader(load, home)).collect();
         let everyone_reads = join_all(readers.iter().map(|reader| load.get(reader, load.name(0))));
         timeout(2 * SECOND, everyone_reads).await.expect("a reader was stalled");
@@ -92,10 +92,10 @@ fn a_dripping_server_does_not_stall_a_newcomer_who_downloads_the_catalog() {
 #[test]
 fn a_dripping_server_does_not_stall_its_neighbours_return() {
     holds(Shape::small(), async |load| {
-        let (library, machine) = (&load.library, load.library.machine("server-0.0"));
+        let (library, machine) = (&load.library, load.library.machine("server-0"));
         inject(library, &machine, MachineFault::Kill);
         commit_one_by_one(load, 200).await;
-        library.machine("server-0.1").misbehave(drip);
+        library.machine("server-1").misbehave(drip);
         restore(library, &machine);
         sleep(3 * SECOND).await;
         assert_eq!(machine.state.lock().server.as_ref().unwrap().status().state, State::Ready);
@@ -109,7 +109,7 @@ fn a_dripping_server_does_not_stall_a_librarian_that_starts() {
         commit_one_by_one(load, 120).await;
         inject(library, &machine, MachineFault::Kill);
         let first_asked = library.truth.lock().newest().number as usize % 10;
-        library.cells()[0][first_asked].misbehave(drip);
+        library.servers()[first_asked].misbehave(drip);
         restore(library, &machine);
         sleep(2 * SECOND).await;
         let librarian = Peer::new(machine.node(), library.network_of(Role::Writer).1);
@@ -123,12 +123,12 @@ fn one_server_can_neither_delay_nor_change_the_news_that_nobody_has_a_manifest()
     for lie in [None, Some(Refusal::Fork(1)), Some(Refusal::Denied("revoked".into()))] {
         holds(Shape::small(), async |load| {
             let lie = lie.clone();
-            load.library.machine("server-0.9").misbehave(move |_, _| {
+            load.library.machine("server-9").misbehave(move |_, _| {
                 let lie = lie.clone();
                 async move { if let Some(lie) = lie { Err(lie) } else { pending().await } }
             });
             let (reader, newest) = (load.person(Role::Reader), SnapshotId { number: 7, manifest: Digest::default() });
-            let peers = Peers::new(reader.client.members().servers(), 0);
+            let peers = Peers::new(reader.client.members().servers.iter(), 0);
             let outcome = timeout(2 * SECOND, peers.manifests(GetManifests { newest, above: 0 })).await;
             assert_eq!(outcome.expect("the search was stalled").err(), Some(Refusal::Missing));
         });
@@ -138,7 +138,7 @@ fn one_server_can_neither_delay_nor_change_the_news_that_nobody_has_a_manifest()
 #[test]
 fn a_server_that_never_finishes_staging_does_not_hold_up_a_refusal_nor_the_writes_after_it() {
     holds(Shape::small(), async |load| {
-        let (library, servers, writer) = (&load.library, load.library.cells().concat(), load.person(Role::Writer));
+        let (library, servers, writer) = (&load.library, load.library.servers(), load.person(Role::Writer));
         servers[0].state.lock().is_hostile = true;
         servers[0].misbehave(async |honest, request| match request {
             Request::Stage(_) => pending().await,
@@ -168,7 +168,7 @@ fn a_relay_that_is_cut_off_does_not_confirm_anothers_false_news_of_an_outage() {
 #[test]
 fn news_of_an_outage_that_has_just_ended_does_not_confirm_a_relays_false_refusal() {
     holds(Shape { relays: 2, ..Shape::small() }, async |load| {
-        let (library, servers) = (&load.library, load.library.cells().concat());
+        let (library, servers) = (&load.library, load.library.servers());
         library.machine("relay-0").misbehave(async |_, _| Err(Refusal::Unavailable("a false reason".into())));
         servers[..3].iter().for_each(|server| inject(library, server, MachineFault::Pause));
         sleep(SECOND * 3 / 2).await;
@@ -184,7 +184,7 @@ fn news_of_an_outage_that_has_just_ended_does_not_confirm_a_relays_false_refusal
 fn a_server_that_lies_only_in_further_sums_does_not_spoil_a_direct_read_that_can_do_without_them() {
     let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
     holds(Shape { scheme, ..Shape::small() }, async |load| {
-        let (servers, lies) = (load.library.cells().concat(), Arc::new(AtomicUsize::new(0)));
+        let (servers, lies) = (load.library.servers(), Arc::new(AtomicUsize::new(0)));
         for late in &servers[32..] {
             late.misbehave(async |honest, request| {
                 sleep(Duration::from_millis(if matches!(request, Request::Ask(_)) { 150 } else { 0 })).await;
@@ -210,7 +210,7 @@ fn a_server_that_lies_only_in_further_sums_does_not_spoil_a_direct_read_that_can
 fn a_server_that_never_answers_does_not_cost_a_direct_reader_the_spare_answers_that_came() {
     let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
     holds(Shape { scheme, ..Shape::small() }, async |load| {
-        for (share, server) in load.library.cells().concat().iter().enumerate() {
+        for (share, server) in load.library.servers().iter().enumerate() {
             server.misbehave(move |honest, request| async move {
                 let Request::Ask(_) = request else { return honest.handle(request).await };
                 let mut answer: Answer = decode(&honest.handle(request).await?)?;
@@ -224,7 +224,7 @@ fn a_server_that_never_answers_does_not_cost_a_direct_reader_the_spare_answers_t
             });
         }
         let read = direct_reader(load, 2).client.get(&load.name(0)).await.unwrap();
-        assert_eq!(read.liars, ["server-0.0"]);
+        assert_eq!(read.liars, ["server-0"]);
     });
 }
 
@@ -233,9 +233,9 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
         let key = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
-        let (server, tenant) = (library.machine("server-0.3"), library.network_of(Role::Reader).0.library);
-        let (issue, signer) = (Issue { key, series: [0; 8], roster: 1 }, server.key.clone());
-        let offer = move |mark| KeyOffer::for_mark(tenant, 0, 3, issue, mark, &signer);
+        let (server, tenant) = (library.machine("server-3"), library.network_of(Role::Reader).0.library);
+        let (issue, signer) = (Issue { key, series: [0; 8] }, server.key.clone());
+        let offer = move |mark| KeyOffer::for_mark(tenant, 3, issue, mark, &signer);
         let sealing_key = Some(offer(KeyOffer::mark_of(KeyOffer::IN_STATUS)));
         let sealed_to_nothing = Arc::new(AtomicUsize::new(0));
         let count = sealed_to_nothing.clone();
@@ -249,7 +249,7 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
             honest.handle(request).map(move |reply| if is_status { with_offer(reply) } else { reply }).boxed()
         });
         sleep(SECOND).await;
-        inject(library, &library.machine("server-0.0"), MachineFault::Kill);
+        inject(library, &library.machine("server-0"), MachineFault::Kill);
         let relayed = Person { number: 200, client: library.client(Role::Reader, Options::default()) };
         for reader in [relayed, direct_reader(load, 0)] {
             let before = sealed_to_nothing.load(Relaxed);
@@ -263,7 +263,7 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
 #[test]
 fn a_server_that_floods_a_peer_is_slowed_down_and_the_others_are_not() {
     holds(Shape::small(), async |load| {
-        let victim = load.library.machine("server-0.0");
+        let victim = load.library.machine("server-0");
         let root = victim.drive.files().keys().find_map(|name| match File::parse(name)? {
             File::Piece(root) => Some(root),
             _ => None,
@@ -278,9 +278,9 @@ fn a_server_that_floods_a_peer_is_slowed_down_and_the_others_are_not() {
         };
         let repair = async {
             sleep(2 * SECOND).await;
-            time_for(2000, "server-0.2").await
+            time_for(2000, "server-2").await
         };
-        let (flood, repair) = tokio::join!(biased; time_for(40_000, "server-0.1"), repair);
+        let (flood, repair) = tokio::join!(biased; time_for(40_000, "server-1"), repair);
         assert!(flood > 4 * SECOND && repair < SECOND / 5, "{flood:?} and {repair:?}");
     });
 }
@@ -289,15 +289,15 @@ fn a_server_that_floods_a_peer_is_slowed_down_and_the_others_are_not() {
 #[test]
 fn a_librarian_keeps_the_pieces_that_a_server_missed_only_until_it_has_caught_up() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
-        let (library, away) = (&load.library, load.library.machine("server-0.0"));
+        let (library, away) = (&load.library, load.library.machine("server-0"));
         let roots = || {
-            let files = library.machine("server-0.1").drive.files();
+            let files = library.machine("server-1").drive.files();
             Vec::from_iter(files.keys().filter_map(|name| match File::parse(name)? {
                 File::Piece(root) | File::Volume(root) => Some(root),
                 _ => None,
             }))
         };
-        let librarian = Peer::new(library.machine("librarian-0").node(), network_of_node(load, "server-0.1"));
+        let librarian = Peer::new(library.machine("librarian-0").node(), network_of_node(load, "server-1"));
         let kept = async || {
             let replies = join_all(roots().into_iter().map(|root| librarian.call(GetPiece { root, share: 0 }))).await;
             replies.into_iter().flatten().count()
@@ -318,7 +318,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
     for patience in [60 * SECOND, SECOND / 100] {
         holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
             let library = &load.library;
-            library.cells().concat().iter().for_each(|server| server.drive.slow_down(150));
+            library.servers().iter().for_each(|server| server.drive.slow_down(150));
             let librarian = Peer::new(library.machine("librarian-0").node(), library.network_of(Role::Writer).1);
             let flood = async |_| loop {
                 let (id, name) = (WriteId(dice::array()), Name::new("absent").unwrap());
@@ -355,7 +355,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
 fn files_that_no_server_can_read_stay_until_somebody_can() {
     for kind in ["piece", "manifest", "checkpoint", "head"] {
         holds(Shape::small(), async |load| {
-            let (library, servers) = (&load.library, load.library.cells().concat());
+            let (library, servers) = (&load.library, load.library.servers());
             commit_one_by_one(load, 3).await;
             sleep(10 * SECOND).await;
             let invert_and_restart = || {
@@ -384,7 +384,7 @@ fn files_that_no_server_can_read_stay_until_somebody_can() {
 #[test]
 fn a_damaged_piece_that_no_snapshot_needs_stays_until_the_shard_is_whole() {
     holds(Shape::small(), async |load| {
-        let (library, servers) = (&load.library, load.library.cells().concat());
+        let (library, servers) = (&load.library, load.library.servers());
         let pieces = |server: &Machine| {
             server.drive.files().into_iter().filter(|(name, _)| name.starts_with("piece")).collect::<Vec<_>>()
         };

@@ -27,7 +27,7 @@ const ERASING: Duration = Duration::from_secs(5);
 
 /// With slots that are large enough for blocks, and still give documents only two widths.
 fn with_room(shape: Shape) -> Shape {
-    let slot_bytes = 440 * shape.scheme.lanes * shape.scheme.slices;
+    let slot_bytes = 440 * shape.scheme.lanes;
     Shape { scheme: Settings { slot_bytes, ..*shape.scheme }.try_into().expect("the settings are valid"), ..shape }
 }
 
@@ -137,14 +137,14 @@ async fn keep_indexing(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
 async fn keep_searching(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
     let reader = load.person(Role::Reader).client;
     while Instant::now() < end {
-        let (due, began, roster) = (acknowledged.get(), report::now(), reader.members().roster.version);
+        let (due, began) = (acknowledged.get(), report::now());
         match search(&reader).await {
             Ok(used) if used < due => report::violation(format!("Visible: a search used index {used} after {due}")),
             Ok(_) => report::count("searches"),
             Err(Error::Verification(why)) => report::violation(format!("WholeIndex: nobody lied, but {why}")),
             // `Client::search_text` would begin again with the new index.
             Err(Error::Superseded) => {}
-            Err(_) if load.library.outages.lock().excuse_read(began, report::now(), roster) => {}
+            Err(_) if load.library.outages.lock().excuse_read(began, report::now()) => {}
             Err(why) => report::violation(format!("Completion: a search failed with no outage to excuse it: {why}")),
         }
         sleep(dice::millis(0..=2000)).await;
@@ -157,7 +157,7 @@ fn blocks_come_back_relayed_and_direct_with_as_many_servers_down_as_may_be() {
         let indexer = load.person(Role::Indexer).client;
         publish(&indexer, 60, false).await.unwrap();
         let index = publish(&indexer, 3, true).await.unwrap();
-        load.library.cells()[0][..2].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+        load.library.servers()[..2].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
         for direct in [false, true].repeat(6) {
             let reader = load.library.client(Role::Reader, Options { direct, ..Options::default() });
             assert_eq!(search(&reader).await.unwrap(), index.switched);
@@ -170,7 +170,7 @@ fn a_server_that_lies_only_to_searches_is_corrected_without_a_relay_and_left_out
     let usual = Settings::default().try_into().expect("the usual settings are valid");
     holds(with_room(Shape { scheme: usual, ..small() }), async |load| {
         publish(&load.person(Role::Indexer).client, 60, false).await.unwrap();
-        load.library.cells()[0][3].misbehave(async |honest, request| {
+        load.library.servers()[3].misbehave(async |honest, request| {
             let is_search = matches!(request, Request::Ask(Ask { span: Span::Blocks, .. }));
             let reply = honest.handle(request).await?;
             if !is_search {
@@ -191,7 +191,7 @@ fn a_server_that_lies_only_to_searches_is_corrected_without_a_relay_and_left_out
         assert!(!spoiled[20..].contains(&true), "{spoiled:?}");
         // A probe may catch the liar before it has spoiled any search.
         let status = relayed.members().relays[0].call(GetStatus).await.unwrap();
-        assert_eq!(status.liars, [load.library.cells()[0][3].key.public()]);
+        assert_eq!(status.liars, [load.library.servers()[3].key.public()]);
     });
 }
 
@@ -236,7 +236,7 @@ fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
                     .unwrap();
             }
         };
-        load.library.cells()[0].iter().for_each(|server| server.drive.slow_down(150));
+        load.library.servers().iter().for_each(|server| server.drive.slow_down(150));
         let replace = async {
             publish(&indexer, 7, false).await.unwrap();
             sleep(ERASING).await;

@@ -111,11 +111,6 @@ impl Truth {
         }
     }
 
-    /// The version of the roster that the newest acknowledged commit was made under.
-    pub fn acknowledged_roster(&self) -> u64 {
-        self.acknowledged.last().map_or(1, |&number| self.committed[number as usize - 1].roster)
-    }
-
     pub fn check_that_refused_writes_vanished(&self) {
         for receipt in self.refused.iter().filter_map(|write| self.applied.get(write)) {
             report::violation(format!("RefusedWritesVanish: a refused write is in snapshot {}", receipt.snapshot));
@@ -123,8 +118,8 @@ impl Truth {
     }
 }
 
-/// The write with this listed id must be committed as its receipt says. Were the power to fail everywhere now, a write quorum of every
-/// cell must still have its head, and likewise its manifest and those of its pieces that nothing has replaced since.
+/// The write with this listed id must be committed as its receipt says. Were the power to fail everywhere now, a write quorum
+/// must still have its head, and likewise its manifest and those of its pieces that nothing has replaced since.
 pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt) {
     let (mut truth, number, when) = (library.truth.lock(), receipt.snapshot, seconds(now()));
     if truth.applied.get(&write) != Some(&receipt) {
@@ -148,27 +143,22 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
     // A commit answers to the roster that it was made under, and a later librarian's acknowledgment to a later one.
     let rosters = library.rosters.lock().clone();
     let rosters = &rosters[rosters.partition_point(|roster| roster.version <= manifest.roster) - 1..];
-    for cell in &rosters[0].cells {
-        let versions = rosters.iter().map(|roster| roster.cells.iter().find(|other| other.id == cell.id));
-        let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };
-        let holders = |holds: &dyn Fn(&Machine) -> bool| {
-            // Nobody can tell that a hostile server's acknowledgment is false. The quorums leave room for that.
-            let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().pretends;
-            let has_it =
-                |share: &usize| versions.iter().any(|cell| counts(library.machine(&cell.servers[*share].address)));
-            (0..cell.servers.len()).filter(has_it).count()
-        };
-        let pieces = live.iter().map(|stripe| File::Piece(stripe.roots[cell.slice]));
-        let pieces = pieces.chain(volumes.iter().map(|coded| File::Volume(coded.roots[cell.slice])));
-        let files: Vec<_> = pieces.chain(is_logged.then_some(File::Manifest(manifest.id()))).collect();
-        let data = holders(&|machine| files.iter().all(|&file| machine.drive.has_durably(file)));
-        let heads = holders(&|machine| machine.drive.durable_head() >= number);
-        if data.min(heads) < library.shape.scheme.write_quorum() {
-            report::violation(format!(
-                "Durability: at {when}, snapshot {number} was acknowledged with its data on {data} disks of cell {} \
-                 and its head on {heads}",
-                cell.id
-            ));
-        }
+    let holders = |holds: &dyn Fn(&Machine) -> bool| {
+        // Nobody can tell that a hostile server's acknowledgment is false. The quorums leave room for that.
+        let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().pretends;
+        let has_it =
+            |share: &usize| rosters.iter().any(|roster| counts(library.machine(&roster.servers[*share].address)));
+        (0..library.shape.scheme.servers).filter(has_it).count()
+    };
+    let pieces = live.iter().map(|stripe| File::Piece(stripe.root));
+    let pieces = pieces.chain(volumes.iter().map(|coded| File::Volume(coded.root)));
+    let files: Vec<_> = pieces.chain(is_logged.then_some(File::Manifest(manifest.id()))).collect();
+    let data = holders(&|machine| files.iter().all(|&file| machine.drive.has_durably(file)));
+    let heads = holders(&|machine| machine.drive.durable_head() >= number);
+    if data.min(heads) < library.shape.scheme.write_quorum() {
+        report::violation(format!(
+            "Durability: at {when}, snapshot {number} was acknowledged with its data on {data} disks \
+                 and its head on {heads}"
+        ));
     }
 }

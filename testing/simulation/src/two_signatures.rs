@@ -277,7 +277,7 @@ fn a_commit_with_one_signature_is_not_taken_from_a_lying_server() {
         let mut commit = Commit { names: vec![(load.name(0), None)], ..library.truth.lock().next_commit() };
         commit.signatures = vec![(thief.key.public(), thief.key.sign(&commit.approval(&library.key()))); 2];
         let forged = Arc::new(Manifest::new(commit));
-        let (servers, served) = (library.cells().remove(0), forged.clone());
+        let (servers, served) = (library.servers(), forged.clone());
         servers[0].misbehave(move |honest, request| match request {
             Request::GetManifests(wanted) if wanted.newest == served.id() => {
                 ready(GetManifests::reply(Ok(Page(vec![served.bytes().clone()])))).boxed()
@@ -301,7 +301,7 @@ fn a_commit_with_one_signature_is_not_taken_from_a_lying_server() {
 #[test]
 fn a_countersigned_commit_that_is_published_without_its_pieces_earns_no_receipt() {
     holds_once(three(), async |load| {
-        for server in &load.library.cells()[0] {
+        for server in &load.library.servers() {
             // They stand in for a thief that leaves the pieces out, and goes on whatever it is told.
             server.state.lock().pretends = true;
             server.misbehave(|honest, request| match request {
@@ -312,7 +312,7 @@ fn a_countersigned_commit_that_is_published_without_its_pieces_earns_no_receipt(
             });
         }
         let put = load.person(Role::Writer).client.put(ruling(), "Dismissed.").await;
-        assert_eq!(status(&load.library.cells()[0][0]).applied, 2);
+        assert_eq!(status(&load.library.servers()[0]).applied, 2);
         assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
     });
 }
@@ -320,7 +320,7 @@ fn a_countersigned_commit_that_is_published_without_its_pieces_earns_no_receipt(
 #[test]
 fn one_librarians_reading_of_the_register_does_not_release_old_copies() {
     holds_once(three(), async |load| {
-        let (library, servers) = (&load.library, load.library.cells().remove(0));
+        let (library, servers) = (&load.library, load.library.servers());
         let (copies, old) = (Vec::from_iter(servers.iter().map(|it| it.drive.files())), library.register.lock().value);
         load.person(Role::Writer).client.put(load.name(0), "Granted.").await.unwrap();
         let thief = library.machine("librarian-0");
@@ -366,7 +366,7 @@ fn the_two_that_are_left_of_three_both_sign() {
         load.person(Role::Writer).client.put(ruling(), "Dismissed.").await.unwrap();
         assert!(load.library.rosters.lock().iter().all(|roster| roster.checks_commits()));
         let unsigned = Manifest::new(load.library.truth.lock().next_commit()).bytes().clone();
-        let staged = call(&load.library.cells()[0][0], Stage { manifest: unsigned, pieces: Vec::new() }).await;
+        let staged = call(&load.library.servers()[0], Stage { manifest: unsigned, pieces: Vec::new() }).await;
         assert!(matches!(staged, Err(Refusal::Invalid(_))), "{staged:?}");
     });
 }

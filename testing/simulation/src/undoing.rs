@@ -81,7 +81,7 @@ async fn restore_seen(load: &Load, admin: &Person, Seen { name, value, snapshot,
 }
 
 async fn change(load: &Load, admin: &Person, name: Name, change: Change, action: Action) -> Outcome {
-    let (called, id) = (admin.begin(), WriteId(dice::array()));
+    let (called, id) = (report::now(), WriteId(dice::array()));
     let is_purge = action == Action::Purge;
     let outcome = match Testing(&admin.client).change(id, name.clone(), change).await {
         Ok(receipt) => {
@@ -153,22 +153,13 @@ fn line(load: &Load, one: &lanternfold_client::Logged) -> Option<LogLine> {
 
 /// The entries whose versions are in the volumes, listed or not, decoded from some servers' files.
 fn versions_on_disk(library: &Library, archive: &Archive) -> BTreeSet<u64> {
-    let (roster, scheme) = (library.roster(), library.shape.scheme);
-    let disks_of = |slice| {
-        let cell = roster.cells.iter().find(|cell| cell.slice == slice).expect("every slice has a cell");
-        let servers = dice::some(scheme.seats, library.machines_of(&cell.servers).into_iter().enumerate());
-        servers.into_iter().map(|(share, machine)| (share, machine.drive.files())).collect::<Vec<_>>()
-    };
-    let (disks, mut entries): (Vec<_>, _) = ((0..scheme.slices).map(disks_of).collect(), BTreeSet::new());
+    let (scheme, disks, mut entries) = (library.shape.scheme, library.some_disks(), BTreeSet::new());
     for volume in archive.shelf(Shelf::Versions) {
-        let mut slices = Vec::new();
-        for (disks, root) in disks.iter().zip(&*volume.coded.roots) {
-            let name = File::Volume(*root).to_string();
-            let pieces =
-                disks.iter().map(|(share, files)| Some((*share, parse_piece(files.get(&name)?, root, *share)?)));
-            slices.extend(pieces.collect::<Option<Vec<_>>>());
-        }
-        entries.extend(volume.coded.decode(&scheme, &slices).unwrap_or_default().iter().map(|item| item.entry));
+        let root = &volume.coded.root;
+        let name = File::Volume(*root).to_string();
+        let pieces = disks.iter().map(|(share, files)| Some((*share, parse_piece(files.get(&name)?, root, *share)?)));
+        let items = pieces.collect::<Option<Vec<_>>>().and_then(|pieces| volume.coded.decode(&scheme, &pieces).ok());
+        entries.extend(items.unwrap_or_default().iter().map(|item| item.entry));
     }
     entries
 }
@@ -257,7 +248,7 @@ fn a_purge_of_many_versions_is_finished_by_the_next_librarian_and_reaches_a_serv
         for _ in 0..12 {
             join_all((0..30).map(|index| load.write(&writer, load.name(index), true))).await;
         }
-        let away = library.cells()[0][3].clone();
+        let away = library.servers()[3].clone();
         inject(library, &away, MachineFault::Kill);
         change(load, &admin, load.name(1), Change::Purge, Action::Purge).await;
         let librarians = library.machines_of(&library.roster().librarians);
@@ -289,7 +280,7 @@ fn a_purge_that_is_never_committed_makes_no_restore_find_its_version_gone() {
         let (library, admin) = (&load.library, load.person(Role::Admin));
         let seen = look_at(load, &admin, load.name(0)).await.unwrap();
         load.write(&load.person(Role::Writer), load.name(0), false).await;
-        for server in &library.cells()[0][..=library.shape.scheme.silent] {
+        for server in &library.servers()[..=library.shape.scheme.silent] {
             inject(library, server, MachineFault::Disk(Ailment::Full));
         }
         // Both queue while it waits for the register, and so go into one plan.

@@ -79,7 +79,7 @@ fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_
     for small in [Shape::small().scheme.silent, Shape::small().scheme.servers] {
         holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
             let (scheme, writer) = (load.library.shape.scheme, load.person(Role::Writer).client);
-            for server in &load.library.cells()[0][..small] {
+            for server in &load.library.servers()[..small] {
                 server.misbehave(|honest, request| async move {
                     let is_status = matches!(request, Request::GetStatus(_));
                     let reply = honest.handle(request).await?;
@@ -174,7 +174,7 @@ fn many_corrections_get_through_a_librarians_slow_line() {
         for at in 0..STRIPES * scheme.seats {
             put(at).await.unwrap();
         }
-        for server in &load.library.cells()[0] {
+        for server in &load.library.servers() {
             server.misbehave(move |honest, request| async move {
                 if let Request::Stage(stage) = &request {
                     let bytes: usize = stage.pieces.iter().map(|piece| piece.data.len()).sum();
@@ -195,7 +195,7 @@ fn many_corrections_get_through_a_librarians_slow_line() {
 fn writes_that_share_a_stripe_share_a_commit_on_a_slow_line() {
     holds_once(Shape { documents: 0, ..crate::attacks::real_code(448 << 10, 0) }, async |load| {
         let (scheme, writer) = (load.library.shape.scheme, load.person(Role::Writer).client);
-        for server in &load.library.cells()[0] {
+        for server in &load.library.servers() {
             server.misbehave(move |honest, request| async move {
                 sleep(Duration::from_secs(3) * u32::from(matches!(request, Request::Stage(_)))).await;
                 honest.handle(request).await

@@ -34,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     }
     println!("mean name: {} bytes", rows.keys().map(|name| name.as_str().len()).sum::<usize>() / rows.len());
     let hash = |number: usize| Digest::of(&number.to_le_bytes());
-    let stripe = |at| Stripe { width: 256 * (at as u32 % 16), digest: hash(at), roots: [hash(!at)].into() };
+    let stripe = |at| Stripe { width: 256 * (at as u32 % 16), digest: hash(at), root: hash(!at) };
     let mut catalog = Catalog::founding(rows, (0..documents.div_ceil(scheme.seats)).map(stripe).collect());
 
     timed("compacting", || catalog.compact());

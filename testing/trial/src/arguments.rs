@@ -202,14 +202,12 @@ impl Setup {
             slot_bytes: self.slot_bytes.unwrap_or(usual.slot_bytes),
             lanes: self.lanes.unwrap_or(usual.lanes),
             axes: self.axes.unwrap_or(usual.axes),
-            slices: self.slices.unwrap_or(usual.slices),
             ..usual
         };
         Ok(Plan {
             generated,
             scheme: settings.try_into()?,
             settling_ms: self.settling_ms.unwrap_or(lanternfold_protocol::trust::Roster::USUAL_SETTLING_MS),
-            replicas: self.replicas.unwrap_or(plan.replicas),
             relays: self.relays.unwrap_or(plan.relays),
             librarians: self.librarians.unwrap_or(plan.librarians),
             etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),

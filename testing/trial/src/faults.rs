@@ -105,7 +105,7 @@ impl<'a> Saboteur<'a> {
     }
 
     fn watch_recovery(&mut self, nodes: &[Node], clock: Clock) {
-        for (index, peer) in self.watcher.members().servers().enumerate() {
+        for (index, peer) in self.watcher.members().servers.iter().enumerate() {
             if nodes.contains(&Node::Server(index)) {
                 self.recoveries.spawn(until_ready(Node::Server(index), peer.clone(), clock));
             }

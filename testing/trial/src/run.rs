@@ -203,19 +203,16 @@ pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> 
         settles: roster.settling_ms > 0,
         shares: scheme.servers,
         tolerated: scheme.silent,
-        cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
         librarians: roster.librarians.len(),
     };
     let contents =
         generated.map(|recipe| format!("{} generated documents of {} sizes, ", recipe.documents, recipe.sizes));
     let setup = format!(
-        "{}slot bytes {}, lanes {}, axes {}, slices {}, cells {}, relays used {}, librarians {}",
+        "{}slot bytes {}, lanes {}, axes {}, relays used {}, librarians {}",
         contents.unwrap_or_default(),
         scheme.slot_bytes,
         scheme.lanes,
         scheme.axes,
-        scheme.slices,
-        roster.cells.len(),
         if direct { 0 } else { roster.relays.len() },
         roster.librarians.len()
     );

@@ -74,7 +74,7 @@ impl<'a> Bench<'a> {
             anyhow::Ok(listener)
         };
 
-        let (servers, dialer) = (&mut roster.cells[0].servers, Dialer::new(secret_key, Some(credential)));
+        let (servers, dialer) = (&mut roster.servers, Dialer::new(secret_key, Some(credential)));
         servers.iter_mut().rev().take(down).for_each(|server| server.address = NOWHERE.into());
         for (share, keys) in COALITION.into_iter().zip(&stage.servers) {
             let node = Node::Remote(dialer.link(&servers[share]));

@@ -9,17 +9,18 @@ use lanternfold_protocol::{Members, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
 use rand::seq::IndexedRandom;
 
-/// All the sums that the first cell will give for a retrieval.
+/// All the sums that the servers will give for a retrieval.
 pub async fn take_every_sum(members: &Members, Aimed { head, sealed, aim, span }: Aimed) -> Gathered {
     let widths: Widths = (1..=members.roster.scheme.lanes).collect();
-    let asks = members.cells[0]
+    let asks = members
+        .servers
         .iter()
         .zip(sealed)
         .map(|(server, sealed)| server.call(Ask { span, ..Ask::new(head, sealed, aim.clone(), 0, widths) }));
     let mut gathered = Gathered::default();
     for (share, answer) in join_all(asks).await.into_iter().enumerate() {
         let sums = widths.iter().zip(answer.map(|answer| answer.sums.0).unwrap_or_default());
-        sums.for_each(|(width, sum)| gathered.insert(width, share, sum, members.cells[0][share].node.key));
+        sums.for_each(|(width, sum)| gathered.insert(width, share, sum));
     }
     gathered
 }

@@ -130,7 +130,7 @@ impl Stage {
         documents.extend(uploads.iter().cloned());
 
         let mut steal = |share: usize| {
-            let offer = runtime.block_on(writer.members().cells[0][share].call(GetStatus))?.sealing_key;
+            let offer = runtime.block_on(writer.members().servers[share].call(GetStatus))?.sealing_key;
             let wanted = [offer.context("a server offers a key")?.issue.key];
             let memory = memory_of(library.node(Role::Server, share)?.pid)?;
             // The shard, which takes longest to search, is in the larger parts.
@@ -175,7 +175,8 @@ impl Stage {
     /// none of the documents that are read.
     pub fn pass_a_checkpoint(&self) -> Result<u64> {
         self.runtime.block_on(async {
-            let (present, servers) = (self.writer.refresh().await?, Peers::new(self.writer.members().servers(), 0));
+            let (present, servers) =
+                (self.writer.refresh().await?, Peers::new(self.writer.members().servers.iter(), 0));
             let put = async |number: usize| {
                 anyhow::Ok(self.writer.put(Name::new(&format!("unread-{number}"))?, "Noted.").await?)
             };
@@ -241,7 +242,7 @@ impl Stage {
     /// Has every server adopt a second version of the roster. Its addresses do not lead through the taps.
     pub fn renew_roster(&self) -> Result<()> {
         let roster = Signed::new(&Roster { version: self.roster.version + 1, ..self.roster.clone() }, &self.tenant);
-        self.writer.members().servers().try_for_each(|server| {
+        self.writer.members().servers.iter().try_for_each(|server| {
             let offer = async || Ok(server.call(OfferRoster(roster.clone())).await?);
             Ok(self.runtime.block_on(patiently(offer)).map(drop)?)
         })

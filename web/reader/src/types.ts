@@ -160,7 +160,7 @@ export interface PutOptions extends WriteOptions {
   provisional?: boolean;
 }
 
-/** A write that 34 servers of every cell hold. */
+/** A write that 34 servers hold. */
 export interface Receipt {
   snapshot: number;
   /** Whether the name was in the library before. */
@@ -193,11 +193,11 @@ export interface LibraryStatus {
   name: string;
   /** The newest that any server has. */
   snapshot: number;
-  /** How many more servers the worst cell can lose. */
+  /** How many more servers the library can lose. */
   spareFailures: number;
   shares: number;
   sharesNeeded: number;
-  /** In the slice with the fewest. A share is up if any replica of it is ready. */
+  /** A share is up if its server is ready. */
   sharesUp: number;
   nodes: NodeStatus[];
 }
@@ -207,6 +207,7 @@ export interface NodeStatus {
   /** Among the nodes of its role. */
   index: number;
   address: string;
+  /** 0 for every server. */
   cell?: number;
   share?: number;
   operator?: string;

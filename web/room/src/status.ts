@@ -111,19 +111,14 @@ function draw(status: LibraryStatus, documents?: number) {
     figure("Documents", documents === undefined ? "Unknown" : number(documents)),
     figure("Newest snapshot", status.snapshot ? number(status.snapshot) : "Unknown"),
   );
-  const serversOf = (share: number) => status.nodes.filter((node) => node.share === share);
-  byId("shares").replaceChildren(...Array.from({ length: status.shares }, (_, share) => tile(share, serversOf(share))));
+  const serverOf = (share: number) => status.nodes.find((node) => node.share === share);
+  byId("shares").replaceChildren(...Array.from({ length: status.shares }, (_, share) => tile(share, serverOf(share))));
   byId("services").replaceChildren(...status.nodes.filter(({ role }) => role !== "server").map(service));
 }
 
-/** A share has one server in each cell. */
-function tile(share: number, servers: NodeStatus[]) {
-  const up = servers.filter(({ state }) => state === "ready").length;
-  const isMixed = servers.some(({ state }) => state !== servers[0].state);
-  const [tone, label] = isMixed ? ["warn", `${up} of ${servers.length} up`] : STATES[servers[0]?.state ?? "down"];
-  const title = servers
-    .map(({ operator, address, trouble }) => [operator, address, trouble].filter(Boolean).join(", "))
-    .join("\n");
+function tile(share: number, server?: NodeStatus) {
+  const [tone, label] = STATES[server?.state ?? "down"];
+  const title = [server?.operator, server?.address, server?.trouble].filter(Boolean).join(", ");
   return make(
     "li",
     { "data-tone": tone, title },

@@ -44,9 +44,7 @@ impl NetworkHalf {
             return Ok(Certified(head));
         }
         let Some(relay) = route.relay() else {
-            let mut cells = Vec::from_iter(0..members.cells.len());
-            cells.rotate_left(self.options.home % members.cells.len());
-            certify(&members, &cells, head).await?;
+            certify(&members, head).await?;
             return Ok(Certified(head));
         };
         let (certificate, members) = (relay.call(Certify(head)).await?, self.members());

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::future::pending;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
@@ -84,8 +84,8 @@ impl NetworkHalf {
     }
 }
 
-/// How many servers a route shows, from the best to the worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// How many servers a route shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Seen {
     Enough,
     /// If most are silent, that may be the route's own link, and settles nothing.
@@ -103,11 +103,11 @@ fn claim(status: &Status, is_librarian: bool) -> Seen {
 }
 
 /// Asks until the relay shows enough servers, admits that it cannot, or fails. An offer does not say whether its server is
-/// ready, or for which slices its share is, so an honest relay's status has the last word.
+/// ready, so an honest relay's status has the last word.
 async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<Instant>) -> Seen {
     loop {
         let admission = async {
-            if status_counts_from.is_none() && members.roster.scheme.slices == 1 {
+            if status_counts_from.is_none() {
                 return Ok(());
             }
             let is_librarian = members.role_of(&relay.node.key) == Some(Role::Librarian);
@@ -150,8 +150,7 @@ async fn ask_servers(members: &Members, is_patient: bool) -> Seen {
     seen
 }
 
-/// What the servers of the worst slice show, when we ask them ourselves. A share may come from any replica, but a pin takes
-/// the servers of one cell.
+/// What the servers show, when we ask them ourselves.
 async fn look(members: &Members, limit: Duration) -> Seen {
     let (scheme, until) = (members.roster.scheme, Instant::now() + limit);
     let is_up = async |server: &Peer| {
@@ -166,34 +165,13 @@ async fn look(members: &Members, limit: Duration) -> Seen {
             sleep(BEAT / 2).await;
         }
     };
-    let look_at_slice = async |slice| {
-        let ask = async |cell: usize, share: usize| (cell, share, is_up(&members.cells[cell][share]).await);
-        let cells = members.replicas(slice);
-        let seats = cells.iter().flat_map(|&cell| (0..scheme.servers).map(move |share| (cell, share)));
-        let mut replies: FuturesUnordered<_> = seats.map(|(cell, share)| ask(cell, share)).collect();
-        let (mut up, mut heard, mut up_in_cell) = (BTreeSet::new(), BTreeSet::new(), vec![0; members.cells.len()]);
-        let mut can_pin = false;
-        while (up.len() < scheme.write_quorum() || !can_pin)
-            && let Ok(Some((cell, share, is_up))) = timeout_at(until, replies.next()).await
-        {
-            heard.insert(share);
-            if is_up {
-                up.insert(share);
-                up_in_cell[cell] += 1;
-                can_pin |= up_in_cell[cell] >= scheme.pin_quorum();
-            }
-        }
-        match up.len() {
-            up if up >= scheme.write_quorum() => (Seen::Enough, can_pin),
-            _ if heard.len() >= scheme.servers / 2 => (Seen::TooFew, can_pin),
-            _ => (Seen::Nothing, can_pin),
-        }
-    };
-    let (slices, can_pin): (Vec<_>, Vec<_>) = join_all((0..scheme.slices).map(look_at_slice)).await.into_iter().unzip();
-    match slices.iter().max() {
-        Some(Seen::Enough) if !can_pin.contains(&true) => Seen::TooFew,
-        // One slice's servers answer, so the silence of another's is not our link's.
-        Some(Seen::Nothing) if slices.contains(&Seen::Enough) => Seen::TooFew,
-        worst => worst.copied().unwrap_or(Seen::TooFew),
+    let mut replies = FuturesUnordered::from_iter((0..scheme.servers).map(|share| is_up(&members.servers[share])));
+    let (mut up, mut heard) = (0, 0);
+    while up < scheme.write_quorum() {
+        let Ok(Some(is_up)) = timeout_at(until, replies.next()).await else {
+            return if heard >= scheme.servers / 2 { Seen::TooFew } else { Seen::Nothing };
+        };
+        (up, heard) = (up + usize::from(is_up), heard + 1);
     }
+    Seen::Enough
 }

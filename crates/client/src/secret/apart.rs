@@ -13,7 +13,7 @@ use lanternfold_protocol::catalog::{
 use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_protocol::trust::encoding::{Malformed, decode};
 
-use super::opener::{MaskedSum, Opener, PlainFolds};
+use super::opener::{MaskedSum, Opener, PlainFold};
 use super::query::{Wanted, aim};
 use crate::handover::{Class, Order, PostedOrder, PostedReplies};
 use crate::{Error, Mismatch};
@@ -32,7 +32,7 @@ pub struct Retrieval {
     /// For each opener. Attempts may have pinned different snapshots, and any of them may be the one that is answered.
     are_texts: Vec<bool>,
     replies: PostedReplies,
-    plain: Vec<PlainFolds>,
+    plain: Vec<PlainFold>,
 }
 
 /// What a retrieval is to bring. It has been hashed, in a time that depends on the name's length.
@@ -111,12 +111,10 @@ impl Retrieval {
     pub fn take_replies(&mut self, posted: &[u8]) -> Result<(Vec<[u8; 16]>, usize), Malformed> {
         self.replies = decode(posted)?;
         let mut keys = Vec::new();
-        for (set, folds) in &self.replies {
+        for (set, fold) in &self.replies {
             let opener = self.openers.get(*set).ok_or(Malformed)?;
-            for (slice, fold) in folds.iter().enumerate() {
-                let sums = opener.sums_in(slice, fold).ok_or(Malformed)?.concat();
-                keys.extend(sums.iter().map(|sum| sum.mask.key(sum.slice, sum.width, sum.nonce)));
-            }
+            let sums = opener.sums_in(fold).ok_or(Malformed)?.concat();
+            keys.extend(sums.iter().map(|sum| sum.mask.key(sum.width, sum.nonce)));
         }
         Ok((keys, self.openers.first().ok_or(Malformed)?.scheme.answer_bytes()))
     }
@@ -125,7 +123,7 @@ impl Retrieval {
     pub fn unmask(&mut self, fill: impl Fn(usize, &mut [u8])) {
         let position = Cell::new(0);
         let fill = |_: MaskedSum, keystream: &mut [u8]| fill(position.replace(position.get() + 1), keystream);
-        self.plain = self.replies.iter().map(|(set, folds)| self.openers[*set].unmask(folds, fill)).collect();
+        self.plain = self.replies.iter().map(|(set, fold)| self.openers[*set].unmask(fold, fill)).collect();
     }
 
     /// Step 9 of a retrieval: decodes, verifies and decompresses.

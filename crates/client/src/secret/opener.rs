@@ -27,14 +27,13 @@ pub struct Opener {
 /// Some shares, each with its sum of one width, unmasked.
 type PlainSums = Vec<(usize, Vec<u8>)>;
 
-/// For each slice the shares in each step, and their fold without its masks. `None` if a fold is malformed.
-pub type PlainFolds = Option<Vec<(Vec<Vec<usize>>, Vec<u8>)>>;
+/// The shares in each step, and their fold without its masks. `None` if the fold is malformed.
+pub type PlainFold = Option<(Vec<Vec<usize>>, Vec<u8>)>;
 
 /// What the keystream over one sum follows from.
 #[derive(Clone, Copy)]
 pub struct MaskedSum<'a> {
     pub mask: &'a Mask,
-    pub slice: usize,
     pub width: usize,
     pub nonce: &'a MaskNonce,
 }
@@ -52,27 +51,22 @@ pub struct Retrieved {
 }
 
 impl Opener {
-    /// Each slot's outcome, from all the sums of each slice, of which the spare ones correct any that are wrong.
-    pub fn open_answers(&self, slices: &[Answers]) -> Vec<Result<Retrieved, Error>> {
-        let unmask = |(slice, (sums, _)): (usize, &Answers)| -> Vec<_> {
-            let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
-            widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, slice, w, &sums.of_width(w)))).collect()
-        };
-        let plain: Vec<_> = slices.iter().enumerate().map(unmask).collect();
+    /// Each slot's outcome, from all the sums, of which the spare ones correct any that are wrong.
+    pub fn open_answers(&self, (sums, addresses): &Answers) -> Vec<Result<Retrieved, Error>> {
+        let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
+        let plain = Vec::from_iter(widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, w, &sums.of_width(w)))));
         let open = |(position, location): (usize, &Location)| {
-            let corrected = plain.iter().map(|sums| self.correct(sums, position));
-            let (lanes, wrong): (Vec<_>, Vec<_>) = corrected.collect::<Option<_>>().ok_or(Refusal::Malformed)?;
+            let (lanes, wrong) = self.correct(&plain, position).ok_or(Refusal::Malformed)?;
             // Until the document has verified, liars could be blaming honest servers for one seat alone.
             let retrieved = self.verify(location, &lanes)?;
-            let liars = slices.iter().zip(&wrong).flat_map(|((_, servers), wrong)| {
-                servers.iter().filter(|(share, _)| wrong[*share]).map(|(_, address)| address.clone())
-            });
+            let liars =
+                addresses.iter().zip(wrong).filter(|&(_, is_wrong)| is_wrong).map(|(address, _)| address.clone());
             Ok(Retrieved { liars: liars.collect(), ..retrieved })
         };
         self.locations.iter().enumerate().map(open).collect()
     }
 
-    /// One slice's lanes of the slot in this position, and by share whose sums were wrong.
+    /// The lanes of the slot in this position, and by share whose sums were wrong.
     fn correct(&self, sums: &[(usize, PlainSums)], position: usize) -> Option<(Vec<u8>, Vec<bool>)> {
         let (start, length) = (position * self.narrow.answer_bytes(), self.narrow.answer_bytes());
         let of_width = sums.iter().map(|(width, sums)| OfWidth {
@@ -84,52 +78,43 @@ impl Opener {
         corrected.map(|corrected| (corrected.lanes, corrected.wrong))
     }
 
-    /// Each slot's outcome, from a relay's fold of each slice's masked answers.
-    pub fn open_folds(&self, folds: &[Fold]) -> Vec<Result<Retrieved, Error>> {
-        self.open_plain(
-            &self.unmask(folds, |sum, keystream| sum.mask.apply(sum.slice, sum.width, sum.nonce, keystream)),
-        )
+    /// Each slot's outcome, from a relay's fold of the masked answers.
+    pub fn open_folds(&self, fold: &Fold) -> Vec<Result<Retrieved, Error>> {
+        self.open_plain(&self.unmask(fold, |sum, keystream| sum.mask.apply(sum.width, sum.nonce, keystream)))
     }
 
     /// Takes the masks off, in a time that depends on no name. `fill` writes a sum's keystream over zeros.
-    pub fn unmask(&self, folds: &[Fold], fill: impl Fn(MaskedSum, &mut [u8])) -> PlainFolds {
-        let scheme = &self.scheme;
-        let unmask = |(slice, fold): (usize, &Fold)| {
-            let (shares, mut plain, sums) = (fold.shares(), fold.masked.to_vec(), self.sums_in(slice, fold)?);
-            scheme.add_fold(&mut plain, &shares, |step, at, keystream| fill(sums[step][at], keystream));
-            Some((shares, plain))
-        };
-        let plain: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unmask).collect();
-        plain.filter(|plain| plain.len() == scheme.slices)
+    pub fn unmask(&self, fold: &Fold, fill: impl Fn(MaskedSum, &mut [u8])) -> PlainFold {
+        let (shares, mut plain, sums) = (fold.shares(), fold.masked.to_vec(), self.sums_in(fold)?);
+        self.scheme.add_fold(&mut plain, &shares, |step, at, keystream| fill(sums[step][at], keystream));
+        Some((shares, plain))
     }
 
-    /// The sums in each step of a slice's fold, if it has a fold's shape.
-    pub fn sums_in<'a>(&'a self, slice: usize, fold: &'a Fold) -> Option<Vec<Vec<MaskedSum<'a>>>> {
+    /// The sums in each step of a fold, if it has a fold's shape.
+    pub fn sums_in<'a>(&'a self, fold: &'a Fold) -> Option<Vec<Vec<MaskedSum<'a>>>> {
         let (scheme, shares) = (&self.scheme, fold.shares());
         (scheme.are_steps(&shares) && fold.masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
             let sums = |(Folded(sums), width): (&'a Folded, usize)| {
-                sums.iter().map(|(share, nonce)| MaskedSum { mask: &self.masks[*share], slice, width, nonce }).collect()
+                sums.iter().map(|(share, nonce)| MaskedSum { mask: &self.masks[*share], width, nonce }).collect()
             };
             fold.steps.iter().zip(scheme.widths_of_steps(&shares)).map(sums).collect()
         })
     }
 
     /// Each slot's outcome, from what [`Self::unmask`] gave.
-    pub fn open_plain(&self, plain: &PlainFolds) -> Vec<Result<Retrieved, Error>> {
+    pub fn open_plain(&self, plain: &PlainFold) -> Vec<Result<Retrieved, Error>> {
         let Self { scheme, narrow, .. } = self;
         let open = |(position, location): (usize, &Location)| {
-            let unfold = |(shares, fold): &(Vec<_>, Vec<u8>)| {
-                narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), location.slot)
-            };
-            self.verify(location, &plain.as_ref().ok_or(Refusal::Malformed)?.iter().map(unfold).collect::<Vec<_>>())
+            let (shares, fold) = plain.as_ref().ok_or(Refusal::Malformed)?;
+            self.verify(location, &narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), location.slot))
         };
         self.locations.iter().enumerate().map(open).collect()
     }
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
-    fn verify(&self, location: &Location, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
+    fn verify(&self, location: &Location, lanes: &[u8]) -> Result<Retrieved, Error> {
         let bytes = location
-            .open_narrow(&self.scheme, &self.narrow, slices)
+            .open_narrow(&self.scheme, &self.narrow, lanes)
             .map_err(|_| Error::Verification(Mismatch::Answers))?;
         Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new(), course: Default::default() })
     }

@@ -16,7 +16,7 @@ use crate::terminal::bar;
 pub struct History<'a> {
     client: &'a Client,
     writer: &'a Writer,
-    /// The items of the log's volumes, by their first roots.
+    /// The items of the log's volumes, by their roots.
     pages: BTreeMap<Digest, Vec<Item>>,
     /// By entry.
     versions: BTreeMap<u64, Version>,
@@ -141,5 +141,5 @@ fn kept(catalog: &Catalog) -> BTreeSet<(u64, Digest)> {
 }
 
 fn root(volume: &Volume) -> Digest {
-    volume.coded.roots.first().copied().unwrap_or_default()
+    volume.coded.root
 }

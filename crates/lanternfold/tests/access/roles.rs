@@ -64,8 +64,6 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         ),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
-        (StageCopy { manifest: "".into(), sibling: SigningKey::generate().public() }.into(), &[Librarian]),
-        (AwaitPiece(digest).into(), &[Server]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
         (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
         (write(Change::Delete), &[Writer]),

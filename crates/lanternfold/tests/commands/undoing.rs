@@ -37,7 +37,7 @@ impl User {
         }
         files.values().filter(|pieces| pieces.len() >= scheme.seats).any(|pieces| {
             let known: Vec<_> = pieces[..scheme.seats].iter().map(|(share, data)| (*share, &data[..])).collect();
-            let seats = scheme.extract(&[known], &vec![pieces[0].1.len(); scheme.seats]).concat();
+            let seats = scheme.extract(&known, &vec![pieces[0].1.len(); scheme.seats]).concat();
             seats.windows(marker.len()).any(|window| window == marker)
         })
     }

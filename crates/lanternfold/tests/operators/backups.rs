@@ -1,32 +1,31 @@
 //! The tenant works from a backup of its folder that is older than a change of machines.
 
-use crate::mistakes::{patient, small_library};
+use crate::mistakes::{replace_every_server, small_library};
 
 const REPLACE: &str = "tenant replace-root --stolen safe-1/key.toml safe-2/key.toml";
 
 #[test]
-fn a_new_root_key_does_not_take_the_library_back_to_a_retired_cell() {
-    let mut shell = small_library(&["Be ready", "Add a replica"]);
-    shell.run("cp -a tenant both-cells");
-    shell.run(&patient("Retire a replica"));
+fn a_new_root_key_does_not_take_the_library_back_to_replaced_servers() {
+    let mut shell = small_library(&["Be ready"]);
+    replace_every_server(&mut shell, ":");
+    shell.run("for node in server-*; do stop $node; done");
     shell.run("echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
     shell.run("mv tenant tenant.suspect; tar xzf tenant-backup.tgz; cp tenant/tenant.toml old-key");
 
     shell.run("for node in server-*; do start $node; done");
     shell.run("for node in server-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) != *connect* ]]; do :; done; done");
     shell.refuses(REPLACE, 2, "could lose everything that was written since");
-    shell.refuses(&format!("{REPLACE} --dir both-cells"), 2, "could lose everything that was written since");
     shell.run("cmp tenant/tenant.toml old-key");
 
     // As it advises.
-    shell.run(&format!("cp server-0/roster tenant/published/ours; lanternfold {REPLACE}"));
+    shell.run(&format!("cp server-8/roster tenant/published/ours; lanternfold {REPLACE}"));
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
 }
 
 #[test]
-fn the_tenant_can_go_back_to_servers_that_a_thief_retired() {
-    let mut shell = small_library(&["Be ready", "Add a replica"]);
-    shell.run("sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish");
+fn the_tenant_can_go_back_to_servers_that_a_thief_replaced() {
+    let mut shell = small_library(&["Be ready"]);
+    replace_every_server(&mut shell, ":");
     shell.run("mv tenant loot; tar xzf tenant-backup.tgz");
     shell.refuses(REPLACE, 2, "Only if a thief made it, add --stolen --abandon-writes");
     shell.run(&format!("lanternfold {REPLACE} --abandon-writes"));
@@ -36,11 +35,12 @@ fn the_tenant_can_go_back_to_servers_that_a_thief_retired() {
 }
 
 #[test]
-fn a_cell_that_was_added_after_the_backup_serves_nothing_stale_once_the_root_key_is_replaced() {
-    let mut shell = small_library(&["Be ready", "Add a replica"]);
+fn servers_that_were_added_after_the_backup_serve_nothing_stale_once_the_root_key_is_replaced() {
+    let mut shell = small_library(&["Be ready"]);
+    replace_every_server(&mut shell, ":");
     shell.run("cp ada.toml away.toml; lanternfold profile update away.toml tenant/roster");
     shell.run("mv tenant tenant.suspect; tar xzf tenant-backup.tgz");
-    shell.run(&format!("lanternfold {REPLACE}"));
+    shell.run(&format!("lanternfold {REPLACE} --abandon-writes"));
     shell.run("for node in server-*; do lanternfold node wait $node; done; lanternfold recover-register librarian");
     shell.run("lanternfold node wait librarian; echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
 
@@ -48,12 +48,11 @@ fn a_cell_that_was_added_after_the_backup_serves_nothing_stale_once_the_root_key
     shell.refuses("--profile away.toml --state away get iqbal.txt", 4, "");
 }
 
-/// Every node that the backup names and that runs was declared gone, so none has the roster that retired it.
+/// Every node that the backup names and that runs was declared gone, so none has the roster that replaced it.
 #[test]
-fn a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gone() {
-    let mut shell = small_library(&["Be ready", "Add a replica"]);
-    shell.run("for node in server-*; do stop $node; done; sed -i '/cards.cell-0/d' tenant/library.toml");
-    shell.run("lanternfold tenant sign; for _ in $(seq 20); do lanternfold tenant publish --gone && break; done");
+fn a_new_root_key_does_not_take_the_library_back_to_servers_that_were_declared_gone() {
+    let mut shell = small_library(&["Be ready"]);
+    replace_every_server(&mut shell, "stop $node");
     shell.run(
         "echo New. >iqbal.txt; for _ in $(seq 20); do lanternfold --profile clerk.toml put iqbal.txt && break; done",
     );
@@ -62,9 +61,9 @@ fn a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gon
     shell.run("for node in server-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) != *connect* ]]; do :; done; done");
     shell.refuses(REPLACE, 2, "could lose everything that was written since");
 
-    // Nor while the replica that could say so is down.
-    shell.run("for node in replica-*; do stop $node; done");
-    shell.refuses(REPLACE, 4, "too few servers of cells [1] reply");
+    // Nor while their heirs are down.
+    shell.run("for node in heir-*; do stop $node; done");
+    shell.refuses(REPLACE, 2, "could lose everything that was written since");
     shell.run("cmp tenant/tenant.toml old-key");
 }
 

@@ -9,7 +9,6 @@ use lanternfold_client::{Client, Name, Options};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
-use crate::cold_starts::until_they_say;
 use crate::guide::Shell;
 
 pub const DOCUMENTS: usize = 480;
@@ -66,7 +65,7 @@ impl Load {
 }
 
 #[test]
-fn machines_are_replaced_and_a_replica_added_and_retired_with_no_failed_retrieval_or_write() {
+fn machines_are_replaced_with_no_failed_retrieval_or_write() {
     let (mut shell, runtime, load) = (Shell::with_library(), Runtime::new().unwrap(), Arc::new(Load::default()));
     let _context = runtime.enter();
     let writer = shell.client("clerk.toml", Options::forgetful());
@@ -78,11 +77,12 @@ fn machines_are_replaced_and_a_replica_added_and_retired_with_no_failed_retrieva
         let client = shell.client("clerk.toml", Options { direct, home, ..Options::forgetful() });
         tasks.push(runtime.spawn(load.clone().read(format!("reader {home}, direct: {direct}"), client)));
     }
-    for title in ["Replace a machine", "Add a replica", "Retire a replica"] {
-        let started = Instant::now();
-        shell.follow(title);
-        println!("{title}: {:?}", started.elapsed());
-        std::thread::sleep(Duration::from_secs(2));
+    shell.follow("Replace a machine");
+    // Then all the others, as many at a time as may be.
+    for first in (0..40).step_by(6) {
+        let shares = format!("$(seq {first} {})", 39.min(first + 5));
+        shell.run(&format!("{HEIRS}; sign_heirs {shares}; start_heirs {shares}; lanternfold tenant publish"));
+        shell.run(&format!("for share in {shares}; do lanternfold node wait heir-$share; stop server-$share; done"));
     }
     load.over.store(true, SeqCst);
     assert_eq!(runtime.block_on(try_join_all(tasks)).unwrap().concat(), [""; 0]);
@@ -93,30 +93,34 @@ fn machines_are_replaced_and_a_replica_added_and_retired_with_no_failed_retrieva
 
 #[test]
 fn a_roster_that_would_stop_writes_or_leave_stale_servers_attesting_reaches_no_node() {
-    let (mut shell, adding) = (Shell::with_library(), Shell::commands("Add a replica"));
-    let (signing, starting) = adding.split_at(adding.find("for node in replica-*").unwrap());
-    shell.run(signing);
-    shell.refuses("tenant publish", 4, "only 0 servers of cell 1 are running");
-    shell.run("cmp relay/roster tenant/published/roster-1");
-    // A revocation neither waits for the new cell nor brings it in.
-    shell.prints("lanternfold tenant revoke ada", "Roster 3 is in force on 42 of 42 nodes");
-    shell.prints("lanternfold tenant sign", "+ cell 1");
-    shell.run(starting);
+    let mut shell = Shell::with_library();
+    shell.run(&format!("{HEIRS}; sign_heirs {{0..5}}; stop server-39"));
+    shell.refuses("tenant publish", 4, "only 33 servers that hold");
+    shell.run("cmp relay/roster tenant/published/roster-1; start server-39; lanternfold node wait server-39");
 
-    shell.run("sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign");
-    shell.run("for node in replica-{0..6}; do stop $node; done");
-    shell.refuses("tenant publish", 4, "cell 0 cannot retire until");
-    shell.run("for node in replica-{0..6}; do start $node; lanternfold node wait $node; done");
-    shell.run("for node in server-{0..16}; do stop $node; done");
-    shell.refuses("tenant publish", 4, "17 servers of cell 0 cannot be told");
-    shell.run("cmp server-39/roster tenant/published/roster-4");
-    shell.prints("lanternfold tenant publish --gone", "Roster 5 is in force");
+    // A revocation neither waits for the new servers nor brings them in.
+    shell.prints("lanternfold tenant revoke ada", "Roster 3 is in force on 42 of 42 nodes");
+    shell.prints("lanternfold tenant sign", "+ server of share 5");
+    shell.run("swap() { for share; do stop server-$share; done; start_heirs $@; }");
+    shell.run("finish() { lanternfold tenant publish $1; for node in heir-*; do lanternfold node wait $node; done; }");
+    shell.run("swap {0..5}; finish; sign_heirs {6..11}; swap {6..11}; finish; sign_heirs {12..16}; swap {12..16}");
+    shell.refuses("tenant publish", 4, "17 servers cannot be told");
+    shell.run("cmp server-39/roster tenant/published/roster-5");
+    shell.prints("finish --gone", "Roster 6 is in force");
     shell.run("cmp server-39/roster tenant/roster; lanternfold node wait librarian");
     shell.run("lanternfold --profile clerk.toml put cases");
-
-    // With the relay gone too, the retired servers are all that a device from the first roster knows.
-    shell.prints("stop relay; lanternfold --profile registrar.toml --state new get iqbal.txt", "Dismissed.");
 }
+
+/// Each takes shares, and makes or starts new servers for them.
+const HEIRS: &str = r#"
+sign_heirs() {
+  for share; do
+    lanternfold node init heir-$share --library $LIBRARY --share $share --operator "Operator $share" --address localhost:$((PORT + 40 + share))
+    cp heir-$share/card.toml tenant/cards/cell-0/$share.toml
+  done
+  lanternfold tenant sign
+}
+start_heirs() { for share; do lanternfold node join heir-$share tenant/roster; start heir-$share; done; }"#;
 
 #[test]
 fn a_disk_is_not_discarded_while_the_library_needs_it() {
@@ -139,52 +143,4 @@ fn writers_follow_a_new_librarian_by_themselves() {
     shell.run(Shell::commands("Replace a librarian").split_once("lanternfold --profile").unwrap().0);
     runtime.block_on(running.put(name(0), document(0, 1))).unwrap();
     shell.run("lanternfold --profile clerk.toml --state new rm iqbal.txt");
-}
-
-#[test]
-fn a_replica_that_starts_alone_answers_once_a_librarian_runs_and_the_other_can_be_declared_gone() {
-    let mut shell = crate::mistakes::small_library(&["Add a replica"]);
-    shell.run("echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
-    shell.run("for node in librarian server-* replica-*; do stop $node; done");
-    shell.run(&format!("{START_THE_REPLICA}; {}", until_they_say("replica-*", "waits for a librarian")));
-    shell.run("! lanternfold --profile ada.toml get iqbal.txt");
-
-    shell.run("start librarian; for node in replica-* relay; do lanternfold node wait $node; done");
-    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
-    shell.run(
-        "sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish --gone",
-    );
-    shell.run("lanternfold node wait librarian; lanternfold --profile clerk.toml put cases");
-}
-
-const START_THE_REPLICA: &str = "for node in replica-*; do start $node; done";
-const SWAP_ITS_DISKS: &str =
-    "for node in replica-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done";
-
-/// After a power cut only cell 1 has started, and from copies that lack the last write.
-fn with_a_replica_of_old_copies() -> Shell {
-    let mut shell = crate::mistakes::small_library(&["Add a replica"]);
-    shell.run("for node in replica-*; do stop $node; cp -a $node/data $node/copy; done");
-    shell.run("for node in replica-*; do start $node; done; for node in replica-* librarian; do lanternfold node wait $node; done");
-    shell.run(
-        "echo New. >iqbal.txt; for _ in $(seq 20); do lanternfold --profile clerk.toml put iqbal.txt && break; done",
-    );
-    shell.run("for node in librarian server-* replica-*; do stop $node; done");
-    shell.run(&format!(
-        "{SWAP_ITS_DISKS}; {START_THE_REPLICA}; {}",
-        until_they_say("replica-*", "waits for a librarian")
-    ));
-    shell
-}
-
-/// The librarian starts after the power cut, and so has nothing but its register to go by.
-#[test]
-fn a_lost_replica_is_not_retired_for_one_that_has_come_back_whole_from_old_copies() {
-    let mut shell = with_a_replica_of_old_copies();
-    shell.run("start librarian; sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign");
-    shell.refuses("tenant publish --gone", 4, "cell 0 cannot retire");
-
-    shell.run(&format!("for node in replica-*; do stop $node; done; {SWAP_ITS_DISKS}; {START_THE_REPLICA}"));
-    shell.run("for node in replica-* relay; do lanternfold node wait $node; done; lanternfold tenant publish --gone");
-    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
 }

@@ -1,7 +1,7 @@
 //! Every server starts at once: from its own disk, from an old copy, or on a disk that is full.
 
 use crate::guide::Shell;
-use crate::mistakes::{patient, small_library};
+use crate::mistakes::{small_library, whole_recipe};
 
 const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
     for node in server-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done
@@ -46,7 +46,7 @@ fn old_copies_serve_only_on_the_tenants_word_and_a_device_that_saw_more_is_told(
     shell.refuses("recover-register librarian", 4, "declare-loss");
     shell.run("cp kept librarian/data/register");
 
-    let printed = shell.run(&patient("If the library goes back to a backup"));
+    let printed = shell.run(&whole_recipe("If the library goes back to a backup"));
     assert!(printed.contains("The library goes on from snapshot") && printed.contains("Dismissed."), "{printed}");
     shell.refuses("--profile clerk.toml --state writer get iqbal.txt", 5, "its newest changes were lost");
     shell.run("lanternfold --profile clerk.toml --state writer accept-loss");
@@ -57,7 +57,7 @@ fn old_copies_serve_only_on_the_tenants_word_and_a_device_that_saw_more_is_told(
 fn a_second_loss_cannot_keep_what_the_first_gave_up_and_the_library_goes_on() {
     let mut shell = with_old_copies();
     shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
-    shell.run(&patient("If the library goes back to a backup"));
+    shell.run(&whole_recipe("If the library goes back to a backup"));
     shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
     shell.refuses("tenant declare-loss", 4, "an earlier loss gave up");
 
@@ -70,7 +70,7 @@ fn a_second_loss_cannot_keep_what_the_first_gave_up_and_the_library_goes_on() {
 #[test]
 fn declaring_a_loss_where_there_is_none_loses_nothing() {
     let mut shell = with_old_copies();
-    shell.run(&patient("If the library goes back to a backup").replace("put cases", "put iqbal.txt"));
+    shell.run(&whole_recipe("If the library goes back to a backup").replace("put cases", "put iqbal.txt"));
     shell.prints("lanternfold --profile clerk.toml --state writer get iqbal.txt", "Corrected.");
 }
 

@@ -121,7 +121,7 @@ fn a_roster_that_was_signed_and_not_published_cannot_be_put_in_force() {
     shell.run("rm tenant/cards/relays/a.toml; lanternfold tenant sign");
     let draft = decode(&std::fs::read(shell.path("tenant/roster")).unwrap()).unwrap();
     let offer =
-        async { shell.client("ada.toml", Options::forgetful()).members().cells[0][0].call(OfferRoster(draft)).await };
+        async { shell.client("ada.toml", Options::forgetful()).members().servers[0].call(OfferRoster(draft)).await };
     assert!(block_on(offer).is_err_and(|refusal| refusal.to_string().contains("draft")));
     shell.refuses("profile update ada.toml tenant/roster", 2, "a draft");
     shell.refuses("node join server-1 tenant/roster", 2, "a draft");

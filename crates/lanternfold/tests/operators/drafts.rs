@@ -2,59 +2,37 @@
 
 use lanternfold_operations::tenant::Tenant;
 
-use crate::guide::Shell;
-use crate::mistakes::{FEW_SERVERS, patient, small_library};
+use crate::mistakes::{replace_every_server, small_library};
 
-/// Cells `a` and `b` hold a slice each. Cell `c` is to take over from `b`, but its draft says `slice = 0`.
-const TWO_SLICES: &str = r#"
-    cell() {
-      mkdir -p tenant/cards/cell-$2
-      for share in {0..8}; do
-        lanternfold node init $1-$share --library $LIBRARY --share $share --operator "Operator $share" --address localhost:$((PORT + 10 * $2 + share))
-        cp $1-$share/card.toml tenant/cards/cell-$2/$share.toml
-      done
-    }
-    running() { for node; do until [[ $(lanternfold node wait $node --for 1s 2>&1) != *connect* ]]; do :; done; done; }
-    cell a 0; cell b 1
-    lanternfold node init librarian --library $LIBRARY --librarian --operator Quillmarsh --address localhost:$((PORT + 91))
-    cp librarian/card.toml tenant/cards/librarians/a.toml; lanternfold tenant sign
-    for node in a-* b-* librarian; do lanternfold node join $node tenant/roster --genesis tenant/genesis; done
-    for node in a-* b-* librarian; do start $node; done
-    for node in a-* b-* librarian; do lanternfold node wait $node; done
-    lanternfold tenant issue clerk --role writer --rate 100 -o clerk.toml
-    head -c 100000 /dev/urandom >scan; lanternfold --profile clerk.toml put scan
-
-    cell c 2; echo '2 = { slice = 0, servers = "cards/cell-2" }' >>tenant/library.toml; lanternfold tenant sign
-    for node in c-*; do lanternfold node join $node tenant/roster; start $node; done; running c-*
-    cp tenant/roster first-draft
-    sed -i 's/^2 = { slice = 0/2 = { slice = 1/' tenant/library.toml; lanternfold tenant sign"#;
+/// The heir is to take over share 1, but its card and the first draft say 0.
+const WRONG_SHARE: &str = r#"
+running() { until [[ $(lanternfold node wait heir --for 1s 2>&1) != *connect* ]]; do :; done; }
+lanternfold node init heir --library $LIBRARY --share 0 --operator Heir --address localhost:$((PORT + 40))
+cp heir/card.toml tenant/cards/cell-0/0.toml; lanternfold tenant sign
+lanternfold node join heir tenant/roster; start heir; running
+cp tenant/roster first-draft; cp server-0/card.toml tenant/cards/cell-0/0.toml
+sed -i 's/^share = 0/share = 1/' heir/card.toml; cp heir/card.toml tenant/cards/cell-0/1.toml; lanternfold tenant sign"#;
 
 #[test]
-fn servers_that_started_with_a_draft_that_was_then_corrected_never_pass_for_holding_their_slice() {
-    let mut shell = Shell::new();
-    shell.run(&format!("LIBRARY=$(lanternfold tenant init Test --slices 2); {FEW_SERVERS}\n{TWO_SLICES}"));
-    shell.run("for node in c-*; do lanternfold node join $node tenant/roster; done");
+fn a_server_that_started_with_a_draft_that_was_then_corrected_never_passes_for_holding_its_share() {
+    let mut shell = small_library(&[]);
+    shell.run(WRONG_SHARE);
+    shell.run("lanternfold node join heir tenant/roster");
     shell.refuses("tenant publish", 4, "started with an earlier draft");
     shell.run("test ! -e tenant/published/roster-3");
 
-    // One is off when the roster is published, and then comes up with the first draft.
-    shell.run("for node in c-*; do stop $node; done; for node in c-{1..8}; do start $node; done; running c-{1..8}");
-    shell.run("cp first-draft c-0/roster; cp first-draft c-0/roster.given");
-    shell.run("lanternfold tenant publish; for node in c-{1..8}; do lanternfold node wait $node; done; start c-0");
-    shell.run("until cmp -s c-0/roster tenant/roster; do sleep 0.1; done");
-    shell.refuses("node wait c-0 --for 1s", 4, "was started for share 0 of slice 0");
-    shell.run("lanternfold node join c-0 tenant/roster; stop c-0; start c-0; lanternfold node wait c-0");
-
-    shell.run("sed -i '/cards.cell-1/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish");
-    shell.run("for node in b-*; do stop $node; lanternfold node discard $node --ask librarian; done");
-    shell.run("lanternfold profile update clerk.toml tenant/roster");
-    shell.run("lanternfold --profile clerk.toml get scan -o got; cmp scan got");
+    // It is off when the roster is published, and then comes up with the first draft.
+    shell.run("stop heir; cp first-draft heir/roster; cp first-draft heir/roster.given");
+    shell.run("lanternfold tenant publish; start heir; until cmp -s heir/roster tenant/roster; do sleep 0.1; done");
+    shell.refuses("node wait heir --for 1s", 4, "was started for share 0");
+    shell.run("lanternfold node join heir tenant/roster; stop heir; start heir; lanternfold node wait heir");
+    shell.prints("stop server-1; stop server-2; lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
 }
 
 #[test]
 fn a_librarian_commits_nothing_under_a_draft() {
-    let mut shell = small_library(&["Add a replica"]);
-    shell.run("sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign");
+    let mut shell = small_library(&[]);
+    shell.run("sed -i 's/^restore_days = .*/restore_days = 31/' tenant/library.toml; lanternfold tenant sign");
     shell.run("cp -a librarian/roster published; lanternfold node join librarian tenant/roster || true");
 
     // A librarian that was new with an abandoned draft has one for a moment, however it is joined.
@@ -129,19 +107,9 @@ fn a_draft_that_a_revocation_displaced_does_not_pass_for_published() {
 }
 
 #[test]
-fn the_recipe_stops_no_server_of_a_cell_whose_retirement_was_not_signed() {
-    let mut shell = small_library(&[]);
-    // It is the only cell, so `sign` refuses.
-    let recipe = patient("Retire a replica");
-    shell.run(&format!("set +e; stop() {{ touch stopped; }}\n{recipe}\nset -e; test ! -e stopped"));
-}
-
-#[test]
 fn a_relay_that_was_away_while_the_library_moved_hears_of_it_from_a_librarian() {
     let mut shell = small_library(&[]);
     shell.run("stop relay");
-    for title in ["Add a replica", "Retire a replica"] {
-        shell.run(&patient(title));
-    }
+    replace_every_server(&mut shell, "stop $node");
     shell.run("start relay; lanternfold node wait relay --for 90s");
 }

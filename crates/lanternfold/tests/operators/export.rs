@@ -12,8 +12,7 @@ use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
-use crate::guide::Shell;
-use crate::mistakes::{patient, small_library};
+use crate::mistakes::{replace_every_server, small_library, whole_recipe};
 use crate::{PROGRAM, block_on, start, turn};
 
 fn begin(library: &Path, role: &str, dir: &Path) -> Child {
@@ -45,7 +44,7 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
     let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
     let (dir, outside) = (folder.path().join("library"), folder.path().join("outside"));
     block_on(async {
-        let scheme = Settings { slices: 2, slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
+        let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
         let mut library = start(Plan { scheme, ..Plan::new(&dir, 200) }).await;
         let generated = library.plan.generated;
         let mut expected: BTreeMap<String, _> =
@@ -62,9 +61,8 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
         library.node(Role::Librarian, 0).unwrap().kill();
         let reader = Client::open(&library.reader().unwrap(), Options::forgetful()).unwrap();
         // A write waits for only 34 servers, and here every one that is left must have it.
-        while !reader.status().await.unwrap().nodes[..80].iter().all(|n| n.behind == 0 && n.missing_pieces == 0) {}
-        // Other shares in each slice.
-        (0..32).step_by(2).chain(64..80).for_each(|index| library.node(Role::Server, index).unwrap().kill());
+        while !reader.status().await.unwrap().nodes[..40].iter().all(|n| n.behind == 0 && n.missing_pieces == 0) {}
+        (0..32).step_by(2).for_each(|index| library.node(Role::Server, index).unwrap().kill());
         assert_eq!(export(&dir, "writer", &outside.join("copy")).await, Some(6));
         assert_eq!(export(&dir, "admin", &outside.join("copy")).await, Some(0));
         let (exported, documents) = read(&outside.join("copy"));
@@ -102,27 +100,12 @@ fn an_export_from_copies_saves_what_a_stripe_held_two_commits_ago() {
     );
 }
 
-/// No device knows of the cell that is in service, and the one that they know is off.
-fn library_that_has_moved() -> Shell {
+#[test]
+fn an_export_finds_the_servers_that_replaced_all_that_it_knew() {
     let mut shell = small_library(&[]);
     shell.run("cp registrar.toml old.toml");
-    for title in ["Add a replica", "Retire a replica"] {
-        shell.run(&patient(title));
-    }
-    shell
-}
-
-#[test]
-fn an_export_finds_the_cell_that_replaced_the_one_it_knew() {
-    library_that_has_moved()
-        .run("lanternfold --profile old.toml --state old export saved; diff -r cases saved/documents");
-}
-
-#[test]
-#[should_panic(expected = "it did not follow")]
-fn known_bug_705_a_direct_reader_finds_the_cell_that_replaced_the_one_it_knew() {
-    let read = library_that_has_moved().try_to("lanternfold --profile old.toml --state old get --direct iqbal.txt");
-    assert!(read.is_ok(), "it did not follow");
+    replace_every_server(&mut shell, "stop $node");
+    shell.run("lanternfold --profile old.toml --state old export saved; diff -r cases saved/documents");
 }
 
 #[test]
@@ -223,7 +206,7 @@ fn a_tenant_founds_a_library_that_holds_an_export() {
         "lanternfold --profile clerk.toml rm iqbal.txt; lanternfold --profile registrar.toml export backup
         for node in server-* relay librarian; do stop $node; done; mkdir new; cd new",
     );
-    let setting_up = patient("Set up across operators").replace("tenant sign", "tenant sign --from ../backup");
+    let setting_up = whole_recipe("Set up across operators").replace("tenant sign", "tenant sign --from ../backup");
     shell.run(&setting_up);
     shell.run(
         "lanternfold tenant issue heir --role admin -o heir.toml; lanternfold --profile heir.toml restore iqbal.txt",

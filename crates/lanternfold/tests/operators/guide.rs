@@ -49,7 +49,7 @@ fn sections(guide: &'static str) -> impl Iterator<Item = (&'static str, String)>
 
 /// The first of them.
 fn free_ports() -> u16 {
-    Plan { replicas: 3, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap()
+    Plan { unused_ports: 80, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap()
 }
 
 impl Shell {
@@ -160,8 +160,8 @@ fn the_guide_works_from_an_empty_folder() {
         "The index has the text of 2 documents",
         "refused, with exit code 6",
         "It can take 6 more server failures.",
-        "+ cell 1, holding slice 0",
-        "Roster 8 is in force on 42 of 42 nodes.",
+        "+ server of share 4",
+        "Roster 6 is in force on 42 of 42 nodes.",
         "The register was empty or damaged",
         "2 documents, in backup",
     ] {

@@ -9,7 +9,6 @@ use std::process::{Command, Stdio};
 use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::read_binary;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_scheme::Settings;
 use lanternfold_testbed::local::Plan;
 use serde_json::Value;
 
@@ -115,8 +114,7 @@ fn slices_and_replicas_migrate_from_whichever_disks_have_the_pieces() {
     // No cell of the first slice has enough by itself, and one that is left has rotted.
     shell.run("rm -r library/data/server-{00..19}/* library/data/server-{100..119}/*");
     shell.run("for file in library/data/server-20/{piece,volume,manifest}-*; do printf rot | dd of=$file bs=1 seek=40 conv=notrunc status=none; done");
-    let scheme = Settings { slices: 2, ..Settings::default() }.try_into().unwrap();
-    let port = Plan { scheme, replicas: 2, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
+    let port = Plan { unused_ports: 120, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
     up(&mut shell, "library", &format!("--port {port}"));
     assert_whole(&mut shell);
     shell.run("admin log --continues $(cat said/log-end)");
@@ -124,7 +122,11 @@ fn slices_and_replicas_migrate_from_whichever_disks_have_the_pieces() {
 
 /// The old library of 40 operators, on this test's ports, and the guide's steps.
 fn operators() -> (Shell, Vec<&'static str>) {
-    let mut shell = shell_with("operators");
+    operators_of("operators")
+}
+
+fn operators_of(library: &str) -> (Shell, Vec<&'static str>) {
+    let mut shell = shell_with(library);
     shell.run(
         r#"first=$(sed -n 's/^listen = .*:\(.*\)"/\1/p' server-0/node.toml)
         for file in */node.toml tenant/cards/*/*.toml; do
@@ -151,6 +153,23 @@ fn the_guide_migrates_a_library_across_operators_with_its_credentials_and_revoca
     shell.run("lanternfold tenant issue ben -o ben.toml; lanternfold tenant revoke ada");
     shell.refuses("--profile ada.toml get last.txt", 6, "revoked");
     shell.prints("lanternfold --profile ben.toml search --text plausible", "guessed.txt");
+}
+
+#[test]
+fn of_a_library_across_operators_with_slices_and_replicas_one_server_of_each_share_stays() {
+    let (mut shell, steps) = operators_of("operators_cells");
+    shell.run("mkdir copies; for node in other-3-*; do cp -r $node/data copies/$node; done");
+    shell.run(&steps[..2].concat());
+    for _ in 0..2 {
+        shell.prints("for node in other-*; do lanternfold migrate node $node moved/tenant; done", "no longer needed");
+    }
+    shell.run("cd other-2-0; test ! -e roster -a ! -e roster.given -a -e data/before-migration/head-0; cd ..");
+    shell.run(&steps[2..].concat());
+    assert_whole(&mut shell);
+
+    // The tenant's invitations, and its description with the comments, are as they were.
+    shell.prints("lanternfold tenant enrol", "Every invitation is answered");
+    shell.run("grep -q '^# A test library' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish");
 }
 
 #[test]
@@ -282,7 +301,7 @@ fn a_tenant_or_an_operator_that_is_killed_comes_to_the_same_files() {
         r#"kill_at() { sign=$1; shift; lanternfold "$@" & until [ -e $sign ] || ! kill -0 $!; do :; done; kill -9 $! || true; wait $! || true; }
         library="migrate library $(echo server-*/data) --register librarian/data/register -o"
         lanternfold $library whole
-        for sign in unfinished export/documents export/index.jsonl tenant/shards/slice-0-share-39; do
+        for sign in unfinished export/documents export/index.jsonl tenant/shards/share-39; do
           rm -rf moved; kill_at moved/$sign $library moved
           [ -e moved/tenant/roster ] && [ ! -e moved/unfinished ] || lanternfold $library moved
           diff -r whole moved

@@ -18,12 +18,12 @@ const RESTART: &str = r#"
     for pid in $(jobs -p) $(cat */pid 2>/dev/null); do
       if [ /proc/$pid/cwd -ef . ]; then kill -KILL $pid 2>/dev/null || true; fi
     done; wait || true
-    for node in server-* replica-* new-server-*; do
+    for node in server-* new-server-*; do
       if [ -d $node/data.after ]; then rm -rf $node/data; mv $node/data.after $node/data; fi
       if [ -d $node/data ]; then start $node; fi
     done
     start librarian"#;
-/// For recipes in which a slip may leave no register, without which a cell that starts all at once does not serve.
+/// For recipes in which a slip may leave no register, without which servers that start all at once do not serve.
 const RESTART_IN_TURN: &str = "
     for node in server-*; do stop $node; start $node; lanternfold node wait $node; done";
 const SALVAGE: &str = r#"
@@ -52,9 +52,8 @@ fn recipe(title: &str) -> Vec<String> {
     let commands = Shell::commands(title)
         .replace("\\\n", "")
         .replace("seq 0 39", "seq 0 8")
-        .replace("%g 0 15", "%g 0 5")
-        .replace("%g 16 39", "%g 6 8")
-        .replace("until lanternfold tenant publish; do sleep 1; done", "lanternfold tenant publish")
+        .replace("%g 0 15", "%g 0 3")
+        .replace("%g 16 39", "%g 4 8")
         .replace("Legal Aid\")", &format!("Legal Aid\"); {FEW_SERVERS}"));
     commands.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect()
 }
@@ -63,15 +62,27 @@ fn recipe(title: &str) -> Vec<String> {
 pub fn small_library(then: &[&str]) -> Shell {
     let mut shell = Shell::new();
     for title in FOUNDING.iter().chain(then) {
-        shell.run(&patient(title));
+        shell.run(&whole_recipe(title));
     }
     shell
 }
 
-/// As [`recipe`], in one piece. It waits for new servers to start, as the guide does.
-pub fn patient(title: &str) -> String {
-    let publish = "for _ in $(seq 20); do lanternfold tenant publish && break; done\nfor node in replica-*";
-    recipe(title).join("\n").replace("lanternfold tenant publish\nfor node in replica-*", publish)
+/// As [`recipe`], in one piece.
+pub fn whole_recipe(title: &str) -> String {
+    recipe(title).join("\n")
+}
+
+/// Moves a small library to new servers, named `heir-0` and so on, one by one. `first` is run for each old `$node`.
+pub fn replace_every_server(shell: &mut Shell, first: &str) {
+    shell.run(&format!(
+        r#"for share in {{0..8}}; do
+          node=server-$share; {first}
+          lanternfold node init heir-$share --library $LIBRARY --share $share --operator "Operator $share" --address localhost:$((PORT + 40 + share))
+          cp heir-$share/card.toml tenant/cards/cell-0/$share.toml; lanternfold tenant sign
+          lanternfold node join heir-$share tenant/roster; start heir-$share
+          lanternfold tenant publish --gone; lanternfold node wait heir-$share
+        done"#
+    ));
 }
 
 /// The recipe as it is, and then each way to get one step wrong, with descriptions.
@@ -169,9 +180,9 @@ fn a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back() {
     let mut shell = small_library(&["Upgrade"]);
     shell.run(&format!("{LATER_RELEASE}\n{MARK_COPIES}"));
     // As at a terminal, where a command that fails does not end the recipe.
-    shell.run(&format!("set +e\n{}\nset -e", patient("Upgrade")));
+    shell.run(&format!("set +e\n{}\nset -e", whole_recipe("Upgrade")));
     let of_the_first = shell.run(MARKED_COPIES);
-    shell.run(&patient("Go back"));
+    shell.run(&whole_recipe("Go back"));
     assert_eq!(shell.run("find server-*/data* -mindepth 1 -type d"), "");
     assert_eq!(of_the_first.trim(), "0");
 }
@@ -181,13 +192,13 @@ fn a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back() {
 fn repeating_an_upgrade_keeps_the_copies_from_before_it() {
     let mut shell = small_library(&[]);
     shell.run(LATER_RELEASE);
-    shell.run(&patient("Upgrade").replace("for node in server-* relay librarian*", "for node in server-[0-4]"));
+    shell.run(&whole_recipe("Upgrade").replace("for node in server-* relay librarian*", "for node in server-[0-4]"));
     shell.run(MARK_COPIES);
     // It was cut off just after this one's copy was made.
     shell.run("stop server-5; cp -al server-5/data server-5/data.before");
     // The second time in a shell that has forgotten which program is new.
     for before in ["", "unset NEW"] {
-        shell.run(&format!("set +e; {before}\n{}\nset -e", patient("Upgrade")));
+        shell.run(&format!("set +e; {before}\n{}\nset -e", whole_recipe("Upgrade")));
         assert_eq!(shell.run(MARKED_COPIES).trim(), "5", "copies from before the upgrade were discarded");
     }
     assert_eq!(shell.run("ls -d server-*/data.before | wc -l; find server-*/data.before -name 'head-*'").trim(), "9");
@@ -196,7 +207,7 @@ fn repeating_an_upgrade_keeps_the_copies_from_before_it() {
 #[test]
 fn an_upgrade_can_be_repeated_after_a_copy_that_was_cut_short_at_its_first_file() {
     let mut shell = small_library(&[]);
-    let upgrade = patient("Upgrade").replace("for node in server-* relay librarian*", "for node in server-0");
+    let upgrade = whole_recipe("Upgrade").replace("for node in server-* relay librarian*", "for node in server-0");
     let cut_short = r#"cp() { mkdir -p $3; ln $2/head-0 $3/; false; }"#;
     shell.run(&format!("set +e; {cut_short}\n{upgrade}\nunset -f cp; start server-0; lanternfold node wait server-0"));
     shell.run(&format!("{upgrade}\nset -e; test -s server-0/copied-for"));
@@ -208,10 +219,8 @@ fn no_slip_in_replacing_a_machine_loses_a_document() {
 }
 
 #[test]
-fn no_slip_in_adding_or_retiring_a_replica_or_exporting_loses_a_document() {
-    no_slip_loses_a_document(&[], "Add a replica");
-    no_slip_loses_a_document(&["Add a replica"], "Retire a replica");
-    no_slip_loses_a_document(&["Add a replica"], "Export the library");
+fn no_slip_in_exporting_loses_a_document() {
+    no_slip_loses_a_document(&[], "Export the library");
 }
 
 #[test]

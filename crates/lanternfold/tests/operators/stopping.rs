@@ -24,7 +24,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         // The links last only as long as their client.
         let client = Client::open(&library.reader().unwrap(), Options::forgetful()).unwrap();
         let members = client.members();
-        let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
+        let (server, scheme) = (&members.servers[0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {

@@ -23,7 +23,7 @@ fn forge_a_head(shell: &Shell) {
         let publish = async |server: &Arc<Peer>| {
             _ = Peer::new(server.node.clone(), dialer.clone()).call(Publish { head, is_settled: true }).await;
         };
-        join_all(members.servers().map(publish)).await;
+        join_all(members.servers.iter().map(publish)).await;
     });
 }
 

@@ -38,8 +38,8 @@ pub(super) struct Draft<'a> {
 /// A commit that nobody has signed or stored yet.
 pub(super) struct Drafted {
     pub commit: Commit,
-    /// Of each stripe and volume, by slice and then share.
-    pub pieces: Vec<Vec<Vec<Piece>>>,
+    /// Of each stripe and volume, by share.
+    pub pieces: Vec<Vec<Piece>>,
     /// As in [`Draft`], or whether it erases purged versions.
     pub tidied: bool,
 }
@@ -178,7 +178,7 @@ impl<'a> Draft<'a> {
 /// Of all the pieces of its stripes.
 fn coded_bytes(members: &Members, plan: &SeatingPlan) -> usize {
     let scheme = &members.roster.scheme;
-    plan.rows.values().map(|row| row.width).sum::<usize>() * scheme.lanes * scheme.servers * scheme.slices
+    plan.rows.values().map(|row| row.width).sum::<usize>() * scheme.lanes * scheme.servers
 }
 
 /// To put such a write off would only have the next commit send the same stripes again.

@@ -3,8 +3,6 @@
 //! This keeps reads going and acknowledgments true. It is not what keeps documents safe: a head can be held up after any
 //! check that is made here, so servers remove nothing on a head's word.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_net::gather::stripe_pieces;
@@ -12,23 +10,21 @@ use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::GetHoldings;
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Members, Peer, Refusal, offload};
+use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::time::timeout;
 
 use super::Committer;
 use crate::delivery;
 
 impl Committer {
-    /// Returns once a write quorum of every cell holds the pieces of `manifest`, or its head is out anyway.
+    /// Returns once a write quorum holds the pieces of `manifest`, or its head is out anyway.
     pub(super) async fn see_that_it_is_staged(&self, members: &Members, manifest: &Manifest) -> Result<(), Refusal> {
         let is_fresh = self.staged.is_some_and(|(id, at)| id == manifest.id() && at.elapsed() < LINK_PATIENCE);
         if is_fresh || is_staged(members, manifest).await {
             return Ok(());
         }
-        let of_slices = |roots: &Arc<[Digest]>| {
-            try_join_all(roots.iter().enumerate().map(|(slice, &root)| every_piece(members, slice, root)))
-        };
-        let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(of_slices))).await {
+        let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(|root| every_piece(members, root)))).await
+        {
             Ok(pieces) => delivery::stage(&self.librarian, members, manifest, &pieces).await,
             Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
                 "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \
@@ -46,19 +42,18 @@ impl Committer {
 }
 
 async fn is_staged(members: &Members, manifest: &Manifest) -> bool {
-    let in_cell = async |servers: &Vec<Arc<Peer>>| {
-        let holds = async |share: usize| {
-            let holdings = servers[share].call(GetHoldings(manifest.parent_id())).await?;
-            holdings.staged.contains(&manifest.id()).then_some(()).ok_or(Refusal::Missing)
-        };
-        of_cell(servers, members.roster.scheme.write_quorum(), None, holds).await
+    let servers = &members.servers;
+    let holds = async |share: usize| {
+        let holdings = servers[share].call(GetHoldings(manifest.parent_id())).await?;
+        holdings.staged.contains(&manifest.id()).then_some(()).ok_or(Refusal::Missing)
     };
-    matches!(timeout(LINK_PATIENCE, try_join_all(Vec::from_iter(members.cells.iter().map(in_cell)))).await, Ok(Ok(_)))
+    let quorum = of_cell(servers, members.roster.scheme.write_quorum(), None, holds);
+    matches!(timeout(LINK_PATIENCE, quorum).await, Ok(Ok(_)))
 }
 
 /// Every share's piece under `root`, rebuilt from those that the servers have.
-async fn every_piece(members: &Members, slice: usize, root: Digest) -> Result<Vec<Piece>, Refusal> {
-    let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, &members.replicas(slice), root).await?);
+async fn every_piece(members: &Members, root: Digest) -> Result<Vec<Piece>, Refusal> {
+    let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, root).await?);
     let rebuild = move || {
         let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
         let piece = |share| match pieces.iter().find(|(other, _)| *other == share) {

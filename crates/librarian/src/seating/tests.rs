@@ -56,7 +56,7 @@ impl Model {
                 let old = || before[&scheme.stripe_and_seat(entry.slot)].clone();
                 self.stored.insert((number, seat), document.clone().map_or_else(old, |new| new.bytes));
             }
-            let stripe = Stripe { width: row.width as u32, digest: Default::default(), roots: [].into() };
+            let stripe = Stripe { width: row.width as u32, digest: Default::default(), root: Digest::default() };
             stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
         }
         let (next, stripe_count) = (self.seating.catalog.next_commit(), plan.stripe_count() as u32);

@@ -31,7 +31,7 @@ pub async fn check_built(members: &Members, compact: Compact) -> Result<(), Refu
 }
 
 async fn enough_grant(members: &Members, needed: usize, call: impl Call + Clone) -> Result<(), Refusal> {
-    let mut servers = Vec::from_iter(members.servers());
+    let mut servers = Vec::from_iter(members.servers.iter());
     servers.sort_by_cached_key(|server| server.health().is_doubtful());
     let late = |_, waited| waited > USUAL_CALL;
     first_of(servers.len(), needed, Some(STRAGGLER_LIMIT), late, |at| servers[at].call(call.clone())).await.map(drop)
@@ -39,7 +39,7 @@ async fn enough_grant(members: &Members, needed: usize, call: impl Call + Clone)
 
 /// The valid pledges of enough servers, each with its share.
 pub async fn pledges(members: &Members, wanted: GetPledge) -> Result<Vec<(usize, Signature)>, Refusal> {
-    let (servers, statement) = (&members.cells[0], wanted.statement(members.library));
+    let (servers, statement) = (&members.servers, wanted.statement(members.library));
     let ask = async |share: usize| {
         let signature = servers[share].call(wanted).await?;
         Ok(servers[share].node.key.verify(&statement, &signature).map(|()| signature)?)
@@ -50,7 +50,7 @@ pub async fn pledges(members: &Members, wanted: GetPledge) -> Result<Vec<(usize,
 
 /// Whether these are such pledges.
 pub fn are_pledged(members: &Members, wanted: GetPledge, pledges: &[(usize, Signature)]) -> bool {
-    let (statement, servers) = (wanted.statement(members.library), &members.cells[0]);
+    let (statement, servers) = (wanted.statement(members.library), &members.servers);
     let has_pledged = |&share: &usize| {
         let pledge = pledges.iter().find(|(other, _)| *other == share);
         pledge.is_some_and(|(_, signature)| servers[share].node.key.verify(&statement, signature).is_ok())

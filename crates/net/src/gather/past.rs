@@ -1,6 +1,7 @@
 //! What the predecessors of an unreadable stripe or volume still hold. Servers keep those for as long as what replaced
 //! them is not whole on enough disks.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use lanternfold_protocol::{Members, Refusal, offload};
 use lanternfold_scheme::Scheme;
 
 use crate::gather::history::{self, Peers, Progress, Update};
-use crate::gather::pieces::{items_of, of_every_slice, seats_of};
+use crate::gather::pieces::{items_of, seats_of, stripe_pieces};
 use crate::gather::{is_lost, read_spoiled, read_spoiled_volume};
 
 /// The history that servers keep of a snapshot: from the checkpoint before its own, if they still have that.
@@ -52,12 +53,12 @@ struct Place {
 }
 
 /// The seats of stripes by their roots, with `None` for one that is lost.
-type Read = BTreeMap<Arc<[Digest]>, Result<Option<Vec<Option<Seated>>>, Refusal>>;
+type Read = BTreeMap<Digest, Result<Option<Vec<Option<Seated>>>, Refusal>>;
 
 impl Past {
     /// Downloads it.
     pub async fn fetch(members: &Members, newest: SnapshotId, doubt: Doubt) -> Result<Self, Refusal> {
-        let (peers, progress) = (Peers::new(members.servers(), newest.number as usize), Progress::default());
+        let (peers, progress) = (Peers::new(&members.servers, newest.number as usize), Progress::default());
         let of = |Update { checkpoint, manifests, .. }: Update<Catalog>| Self {
             start: checkpoint.expect("who has nothing gets a checkpoint"),
             manifests,
@@ -98,13 +99,13 @@ impl Past {
         let (mut archive, mut taken_in) = (self.start.archive().clone(), BTreeMap::new());
         for splice in self.manifests.iter().flat_map(|manifest| &manifest.archive.splices) {
             let gone = archive.splice(splice);
-            taken_in.extend(splice.with.as_ref().map(|new| (new.roots.clone(), gone)));
+            taken_in.extend(splice.with.as_ref().map(|new| (new.root, gone)));
         }
-        let (mut unread, mut items) = (taken_in.remove(&coded.roots).unwrap_or_default(), Vec::new());
+        let (mut unread, mut items) = (taken_in.remove(&coded.root).unwrap_or_default(), Vec::new());
         while let Some(volume) = unread.pop() {
             match items_left(members, &volume.coded).await? {
                 Some(found) => items.push(found),
-                None => unread.extend(taken_in.remove(&volume.coded.roots).unwrap_or_default()),
+                None => unread.extend(taken_in.remove(&volume.coded.root).unwrap_or_default()),
             }
         }
         Ok(items.into_iter().rev().flatten().collect())
@@ -178,15 +179,15 @@ impl Place {
 
     async fn read(mut self, members: &Members, doubt: Doubt, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
         for (number, (stripe, seat)) in self.parts.iter().enumerate() {
-            if !read.contains_key(&stripe.roots) {
+            if let Entry::Vacant(unread) = read.entry(stripe.root) {
                 let seats = match seats_left(members, stripe, doubt).await {
                     Err(_) if doubt == Doubt::IsPassedOver => Ok(None),
                     seats => seats,
                 };
-                read.insert(stripe.roots.clone(), seats);
+                unread.insert(seats);
             }
             let key = self.found.version.name.part(number).key();
-            let seated = read[&stripe.roots].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
+            let seated = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
             let Some(seated) = seated.and_then(Option::as_ref).filter(|seated| seated.name == key) else {
                 return Ok(None);
             };
@@ -198,9 +199,9 @@ impl Place {
 
 /// `None` if the stripe is lost, or was coded so wrongly that nothing can be read of it.
 async fn seats_left(members: &Members, stripe: &Stripe, doubt: Doubt) -> Result<Option<Vec<Option<Seated>>>, Refusal> {
-    let Some(slices) = unless_lost(members, &stripe.roots, doubt).await? else { return Ok(None) };
+    let Some(pieces) = unless_lost(members, stripe.root, doubt).await? else { return Ok(None) };
     let (scheme, coded) = (members.roster.scheme, stripe.clone());
-    match offload(move || seats_of(&scheme, &coded, &slices)).await {
+    match offload(move || seats_of(&scheme, &coded, &pieces)).await {
         Ok(seats) => Ok(Some(seats)),
         Err(_) => read_spoiled(members, stripe).await,
     }
@@ -208,23 +209,19 @@ async fn seats_left(members: &Members, stripe: &Stripe, doubt: Doubt) -> Result<
 
 /// The same for a volume.
 async fn items_left(members: &Members, volume: &Coded) -> Result<Option<Vec<Item>>, Refusal> {
-    let Some(slices) = unless_lost(members, &volume.roots, Doubt::Fails).await? else { return Ok(None) };
+    let Some(pieces) = unless_lost(members, volume.root, Doubt::Fails).await? else { return Ok(None) };
     let (scheme, coded) = (members.roster.scheme, volume.clone());
-    match offload(move || items_of(&scheme, &coded, &slices)).await {
+    match offload(move || items_of(&scheme, &coded, &pieces)).await {
         Ok(items) => Ok(Some(items)),
         Err(_) => read_spoiled_volume(members, volume).await,
     }
 }
 
-/// Enough pieces of each slice, or `None` if there are no longer so many.
-async fn unless_lost(
-    members: &Members,
-    roots: &[Digest],
-    doubt: Doubt,
-) -> Result<Option<Vec<Vec<(usize, Piece)>>>, Refusal> {
-    match of_every_slice(members, roots).await {
+/// Enough pieces, or `None` if there are no longer so many.
+async fn unless_lost(members: &Members, root: Digest, doubt: Doubt) -> Result<Option<Vec<(usize, Piece)>>, Refusal> {
+    match stripe_pieces(members, root).await {
         Ok(read) => Ok(Some(read)),
-        Err(_) if doubt == Doubt::Fails && is_lost(members, roots).await? => Ok(None),
+        Err(_) if doubt == Doubt::Fails && is_lost(members, root).await? => Ok(None),
         Err(_) => Err(Refusal::Unavailable("an earlier stripe or volume could not be read just now".into())),
     }
 }

@@ -3,8 +3,8 @@
 //! No node knows a retrieval's target, so no metric can hold one. Nor does any say who asked: labels come from fixed
 //! lists, never from a caller. A request costs one histogram entry, and the rest is read when it is scraped.
 
-mod cell_health;
 mod http;
+mod library_health;
 mod requests;
 mod vitals;
 
@@ -28,7 +28,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-use crate::monitor::cell_health::CellHealth;
+use crate::monitor::library_health::LibraryHealth;
 use crate::monitor::requests::Requests;
 pub use crate::monitor::vitals::Gauges;
 pub(crate) use crate::monitor::vitals::memory_kib;
@@ -43,7 +43,7 @@ pub struct Monitor {
     scan: Option<Arc<dyn Scan<LocalPiece>>>,
     gauges: Arc<Gauges>,
     requests: Arc<Requests>,
-    cell_health: Mutex<Option<CellHealth>>,
+    library_health: Mutex<Option<LibraryHealth>>,
     stopping: AtomicBool,
 }
 
@@ -57,17 +57,17 @@ impl Monitor {
         gauges: Arc<Gauges>,
         access: &AccessControl,
     ) -> Arc<Self> {
-        let (requests, cell_health, stopping) =
+        let (requests, library_health, stopping) =
             (Arc::new(Requests::default()), Mutex::default(), AtomicBool::default());
         access.observe(requests.clone());
-        Arc::new(Self { key, membership, service, scan, gauges, requests, cell_health, stopping })
+        Arc::new(Self { key, membership, service, scan, gauges, requests, library_health, stopping })
     }
 
     /// Serves the pages for ever.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         let monitor = self.clone();
         let page = move |path: String| monitor.clone().page(path);
-        tokio::join!(http::serve(listener, page), cell_health::watch(&self.membership, &self.key, &self.cell_health));
+        tokio::join!(http::serve(listener, page), library_health::watch(&self.membership, &self.library_health));
     }
 
     /// The node is letting its last requests finish, and is not ready for more.
@@ -151,12 +151,12 @@ impl Monitor {
                 end as i64 - vitals.clock_unix_seconds as i64,
             );
         }
-        if let Some(CellHealth { spare_failures, newest, clock_offset_seconds, has_usual_build }) =
-            *self.cell_health.lock()
+        if let Some(LibraryHealth { spare_failures, newest, clock_offset_seconds, has_usual_build }) =
+            *self.library_health.lock()
         {
             gauge("clock_offset_seconds", "How far this clock is ahead of most servers'", clock_offset_seconds);
             gauge("build_differs", "Whether most servers run another build", (!has_usual_build).into());
-            gauge("spare_failures", "Further servers that the worst cell watched from here can lose", spare_failures);
+            gauge("spare_failures", "Further servers that the library can lose, as seen from here", spare_failures);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }
         if let Some(Totals { bytes_read, multiply_adds, busy, card_faults, card_bytes }) =

@@ -11,7 +11,7 @@ use lanternfold_protocol::vitals::{DiskSpace, Vitals};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
-use super::cell_health::PAUSE;
+use super::library_health::PAUSE;
 use crate::settings::NodeSettings;
 
 /// Gives a node's vitals without waiting for anything, since its status is asked for many times a second.

@@ -99,7 +99,7 @@ impl Tenant {
         require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
         // A person is shut out even if some operator's card has their key.
         require!(
-            keys.iter().all(|key| roster.cell_and_share(key).is_none() || issued.iter().any(|it| it.key == *key)),
+            keys.iter().all(|key| roster.share_of(key).is_none() || issued.iter().any(|it| it.key == *key)),
             "this is a server's key; see \"Replace a machine\" in the operators' guide"
         );
         self.shut_out(keys)

@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use lanternfold_node::settings::{read_toml_or_default, write_toml};
-use lanternfold_protocol::trust::{Cell, Node, PublicKey, Roster};
+use lanternfold_protocol::trust::{Node, PublicKey, Roster};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "untold.toml";
@@ -40,7 +40,7 @@ impl<'a> Departures<'a> {
     pub fn load(dir: &Path, earlier: Vec<&'a Roster>, new: &'a Roster) -> Result<Self> {
         let file = dir.join(FILE);
         let mut untold: Untold = read_toml_or_default(&file)?;
-        untold.servers.retain(|key| new.cell_and_share(key).is_none());
+        untold.servers.retain(|key| new.share_of(key).is_none());
         let listed: BTreeSet<_> = new.nodes().map(|(_, node)| node.key).collect();
         untold.strangers.retain(|node| !listed.contains(&node.key));
         Ok(Self { file, untold, earlier, new })
@@ -48,8 +48,8 @@ impl<'a> Departures<'a> {
 
     /// Adds the servers of `old` that the new roster lacks, and that are `to_be_told`.
     pub fn begin(&mut self, old: &Roster, to_be_told: impl Fn(&PublicKey) -> bool) {
-        let keys = old.cells.iter().flat_map(|cell| &cell.servers).map(|node| node.key);
-        self.untold.servers.extend(keys.filter(|key| self.new.cell_and_share(key).is_none() && to_be_told(key)));
+        let keys = old.servers.iter().map(|node| node.key);
+        self.untold.servers.extend(keys.filter(|key| self.new.share_of(key).is_none() && to_be_told(key)));
     }
 
     pub fn save(&self) -> Result<()> {
@@ -74,31 +74,21 @@ impl<'a> Departures<'a> {
 
     /// At every address that each has had.
     pub fn untold(&self) -> impl Iterator<Item = &Node> {
-        let servers = self.earlier.iter().flat_map(|roster| &roster.cells).flat_map(|cell| &cell.servers);
+        let servers = self.earlier.iter().flat_map(|roster| &roster.servers);
         servers.filter(|node| self.untold.servers.contains(&node.key))
     }
 
-    /// The last roster, if any, whose successor was filed and then not put in force.
-    pub fn unfinished(&self) -> Option<&'a Roster> {
-        self.too_many(|_| false).map(|(roster, ..)| roster)
-    }
-
-    /// Fails if enough are left that neither `know` nor are `gone` to make a pin, with the colluders' help.
-    /// `so` is how things then stand.
-    pub fn check(&self, gone: bool, know: impl Fn(&PublicKey) -> bool, so: &str) -> Result<()> {
-        let Some((_, cell, unaware)) = self.too_many(know).filter(|_| !gone) else { return Ok(()) };
-        bail!(crate::unavailable(format!(
-            "{unaware} servers of cell {} cannot be told that they retire, and could pass an old snapshot off as the \
-             newest. So {so}, and that goes for any revocation in it. Bring them back and run `lanternfold tenant \
-             publish`, or if they will never run again, publish with --gone",
-            cell.id
-        )))
-    }
-
-    fn too_many(&self, know: impl Fn(&PublicKey) -> bool) -> Option<(&'a Roster, &'a Cell, usize)> {
+    /// Fails if enough of one roster are left that neither `know` nor are `gone` to make a pin, with the colluders' help.
+    pub fn check(&self, gone: bool, know: impl Fn(&PublicKey) -> bool) -> Result<()> {
         let is_unaware = |node: &&Node| self.untold.servers.contains(&node.key) && !know(&node.key);
-        let cells = self.earlier.iter().rev().flat_map(|&roster| roster.cells.iter().map(move |cell| (roster, cell)));
-        let mut counts = cells.map(|(roster, cell)| (roster, cell, cell.servers.iter().filter(is_unaware).count()));
-        counts.find(|(_, _, unaware)| unaware + self.new.scheme.colluders >= self.new.scheme.pin_quorum())
+        let unaware =
+            self.earlier.iter().map(|roster| roster.servers.iter().filter(is_unaware).count()).max().unwrap_or(0);
+        let why = format!(
+            "{unaware} servers cannot be told that they were replaced, and could pass an old snapshot off as the \
+             newest. So nothing was published, and that goes for any revocation in it. Bring them back and run \
+             `lanternfold tenant publish`, or if they will never run again, publish with --gone"
+        );
+        ensure!(gone || unaware + self.new.scheme.colluders < self.new.scheme.pin_quorum(), crate::unavailable(why));
+        Ok(())
     }
 }

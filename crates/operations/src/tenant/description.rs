@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lanternfold_disk::create_private_folder;
+use lanternfold_node::bad_input;
 use lanternfold_node::settings::{port_of, read_toml, write};
-use lanternfold_node::{BadInput, bad_input};
 use lanternfold_protocol::catalog::Keeping;
-use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, SignIn, Web};
-use lanternfold_scheme::{Scheme, Settings};
+use lanternfold_protocol::trust::{Node, Role, Roster, Share, SignIn, Web};
+use lanternfold_scheme::Scheme;
 use serde::Deserialize;
 
 use super::files_in;
@@ -38,25 +38,17 @@ pub struct Description {
     settling_ms: u16,
     restore_days: Option<f64>,
     restore_gigabytes: Option<f64>,
+    servers: PathBuf,
     relays: PathBuf,
     librarians: PathBuf,
     pub scheme: Scheme,
-    cells: BTreeMap<u32, CellDescription>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct CellDescription {
-    slice: usize,
-    servers: PathBuf,
 }
 
 impl Description {
-    /// Writes a description with one cell for each slice, and makes its empty folders.
-    pub fn begin(dir: &Path, name: &str, slices: usize) -> Result<()> {
-        let scheme = toml::to_string(&Scheme::try_from(Settings { slices, ..Settings::default() })?)?;
-        let cell = |id| format!("{id} = {{ slice = {id}, servers = \"cards/cell-{id}\" }}\n");
-        let (name, cells) = (toml::Value::from(name), (0..slices).map(cell).collect::<String>());
+    /// Writes a description, and makes its empty folders.
+    pub fn begin(dir: &Path, name: &str) -> Result<()> {
+        let scheme = toml::to_string(&Scheme::default())?;
+        let name = toml::Value::from(name);
         let settling_ms = Roster::USUAL_SETTLING_MS;
         let (days, gigabytes) = (Keeping::default().days(), Keeping::default().gigabytes());
         let text = format!(
@@ -72,16 +64,15 @@ impl Description {
              # When those versions come to this much, deleting and replacing are refused. Each server holds a 24th of it.\n\
              restore_gigabytes = {gigabytes}\n\n\
              # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
+             servers = \"cards/cell-0\"\n\
              relays = \"cards/relays\"\n\
              librarians = \"cards/librarians\"\n\n\
              # Fixed once the first roster is signed.\n\
-             [scheme]\n{scheme}\n\
-             # A line for each cell, by its id: add one for a new replica, or delete one to retire it.\n\
-             [cells]\n{cells}"
+             [scheme]\n{scheme}"
         );
         write(&dir.join(FILE), text.as_bytes())?;
-        let Self { relays, librarians, cells, .. } = Self::load(dir)?;
-        let mut folders = cells.into_values().map(|cell| cell.servers).chain([relays, librarians]);
+        let Self { relays, librarians, servers, .. } = Self::load(dir)?;
+        let mut folders = [servers, relays, librarians].into_iter();
         Ok(folders.try_for_each(|folder| create_private_folder(&dir.join(folder)))?)
     }
 
@@ -89,10 +80,9 @@ impl Description {
         Ok(read_toml(&dir.join(FILE)).map_err(|error| bad_input!("{error:#}"))?)
     }
 
-    /// The folder of a cell's cards, within the tenant's.
-    pub fn cards_of(mut self, cell: u32) -> Result<PathBuf, BadInput> {
-        let missing = || bad_input!("{FILE} has no cell {cell}; add its line first");
-        self.cells.remove(&cell).map(|cell| cell.servers).ok_or_else(missing)
+    /// The folder of the servers' cards, within the tenant's.
+    pub fn cards_of_servers(self) -> PathBuf {
+        self.servers
     }
 
     /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
@@ -109,15 +99,7 @@ impl Description {
 
     /// The roster as it would be if it were the library's first.
     pub fn roster(self, dir: &Path) -> Result<Roster> {
-        let (mut shares, mut cells): (Vec<Share>, _) = (Vec::new(), Vec::new());
-        for (id, CellDescription { slice, servers }) in self.cells {
-            let (of_cell, servers) = cell(&dir.join(servers), self.scheme.servers)?;
-            if let Some(share) = shares.iter().zip(&of_cell).position(|(one, other)| one != other) {
-                bail!("share {share} has another operator in cell {id}; one operator runs all the servers of a share");
-            }
-            shares = of_cell;
-            cells.push(Cell { id, slice, since: 1, servers });
-        }
+        let (shares, servers) = servers(&dir.join(self.servers), self.scheme.servers)?;
         let relays = cards(&dir.join(self.relays), Role::Relay)?;
         let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
         if let Some(card) = librarians.iter().find(|card| card.own_register && librarians.len() > 1) {
@@ -149,7 +131,7 @@ impl Description {
             settling_ms,
             keeping: Keeping::new(days, gigabytes),
             shares,
-            cells,
+            servers,
             relays,
             librarians,
             web,
@@ -161,7 +143,7 @@ impl Description {
 }
 
 /// The one card of each share in `folder`.
-fn cell(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
+fn servers(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
     let (cards, shown) = (cards(folder, Role::Server)?, folder.display());
     let mut by_share = BTreeMap::new();
     for card in &cards {
@@ -170,7 +152,7 @@ fn cell(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
         };
         // One operator must not pass for two by a capital letter or a space.
         let operator = card.operator.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
-        let is_first = by_share.insert(share, (Share { operator, keys_since: 0 }, node(card))).is_none();
+        let is_first = by_share.insert(share, (Share { operator }, node(card))).is_none();
         ensure!(is_first, "{shown} has two cards for share {share}; remove the old one");
     }
     let missing: Vec<_> = (0..shares).filter(|share| !by_share.contains_key(share)).collect();

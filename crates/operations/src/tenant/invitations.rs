@@ -51,8 +51,8 @@ struct Invited {
 struct Sent {
     operator: String,
     key: PublicKey,
-    /// The key of the server that it enrolled, and that server's cell.
-    used_by: Option<(PublicKey, u32)>,
+    /// The key of the server that it enrolled.
+    used_by: Option<PublicKey>,
 }
 
 /// How enrolling some cards went.
@@ -98,13 +98,13 @@ impl Tenant {
         write_toml(&self.dir.join(INVITED), &invited).map(|()| operators.len())
     }
 
-    /// Files each card that answers an invitation among those of `cell`, in the place of its share's old one.
-    pub fn enrol(&self, cell: u32, files: &[PathBuf]) -> Result<Enrolled> {
-        let folder = self.dir.join(Description::load(&self.dir)?.cards_of(cell)?);
+    /// Files each card that answers an invitation, in the place of its share's old one.
+    pub fn enrol(&self, files: &[PathBuf]) -> Result<Enrolled> {
+        let folder = self.dir.join(Description::load(&self.dir)?.cards_of_servers());
         let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
         create_folder(&folder)?;
         let published = self.published()?;
-        let has_served = |key: &PublicKey| published.iter().any(|(_, roster)| roster.cell_and_share(key).is_some());
+        let has_served = |key: &PublicKey| published.iter().any(|(_, roster)| roster.share_of(key).is_some());
         let (mut refused, mut cards) = (Vec::new(), BTreeMap::<usize, Vec<Card>>::new());
         for file in files {
             match read_toml(file).and_then(|card| Ok((invited.share_of(&card)?, card))) {
@@ -116,11 +116,10 @@ impl Tenant {
             let (sent, card) = (invited.share.get_mut(&share).expect("it was just found"), &cards[0]);
             let file = folder.join(format!("{share}.toml"));
             // Its operator was told that it need be secret only until it was used.
-            if let Some(used) = sent.used_by.filter(|(key, _)| has_served(key)) {
+            if let Some(used) = sent.used_by.filter(has_served) {
                 let listed = || published.iter().flat_map(|(_, roster)| roster.nodes());
                 let is_same = |card: &Card| {
-                    (card.key, cell) == used
-                        && listed().any(|(_, node)| node.key == card.key && node.address == card.address)
+                    card.key == used && listed().any(|(_, node)| node.key == card.key && node.address == card.address)
                 };
                 if !cards.iter().all(is_same) {
                     refused.push(format!(
@@ -131,10 +130,10 @@ impl Tenant {
                 }
                 continue;
             }
-            let mut claims = cards.iter().map(|card| (card.key, cell)).chain(sent.used_by);
-            if claims.any(|claim| claim != (card.key, cell)) {
+            let mut claims = cards.iter().map(|card| card.key).chain(sent.used_by);
+            if claims.any(|claim| claim != card.key) {
                 // The card that came first may be the thief's. Without it, `sign` refuses until this is settled.
-                if read_toml::<Card>(&file).is_ok_and(|filed| sent.used_by == Some((filed.key, cell))) {
+                if read_toml::<Card>(&file).is_ok_and(|filed| sent.used_by == Some(filed.key)) {
                     std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
                 }
                 let operator = &sent.operator;
@@ -144,7 +143,7 @@ impl Tenant {
                 ));
                 continue;
             }
-            sent.used_by = Some((card.key, cell));
+            sent.used_by = Some(card.key);
             write_toml(&self.dir.join(INVITED), &invited)?;
             write_toml(&file, card)?;
         }

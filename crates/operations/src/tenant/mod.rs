@@ -31,7 +31,6 @@ use lanternfold_protocol::trust::{Charter, Charters, Digest, PublicKey, Roster, 
 pub use new_root::{Replaced, Theft};
 pub use publish::Published;
 
-use self::departures::Departures;
 use self::description::Description;
 use self::key_file::KeyFile;
 
@@ -66,7 +65,6 @@ impl Tenant {
     pub fn create(
         dir: &Path,
         name: &str,
-        slices: usize,
         recovery: &RecoveryPlan,
         passphrase: impl FnOnce() -> Result<String>,
     ) -> Result<Self> {
@@ -81,7 +79,7 @@ impl Tenant {
         let file = KeyFile::encrypt(library, charters, &root, &passphrase()?)?;
 
         create_folder(&dir.join(PUBLISHED))?;
-        Description::begin(dir, name, slices)?;
+        Description::begin(dir, name)?;
         recovery.write(library, secrets, "")?;
         write_toml(&dir.join(KEYS), &file)?;
         Ok(Self { key: Some(root), ..Self::open(dir)? })
@@ -106,7 +104,7 @@ impl Tenant {
         Ok(Self { key: Some(key), ..self })
     }
 
-    /// Lets a lost cell be retired even for one that cannot rebuild all that the library held.
+    /// Lets gone servers be replaced even if the rest cannot rebuild all that the library held.
     pub fn accepting_losses(self, accepts_losses: bool) -> Self {
         Self { accepts_losses, ..self }
     }
@@ -173,14 +171,6 @@ impl Tenant {
         Ok(differs(&self.signed()?) && self.published()?.iter().all(|(_, roster)| differs(roster)))
     }
 
-    /// Whether a roster was filed that retires servers, and too few of those were told.
-    pub fn is_unfinished(&self) -> Result<bool> {
-        let published = self.published()?;
-        let Some(((_, last), earlier)) = published.split_last() else { return Ok(false) };
-        let earlier = earlier.iter().map(|(_, roster)| roster).collect();
-        Ok(Departures::load(&self.dir, earlier, last)?.unfinished().is_some())
-    }
-
     /// The page, for the roster in force.
     pub fn site(&self) -> Result<Site> {
         let (signed, roster) = self.in_force()?;
@@ -231,14 +221,9 @@ impl Tenant {
 
     /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
     fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
-        let signed = self.file(roster)?;
-        write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
-    }
-
-    /// As [`Self::release`], but does not yet put it where the tenant finds it to hand out.
-    fn file(&self, roster: &Roster) -> Result<Signed<Roster>> {
         let signed = Signed::new(roster, self.key());
-        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed).map(|()| signed)
+        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
+        write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
     }
 
     /// What the draft revokes. A `revoke` that was interrupted or refused has left it nowhere else.

@@ -11,7 +11,7 @@ use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::messages::{GetRoster, GetStatus};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, PublicKey, Recovery, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Charter, Charters, Node, PublicKey, Recovery, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Network, Peer, Refusal};
 
 use super::credentials::Record;
@@ -45,11 +45,11 @@ pub struct Theft {
 pub(super) struct Unknown {
     /// Oldest first.
     later: Vec<Roster>,
-    /// The ids of our cells that later commits may not have waited for, or of which too few servers are left.
-    pub(super) left_behind: Vec<u32>,
-    /// The ids of the cells that did not show which roster they have. It could be one that retired the others.
-    pub(super) unheard: Vec<u32>,
-    /// Whether enough servers of each slice reply to hold the documents.
+    /// Whether later commits may not have waited for our servers, or too few of those are left.
+    pub(super) is_left_behind: bool,
+    /// Whether too few servers showed which roster they have. It could be one that replaced the others.
+    pub(super) is_unheard: bool,
+    /// Whether enough servers reply to hold the documents.
     is_held: bool,
     /// The nodes that they list, and ours does not.
     strangers: BTreeSet<Node>,
@@ -128,16 +128,16 @@ impl Tenant {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
         let mut old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
-        let Unknown { later, left_behind, unheard, is_held, strangers, signers } =
+        let Unknown { later, is_left_behind, is_unheard, is_held, strangers, signers } =
             tenant.unknown_roster(&tenant.dialer(), &old).await?;
         let undone = later.last().map(|unknown| succession::changes(&old, unknown));
         require!(
-            left_behind.is_empty() || abandons_writes,
-            "nothing was changed: a later roster than this folder's has retired, replaced or moved the servers of cells \
-             {left_behind:?}, and going back to them could lose everything that was written since, or leave too \
+            !is_left_behind || abandons_writes,
+            "nothing was changed: a later roster than this folder's has replaced or moved many of its \
+             servers, and going back to them could lose everything that was written since, or leave too \
              few to serve.\n{}\n\
              If you made that change, use a newer backup, or copy the last roster that you published into {}: the \
-             `roster` file of a server that it retired is that one, if that still ran then, and so is any node's if \
+             `roster` file of a server that it replaced is that one, if that still ran then, and so is any node's if \
              no thief has published since. Only if a thief made it, add --stolen --abandon-writes",
             undone.unwrap_or_default().join("\n"),
             dir.join(PUBLISHED).display()
@@ -146,7 +146,7 @@ impl Tenant {
             is_held,
             crate::unavailable(format!(
                 "nothing was changed: fewer than {} servers of this folder's roster reply. If they are only down, try \
-                 again when they are up. If you have retired them since this backup, leave them off, and use a newer \
+                 again when they are up. If you have replaced them since this backup, leave them off, and use a newer \
                  backup, or copy the last roster that you published into {}",
                 old.scheme.seats,
                 dir.join(PUBLISHED).display()
@@ -161,11 +161,11 @@ impl Tenant {
             ));
         }
         ensure!(
-            unheard.is_empty() || abandons_writes,
+            !is_unheard || abandons_writes,
             crate::unavailable(format!(
-                "nothing was changed: too few servers of cells {unheard:?} reply. The library may have moved to them \
+                "nothing was changed: too few of the newest roster's servers reply. The library may have moved to them \
                  since this backup, and going back could then lose everything that was written since.\n{}\n\
-                 Try again when they are up. Only if they are a thief's, or you never retired the servers that do \
+                 Try again when they are up. Only if they are a thief's, or you never replaced the servers that do \
                  reply, add --stolen --abandon-writes",
                 undone.unwrap_or_default().join("\n")
             ))
@@ -198,16 +198,6 @@ impl Tenant {
         };
         // Readers have no other head until the second roster. The old root key can sign them one until then, too.
         roster.list_as_revoked(signers);
-        // Where the slice has a cell that is current, one that was left behind speaks only after the next commit.
-        let is_behind = |cell: &Cell| left_behind.contains(&cell.id);
-        let current: Vec<_> = roster.cells.iter().filter(|cell| !is_behind(cell)).map(|cell| cell.slice).collect();
-        for cell in roster.cells.iter_mut().filter(|cell| is_behind(cell) && current.contains(&cell.slice)) {
-            cell.since = roster.version;
-        }
-        if theft.is_some() {
-            // The thief's roster may have listed servers of its own, and ours would have given those their keys.
-            roster.shares.iter_mut().for_each(|share| share.keys_since = roster.version);
-        }
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;
@@ -229,10 +219,8 @@ impl Tenant {
             reply => reply.map(|status| Some((status.roster, status.head))),
         };
         let replies = ask(network, ours.nodes().map(|(_, node)| node), version).await;
-        // By share, since relays are trusted with nothing and one operator has a server in every cell.
-        let denies =
-            |share: &usize| ours.cells.iter().any(|cell| replies.get(&cell.servers[*share].key) == Some(&None));
-        let denials = (0..ours.scheme.servers).filter(denies).count();
+        // Relays are trusted with nothing.
+        let denials = ours.servers.iter().filter(|node| replies.get(&node.key) == Some(&None)).count();
         require!(
             denials <= ours.scheme.colluders,
             "nothing was changed: the servers of {denials} shares know of a later root key than this folder does; \
@@ -243,8 +231,8 @@ impl Tenant {
         let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
         let newer = async |peer: &Peer| peer.call(GetRoster::newer_than(ours.version)).await;
         let mut shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
-        // Servers that were declared gone never got the roster that retired them. But they have the one that added their
-        // successors, who did.
+        // Servers that were declared gone never got the roster that replaced them. But the newest that they have may
+        // list others, who did.
         let known: BTreeSet<_> = ours.nodes().map(|(_, node)| node.key).collect();
         if let Some(newest) = self.later_rosters(&shown, ours).last() {
             let added = newest.nodes().map(|(_, node)| node).filter(|node| !known.contains(&node.key));
@@ -256,34 +244,27 @@ impl Tenant {
         // on a quorum of the servers of its day, and enough of those must be ours.
         let has_left = |node: &&Node| {
             let hides_its_roster = is_ahead(node) && !shown.contains_key(&node.key);
-            hides_its_roster || later.iter().any(|roster| roster.place_of(&node.key) != ours.place_of(&node.key))
+            hides_its_roster || later.iter().any(|roster| roster.share_of(&node.key) != ours.share_of(&node.key))
         };
         let (seats, quorum) = (ours.scheme.seats, ours.scheme.write_quorum());
         // Those that were replaced and switched off, or have moved, would count as down for good.
         let has_moved = |node: &Node| later.iter().any(|roster| roster.nodes().all(|(_, listed)| listed != node));
         let is_gone = |node: &&Node| (has_left(node) || has_moved(node)) && version_at(node).is_none();
-        let is_left_behind = |cell: &&Cell| {
-            cell.servers.iter().filter(has_left).count() + seats > quorum
-                || cell.servers.iter().filter(is_gone).count() > ours.scheme.silent
-        };
-        let left_behind = ours.cells.iter().filter(is_left_behind).map(|cell| cell.id).collect();
-        let is_held = (0..ours.scheme.slices).all(|slice| {
-            let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
-            cells.any(|cell| cell.servers.iter().filter_map(version_at).count() >= seats)
-        });
+        let is_left_behind = ours.servers.iter().filter(has_left).count() + seats > quorum
+            || ours.servers.iter().filter(is_gone).count() > ours.scheme.silent;
+        let is_held = ours.servers.iter().filter_map(version_at).count() >= seats;
         let is_heard = |node: &&Node| match shown.get(&node.key) {
             Some(roster) => roster.is_some(),
             None => version_at(node).is_some() && !is_ahead(node),
         };
-        let cells = ours.cells.iter().chain(later.last().into_iter().flat_map(|newest| &newest.cells));
-        let unheard = cells.filter(|cell| cell.servers.iter().filter(is_heard).count() < seats).map(|cell| cell.id);
-        let unheard = Vec::from_iter(BTreeSet::from_iter(unheard));
+        let is_unheard =
+            [ours].into_iter().chain(later.last()).any(|it| it.servers.iter().filter(is_heard).count() < seats);
         let theirs = later.iter().flat_map(Roster::nodes).map(|(_, node)| node);
         let strangers = theirs.filter(|node| !known.contains(&node.key)).cloned().collect();
-        let servers = ours.cells.iter().flat_map(|cell| &cell.servers);
+        let servers = ours.servers.iter();
         let heads: Vec<_> = servers.filter_map(|node| replies.get(&node.key)?.as_ref()?.1).collect();
         let signers = ours.strange_signers(&self.library(), &later, &heads);
-        Ok(Unknown { later, left_behind, unheard, is_held, strangers, signers })
+        Ok(Unknown { later, is_left_behind, is_unheard, is_held, strangers, signers })
     }
 
     /// Those of the rosters that nodes have `shown` which are valid and later than `ours`, oldest first.

@@ -65,8 +65,8 @@ pub struct Volume {
 pub struct Coded {
     /// The volume's length before coding.
     pub bytes: u32,
-    /// For each slice, the hash of the label on its pieces.
-    pub roots: Arc<[Digest]>,
+    /// The hash of the label on its pieces.
+    pub root: Digest,
 }
 
 /// An earlier version of a document.

@@ -22,8 +22,6 @@ pub struct Certificate {
 /// counts for as long as its server is listed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vote {
-    /// The id of the server's cell.
-    cell: u32,
     signature: Signature,
 }
 
@@ -35,15 +33,14 @@ impl Statement for Voted<'_> {
 }
 
 impl Vote {
-    /// By a server of `cell`.
-    pub fn sign(library: &PublicKey, id: SnapshotId, cell: u32, key: &SigningKey) -> Self {
-        Self { cell, signature: key.sign(&Voted(library, id)) }
+    /// By a server.
+    pub fn sign(library: &PublicKey, id: SnapshotId, key: &SigningKey) -> Self {
+        Self { signature: key.sign(&Voted(library, id)) }
     }
 
-    /// Checks that one of this share's servers cast it for `id`.
+    /// Checks that this share's server cast it for `id`.
     pub fn verify(&self, library: &PublicKey, roster: &Roster, share: usize, id: SnapshotId) -> Result<(), Forged> {
-        let cell = roster.cells.iter().find(|cell| cell.id == self.cell).ok_or(Forged)?;
-        cell.servers.get(share).ok_or(Forged)?.key.verify(&Voted(library, id), &self.signature)
+        roster.servers.get(share).ok_or(Forged)?.key.verify(&Voted(library, id), &self.signature)
     }
 }
 

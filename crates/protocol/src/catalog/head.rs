@@ -17,7 +17,7 @@ pub struct SnapshotId {
 pub struct Head {
     /// The snapshot that was committed.
     pub id: SnapshotId,
-    /// The version of the roster whose cells this commit, and every later one, waits for.
+    /// The version of the roster under which it was committed.
     pub roster: u64,
     signer: PublicKey,
     signature: Signature,
@@ -89,7 +89,7 @@ impl Head {
 
     /// The tenant's head never names a thief's roster. Servers go on attesting to the one that does until they have swapped it.
     fn is_endorsed(&self, roster: &Roster) -> bool {
-        // Only a thief's roster from before the endorsement: a later one would let a cell that is new pass for informed.
+        // Only a thief's roster from before the endorsement.
         let is_superseded = |endorsed: Head| roster.charters.disown(self.roster) && self.roster < endorsed.roster;
         let says_no_more = |endorsed: Head| endorsed.roster == self.roster || is_superseded(endorsed);
         roster.endorsement.is_some_and(|Endorsement { head, .. }| head.id == self.id && says_no_more(head))

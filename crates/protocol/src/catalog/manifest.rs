@@ -1,7 +1,5 @@
 //! One commit's changes.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
@@ -40,7 +38,7 @@ pub struct Commit {
     pub parent: Digest,
     /// Which librarian's try at this number it is.
     pub attempt: CommitAttempt,
-    /// The version of the roster whose cells the librarian waited for. It never goes down.
+    /// The version of the roster whose servers the librarian waited for. It never goes down.
     pub roster: u64,
     /// Where a newcomer starts.
     pub checkpoint: CheckpointId,
@@ -231,10 +229,10 @@ impl Manifest {
         &self.bytes
     }
 
-    /// The roots, one for each slice, of the stripes and then of the volumes that it writes. Pieces are staged in this order.
-    pub fn coded(&self) -> impl Iterator<Item = &Arc<[Digest]>> {
+    /// The roots of the stripes and then of the volumes that it writes. Pieces are staged in this order.
+    pub fn coded(&self) -> impl Iterator<Item = Digest> {
         let stripes = self.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
-        stripes.map(|stripe| &stripe.roots).chain(self.archive.written().map(|coded| &coded.roots))
+        stripes.map(|stripe| stripe.root).chain(self.archive.written().map(|coded| coded.root))
     }
 
     /// Whoever knows this snapshot or a later one can catch up from manifests alone.

@@ -17,8 +17,8 @@ pub struct Stripe {
     pub width: u32,
     /// The root of the hash tree over its seats, against which readers verify documents.
     pub digest: Digest,
-    /// For each slice, the hash of the label on its pieces.
-    pub roots: Arc<[Digest]>,
+    /// The hash of the label on its pieces.
+    pub root: Digest,
 }
 
 /// The hashes of every share's piece. They travel with the pieces so that readers need not download them.
@@ -27,14 +27,13 @@ pub struct Label {
     /// With the stripe's number, makes every version's root its own, even when the same documents come back.
     attempt: CommitAttempt,
     stripe: u32,
-    slice: u32,
     pieces: Arc<[Digest]>,
 }
 
 /// One share's coded lanes of one stripe, with the label that proves them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
-    /// The same for every share's piece of this stripe and slice.
+    /// The same for every share's piece of this stripe.
     pub label: Label,
     /// The coded lanes, end to end.
     pub data: Bytes,
@@ -53,19 +52,12 @@ impl Label {
 }
 
 impl Piece {
-    /// Every share's piece of one slice of a new version of stripe `number`, from its seats as they are
+    /// Every share's piece of a new version of stripe `number`, from its seats as they are
     /// [laid out](crate::catalog::Seated::lay_out).
-    pub fn encode(
-        scheme: &Scheme,
-        attempt: CommitAttempt,
-        number: u32,
-        slice: usize,
-        width: u32,
-        seats: &[Vec<u8>],
-    ) -> Vec<Self> {
-        let coded = scheme.encode(&seats.iter().map(Vec::as_slice).collect::<Vec<_>>(), slice, width as usize);
+    pub fn encode(scheme: &Scheme, attempt: CommitAttempt, number: u32, width: u32, seats: &[Vec<u8>]) -> Vec<Self> {
+        let coded = scheme.encode(&seats.iter().map(Vec::as_slice).collect::<Vec<_>>(), width as usize);
         let pieces = coded.iter().map(|data| Digest::of_piece(data)).collect();
-        let label = Label { attempt, stripe: number, slice: slice as u32, pieces };
+        let label = Label { attempt, stripe: number, pieces };
         coded.into_iter().map(|data| Self { label: label.clone(), data: data.into() }).collect()
     }
 

@@ -89,17 +89,17 @@ impl Location {
         Self { slot, name: NameKey(name), width, digest }
     }
 
-    /// Verifies what each slice unfolded to. Returns the document, or `None` if the snapshot has none of that name.
+    /// Verifies the lanes that were unfolded. Returns the document, or `None` if the snapshot has none of that name.
     ///
     /// Every decoded byte is hashed, in the same time for any document or none: damage aimed at bytes that went
     /// unchecked would reveal the document's length or seat by passing.
-    pub fn open(&self, scheme: &Scheme, slices: &[Vec<u8>]) -> Result<Option<Vec<u8>>, Forged> {
-        self.open_narrow(scheme, scheme, slices)
+    pub fn open(&self, scheme: &Scheme, lanes: &[u8]) -> Result<Option<Vec<u8>>, Forged> {
+        self.open_narrow(scheme, scheme, lanes)
     }
 
     /// As [`Self::open`], where only as many columns were fetched as the `narrow` scheme has. The rest count as zeros.
-    pub fn open_narrow(&self, scheme: &Scheme, narrow: &Scheme, slices: &[Vec<u8>]) -> Result<Option<Vec<u8>>, Forged> {
-        let mut padded = narrow.assemble(slices, scheme.capacity(self.width));
+    pub fn open_narrow(&self, scheme: &Scheme, narrow: &Scheme, lanes: &[u8]) -> Result<Option<Vec<u8>>, Forged> {
+        let mut padded = narrow.assemble(lanes, scheme.capacity(self.width));
         padded.resize(scheme.padded_bytes(), 0);
         if climb(scheme, scheme.stripe_and_seat(self.slot).1, &padded) != self.digest {
             return Err(Forged);

@@ -107,28 +107,27 @@ pub struct Version {
 }
 
 impl Coded {
-    /// Codes the volume that is the `nth` of its commit. Returns its pieces too, by slice and then share.
-    pub fn encode(scheme: &Scheme, attempt: CommitAttempt, nth: u32, items: &[Item]) -> (Self, Vec<Vec<Piece>>) {
+    /// Codes the volume that is the `nth` of its commit. Returns its pieces too, by share.
+    pub fn encode(scheme: &Scheme, attempt: CommitAttempt, nth: u32, items: &[Item]) -> (Self, Vec<Piece>) {
         let mut plain = encode(&items);
         let bytes = plain.len() as u32;
         let width = (plain.len().div_ceil(scheme.seats * scheme.capacity(1))).next_multiple_of(64) as u32;
         plain.resize(scheme.seats * scheme.capacity(width), 0);
         let seats: Vec<_> = plain.chunks(scheme.capacity(width)).map(<[u8]>::to_vec).collect();
         // No stripe has such a number, so no two labels of a commit are alike.
-        let of_slice = |slice| Piece::encode(scheme, attempt, u32::MAX - nth, slice, width, &seats);
-        let pieces: Vec<_> = (0..scheme.slices).map(of_slice).collect();
-        (Self { bytes, roots: pieces.iter().map(|of_slice| of_slice[0].label.root()).collect() }, pieces)
+        let pieces = Piece::encode(scheme, attempt, u32::MAX - nth, width, &seats);
+        (Self { bytes, root: pieces[0].label.root() }, pieces)
     }
 
-    /// A volume's items, from checked pieces of as many shares as there are seats, in each slice.
-    pub fn decode(&self, scheme: &Scheme, slices: &[Vec<(usize, Piece)>]) -> Result<Vec<Item>, Malformed> {
+    /// A volume's items, from checked pieces of as many shares as there are seats.
+    pub fn decode(&self, scheme: &Scheme, pieces: &[(usize, Piece)]) -> Result<Vec<Item>, Malformed> {
         let width = (self.bytes as usize).div_ceil(scheme.seats * scheme.capacity(1)).next_multiple_of(64);
         let is_as_coded = |(_, piece): &(usize, Piece)| width > 0 && piece.data.len() == scheme.lanes * width;
-        if slices.len() != scheme.slices || !slices.iter().flatten().all(is_as_coded) {
+        if !pieces.iter().all(is_as_coded) {
             return Err(Malformed);
         }
-        let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());
-        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(width as u32); scheme.seats]);
+        let known = Vec::from_iter(pieces.iter().map(|(share, piece)| (*share, &piece.data[..])));
+        let seats = scheme.extract(&known, &vec![scheme.capacity(width as u32); scheme.seats]);
         decode(&seats.concat()[..self.bytes as usize])
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
-use crate::trust::{Forged, PublicKey, Roster, SealingKey, Signature, SigningKey, Statement};
+use crate::trust::{Forged, PublicKey, SealingKey, Signature, SigningKey, Statement};
 
 /// A sealing key, and where it comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +17,6 @@ pub struct Issue {
     pub key: SealingKey,
     /// The same for all keys that one process makes. When it changes, the earlier keys may have been lost in a restart.
     pub series: [u8; 8],
-    /// The version of the roster under which it was made. Only servers of that roster or a later one have held it.
-    pub roster: u64,
 }
 
 /// A server's word that its share's queries should be sealed to a key.
@@ -26,8 +24,6 @@ pub struct Issue {
 pub struct KeyOffer {
     /// The key.
     pub issue: Issue,
-    /// The id of the server's cell.
-    pub cell: u32,
     /// By that server.
     pub signature: Signature,
 }
@@ -52,27 +48,13 @@ pub type KeyTag = [u8; 4];
 #[derive(Clone, Default)]
 pub struct SealingKeys(BTreeMap<usize, (KeyOffer, PublicKey)>);
 
-impl Issue {
-    /// Not if a server that has since been replaced could have had the key.
-    pub fn is_valid(&self, roster: &Roster, share: usize) -> bool {
-        self.roster >= roster.shares[share].keys_since
-    }
-}
-
 impl KeyOffer {
     /// The nonce of the offer in a server's status. Whoever hears that from the server itself knows it to be fresh.
     pub const IN_STATUS: [u8; 16] = [0; 16];
 
-    /// By the `server` of this cell and share, for the pin with this nonce.
-    pub fn new(
-        library: PublicKey,
-        cell: u32,
-        share: usize,
-        issue: Issue,
-        nonce: [u8; 16],
-        server: &SigningKey,
-    ) -> Self {
-        Self::for_mark(library, cell, share, issue, Self::mark_of(nonce), server)
+    /// By the `server` of this share, for the pin with this nonce.
+    pub fn new(library: PublicKey, share: usize, issue: Issue, nonce: [u8; 16], server: &SigningKey) -> Self {
+        Self::for_mark(library, share, issue, Self::mark_of(nonce), server)
     }
 
     /// What servers are given in place of a pin's nonce. As with its challenge, they see only a hash.
@@ -82,21 +64,8 @@ impl KeyOffer {
     }
 
     /// The same as [`Self::new`], for a server that has only the [mark](Self::mark_of).
-    pub fn for_mark(
-        library: PublicKey,
-        cell: u32,
-        share: usize,
-        issue: Issue,
-        mark: [u8; 16],
-        server: &SigningKey,
-    ) -> Self {
-        Self { issue, cell, signature: server.sign(&Offered { library, share, issue, mark }) }
-    }
-
-    /// Who must have signed it, if its key is valid.
-    fn signer(&self, roster: &Roster, share: usize) -> Option<PublicKey> {
-        let server = roster.cells.iter().find(|cell| cell.id == self.cell)?.servers.get(share)?;
-        self.issue.is_valid(roster, share).then_some(server.key)
+    pub fn for_mark(library: PublicKey, share: usize, issue: Issue, mark: [u8; 16], server: &SigningKey) -> Self {
+        Self { issue, signature: server.sign(&Offered { library, share, issue, mark }) }
     }
 }
 
@@ -106,7 +75,7 @@ impl SealingKeys {
         if self.offer(members, share).is_some_and(|held| held.issue == offer.issue) {
             return Ok(());
         }
-        let signer = offer.signer(&members.roster, share).ok_or(Forged)?;
+        let signer = members.roster.servers.get(share).ok_or(Forged)?.key;
         signer.verify(
             &Offered { library: members.library, share, issue: offer.issue, mark: KeyOffer::mark_of(nonce) },
             &offer.signature,
@@ -126,14 +95,13 @@ impl SealingKeys {
         self.by_share(members).iter().map(SealingKey::tag).collect()
     }
 
-    /// The shares for which a reader with these `tags` has no key, or another than these. With each, the cell of our offer.
-    pub fn lacked_by(&self, members: &Members, tags: &[KeyTag]) -> Vec<(usize, Option<u32>)> {
+    /// The shares for which a reader with these `tags` has no key, or another than these.
+    pub fn lacked_by(&self, members: &Members, tags: &[KeyTag]) -> Vec<usize> {
         let is_lacked = |&share: &usize| match tags.get(share).filter(|&&tag| tag != SealingKey::NONE.tag()) {
             Some(&tag) => self.offer(members, share).is_some_and(|offer| offer.issue.key.tag() != tag),
             None => true,
         };
-        let with_cell = |share| (share, self.offer(members, share).map(|offer| offer.cell));
-        (0..members.roster.scheme.servers).filter(is_lacked).map(with_cell).collect()
+        (0..members.roster.scheme.servers).filter(is_lacked).collect()
     }
 
     /// How many shares could open what is sealed to these keys, and perhaps not what was sealed to `earlier` ones.
@@ -144,6 +112,6 @@ impl SealingKeys {
 
     fn offer(&self, members: &Members, share: usize) -> Option<KeyOffer> {
         let &(offer, signer) = self.0.get(&share)?;
-        (offer.signer(&members.roster, share) == Some(signer)).then_some(offer)
+        (members.roster.servers[share].key == signer).then_some(offer)
     }
 }

@@ -36,8 +36,8 @@ pub struct Roster {
     pub keeping: Keeping,
     /// Who runs each share, in the order of the shares.
     pub shares: Vec<Share>,
-    /// The servers.
-    pub cells: Vec<Cell>,
+    /// Each share's server, in the same order.
+    pub servers: Vec<Node>,
     /// The relays.
     pub relays: Vec<Node>,
     /// In the order that writers try them.
@@ -48,8 +48,7 @@ pub struct Roster {
     pub endorsement: Option<Endorsement>,
     /// The [digests](Credential::digest) of the credentials that still count although an earlier root key signed them.
     pub kept_credentials: BTreeSet<Digest>,
-    /// A draft lets new nodes start, and nobody takes it from another, unless as its [notice](Self::notice_to). The
-    /// tenant signs it again when it publishes it.
+    /// A draft lets new nodes start, and nobody takes it from another. The tenant signs it again when it publishes it.
     pub is_draft: bool,
     /// How pages get in.
     pub web: Web,
@@ -69,44 +68,11 @@ pub struct Endorsement {
     pub head: Head,
 }
 
-/// One position of the code. All of its servers, in every cell, belong to one operator and open the same queries.
+/// One position of the code.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
-    /// Who runs this share's servers.
+    /// Who runs this share's server.
     pub operator: String,
-    /// The version of the roster that last replaced one of its servers, or 0. That server may have been stolen, so
-    /// nothing is sealed to a key that was made under an earlier one.
-    pub keys_since: u64,
-}
-
-/// One server for each share, holding one replica of one slice.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cell {
-    /// Never reused, so that it means the same in every version of the roster.
-    pub id: u32,
-    /// Which slice of every piece it holds.
-    pub slice: usize,
-    /// The version of the roster that added the cell. Commits made under earlier ones did not wait for it.
-    pub since: u64,
-    /// Its servers, in the order of the shares.
-    pub servers: Vec<Node>,
-}
-
-/// Where a server serves, and so what it holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// The id of its cell.
-    pub cell: u32,
-    /// That cell's slice.
-    pub slice: usize,
-    /// Its share.
-    pub share: usize,
-}
-
-impl std::fmt::Display for Place {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "share {} of slice {}, in cell {}", self.share, self.slice, self.cell)
-    }
 }
 
 /// A node, as the roster lists it.
@@ -172,17 +138,14 @@ impl Roster {
     /// Checks the rules that every roster must meet, whoever signed it.
     pub fn validate(&self) -> Result<(), RosterError> {
         let require = |holds: bool, rule| if holds { Ok(()) } else { Err(RosterError::Incomplete(rule)) };
-        let Self { scheme, cells, .. } = self;
+        let scheme = &self.scheme;
         require(Charters::era_of(self.version) == self.charters.era(), "its version is not one of its root key's")?;
         require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
         let declared = self.epochs.iter().map(|epoch| epoch.since).chain([self.version]);
         require(declared.is_sorted(), "its epochs are out of order, or a later roster's")?;
         require(encode(self).len() <= Self::MOST_BYTES, "it is longer than 2 MiB")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
-        require(cells.iter().all(|cell| cell.servers.len() == scheme.servers), "a cell has one server for each share")?;
-        require(cells.iter().all(|cell| cell.slice < scheme.slices), "a cell holds a slice that the library lacks")?;
-        require((0..scheme.slices).all(|slice| cells.iter().any(|cell| cell.slice == slice)), "a slice has no cell")?;
-        require(distinct(cells.iter().map(|cell| cell.id)), "two cells have one id")?;
+        require(self.servers.len() == scheme.servers, "it must list one server for each share")?;
         require(!self.librarians.is_empty() || self.endorsement.is_some(), "it names no librarian")?;
         require(self.settling() <= LONGEST_SETTLING, "settling_ms is at most 5000")?;
         require(self.settling_ms == 0 || scheme.can_settle(), "settling_ms must be 0 with so few servers")?;
@@ -274,17 +237,6 @@ impl Roster {
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }
     }
 
-    /// What tells the servers that are `leaving` that this roster retires them. It is a draft, so nobody else takes it,
-    /// and a hostile one among them cannot use it to have commits stop waiting for the rest.
-    pub fn notice_to(&self, leaving: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { is_draft: true, revoked: self.revoked.iter().copied().chain(leaving).collect(), ..self.clone() }
-    }
-
-    /// Whether it is [such a notice](Self::notice_to) to this server.
-    pub fn gives_notice_to(&self, server: &PublicKey) -> bool {
-        self.is_draft && self.revoked.contains(server) && self.cell_and_share(server).is_none()
-    }
-
     /// Of the librarians that only the `undone` rosters list, those that have signed one of the servers' `heads`.
     pub fn strange_signers(&self, library: &PublicKey, undone: &[Roster], heads: &[Head]) -> Vec<Node> {
         let is_strange = |key: &PublicKey| self.nodes().all(|(_, node)| node.key != *key);
@@ -315,21 +267,16 @@ impl Roster {
         counts.into_iter().filter(|&(_, shares)| shares > 1)
     }
 
-    /// Servers cell after cell, then relays, then librarians.
+    /// Servers, then relays, then librarians.
     pub fn nodes(&self) -> impl Iterator<Item = (Role, &Node)> {
-        let servers = self.cells.iter().flat_map(|cell| &cell.servers).map(|node| (Role::Server, node));
+        let servers = self.servers.iter().map(|node| (Role::Server, node));
         let relays = self.relays.iter().map(|node| (Role::Relay, node));
         servers.chain(relays).chain(self.librarians.iter().map(|node| (Role::Librarian, node)))
     }
 
-    /// The place of the server with this key.
-    pub fn place_of(&self, key: &PublicKey) -> Option<Place> {
-        self.cell_and_share(key).map(|(cell, share)| Place { cell: cell.id, slice: cell.slice, share })
-    }
-
-    /// The cell and share of the server with this key.
-    pub fn cell_and_share(&self, key: &PublicKey) -> Option<(&Cell, usize)> {
-        self.cells.iter().find_map(|cell| Some((cell, cell.servers.iter().position(|node| node.key == *key)?)))
+    /// The share of the server with this key.
+    pub fn share_of(&self, key: &PublicKey) -> Option<usize> {
+        self.servers.iter().position(|node| node.key == *key)
     }
 }
 

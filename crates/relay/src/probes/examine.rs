@@ -12,7 +12,7 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
 use lanternfold_protocol::queries::{Aimed, Span};
 use lanternfold_protocol::timing::{CHORE_PAUSE, QUERY_LIFETIME, USUAL_CALL};
-use lanternfold_protocol::trust::{Mask, PublicKey};
+use lanternfold_protocol::trust::Mask;
 use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,25 +24,23 @@ use crate::Relay;
 #[derive(Clone)]
 struct Case {
     probe: Arc<Probe>,
-    slice: usize,
     width: usize,
     fingerprinter: Arc<Fingerprinter>,
 }
 
 impl Relay {
-    /// If a probe's sums of some slice and width do not agree, finds out whose were wrong and leaves those out.
-    pub(super) async fn check_probe(&self, probe: Probe, gathered: Vec<Gathered>) {
-        let (scheme, span, first) = (probe.members.roster.scheme, probe.queries.span, Case::new(probe, 0));
+    /// If a probe's sums of some width do not agree, finds out whose were wrong and leaves those out.
+    pub(super) async fn check_probe(&self, probe: Probe, gathered: Gathered) {
+        let (scheme, span, first) = (probe.members.roster.scheme, probe.queries.span, Case::new(probe));
         let disagreement = offload(move || {
-            let widths = gathered.iter().enumerate().flat_map(|(slice, sums)| sums.widths().map(move |w| (slice, w)));
-            widths.map(|(slice, width)| Case { slice, width, ..first.clone() }).find_map(|case| {
-                let sums = gathered[case.slice].of_width(case.width).into_iter();
+            gathered.widths().map(|width| Case { width, ..first.clone() }).find_map(|case| {
+                let sums = gathered.of_width(case.width).into_iter();
                 let answers: Fingerprints =
                     sums.map(|(share, sum)| (share, case.fingerprint(&case.probe.masks[share], sum))).collect();
-                (!scheme.answers_agree(&answers)).then(|| (gathered[case.slice].senders(case.width), case, answers))
+                (!scheme.answers_agree(&answers)).then_some((case, answers))
             })
         });
-        let Some((senders, case, answers)) = disagreement.await else {
+        let Some((case, answers)) = disagreement.await else {
             // Only these touch every stripe.
             if span == Span::Documents {
                 self.probes.are_failing.store(false, Relaxed);
@@ -51,9 +49,9 @@ impl Relay {
         };
         let Ok(_examining) = self.probes.examining.try_lock() else { return };
         match self.examine(&case, &answers, scheme.examination_rounds()).await {
-            Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.members, senders[share])),
+            Some(wrong) => wrong.into_iter().for_each(|share| self.convict(&case.probe.members.servers[share])),
             None => {
-                tracing::error!(case.slice, "some servers answer wrongly, and too few answer rightly to tell which");
+                tracing::error!("some servers answer wrongly, and too few answer rightly to tell which");
                 sleep(CHORE_PAUSE).await;
             }
         }
@@ -67,7 +65,7 @@ impl Relay {
             let due = self.probes.exclusions.lock().take_due();
             for key in due {
                 let members = self.membership.members();
-                let server = members.servers().find(|server| server.node.key == key);
+                let server = members.servers.iter().find(|server| server.node.key == key);
                 let may_return = match server {
                     Some(server) => self.answers_rightly(&members, server).await == Some(true),
                     None => true,
@@ -81,34 +79,33 @@ impl Relay {
         }
     }
 
-    fn convict(&self, members: &Members, key: PublicKey) {
+    fn convict(&self, server: &Peer) {
+        let (key, address) = (server.node.key, &server.node.address);
         self.records.set_convicted(key, true);
         if let Some(exclusion) = self.probes.exclusions.lock().convict(key) {
-            let address = members.servers().find(|server| server.node.key == key).map(|server| &server.node.address);
             tracing::error!(address, seconds = exclusion.as_secs(), "a server answers wrongly, and is left out");
         }
     }
 
     async fn answers_rightly(&self, members: &Members, server: &Arc<Peer>) -> Option<bool> {
-        let ((cell, share), head) = (members.roster.cell_and_share(&server.node.key)?, self.status.lock().head?);
-        let case = Case::new(self.prepare_probe(head, Span::Documents, self.own_keys()).await.ok()?, cell.slice);
+        let (share, head) = (members.roster.share_of(&server.node.key)?, self.status.lock().head?);
+        let case = Case::new(self.prepare_probe(head, Span::Documents, self.own_keys()).await.ok()?);
         let answer = case.ask(vec![(share, server)], self.own_keys(), 0).await.pop()?;
         Some(self.examine(&case, &[answer], 1).await?.is_empty())
     }
 
-    /// The shares whose `answers` were wrong. Replicas hold the same pieces, so the soundest cell speaks for them all.
+    /// The shares whose `answers` were wrong.
     async fn examine(&self, case: &Case, answers: &[(usize, Fingerprint)], rounds: usize) -> Option<Vec<usize>> {
         let members = &case.probe.members;
-        let doubtful = |&cell: &usize| members.cells[cell].iter().filter(|peer| peer.health().is_doubtful()).count();
-        let cell = &members.cells[self.cells(members, case.slice).into_iter().min_by_key(doubtful)?];
+        let servers = &members.servers;
         let rounds =
-            join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), self.own_keys(), round)))
+            join_all((0..rounds).map(|round| case.ask(servers.iter().enumerate().collect(), self.own_keys(), round)))
                 .await;
         let scheme = members.roster.scheme;
-        // A lie in the examination itself is as good a proof, and may be the only one of a replica that we seldom ask.
+        // A lie in the examination itself is as good a proof, and may be the only one of a server that we seldom ask.
         let lied_in = |round: &Fingerprints| scheme.wrong_answers(round, slice::from_ref(round)).unwrap_or_default();
         for share in rounds.iter().flat_map(lied_in) {
-            self.convict(members, cell[share].node.key);
+            self.convict(&servers[share]);
         }
         let verdict = scheme.wrong_answers(answers, &rounds);
         // With so many answers, as many liars as the library allows for would have been found.
@@ -121,10 +118,10 @@ impl Relay {
 
 impl Case {
     /// Of the widest sums, which take in the whole shard.
-    fn new(probe: Probe, slice: usize) -> Self {
+    fn new(probe: Probe) -> Self {
         let scheme = probe.members.roster.scheme;
         let fingerprinter = Arc::new(Fingerprinter::new(scheme.answer_bytes(), &mut rand::rng()));
-        Self { probe: Arc::new(probe), slice, width: scheme.lanes, fingerprinter }
+        Self { probe: Arc::new(probe), width: scheme.lanes, fingerprinter }
     }
 
     /// Sends each of these shares' servers the query that share number `round` had in the probe.
@@ -156,7 +153,7 @@ impl Case {
 
     fn fingerprint(&self, mask: &Mask, sum: Sum) -> Fingerprint {
         let mut bytes = Vec::from(sum.masked);
-        mask.apply(self.slice, self.width, &sum.nonce, &mut bytes);
+        mask.apply(self.width, &sum.nonce, &mut bytes);
         self.fingerprinter.of(&bytes)
     }
 }

@@ -44,7 +44,7 @@ pub(crate) struct Probes {
     /// What the last retrieval that was answered was sealed to.
     readers_keys: Mutex<Option<Keys>>,
     is_readers_turn: AtomicBool,
-    /// Held during an examination, so that a cell in which everyone answers wrongly is not flooded with them.
+    /// Held during an examination, so that a library in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
     /// Whether an examination has met more wrong answers than it could place, and no probe has passed since.
     are_failing: AtomicBool,
@@ -104,7 +104,7 @@ impl Relay {
         members: Arc<Members>,
         queries: Aimed,
         claim: Claim<AccountId>,
-    ) -> Result<Vec<Gathered>, Refusal> {
+    ) -> Result<Gathered, Refusal> {
         let (head, span) = (queries.head, queries.span);
         let keys: Keys = queries.sealed.iter().map(|sealed| SealingKey::named_in(sealed)).collect();
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
@@ -202,17 +202,15 @@ impl Relay {
     async fn take_hints(&self) {
         loop {
             let members = self.membership.members();
-            let (cells, caught) = (self.all_cells(&members), self.records.liars());
-            let is_news = |key: &PublicKey| {
-                !caught.contains(key) && cells.iter().flat_map(|&cell| &members.cells[cell]).any(|s| s.node.key == *key)
-            };
+            let caught = self.records.liars();
+            let is_news = |key: &PublicKey| !caught.contains(key) && members.roster.share_of(key).is_some();
             let listen = async |relay: &Arc<Peer>| {
                 let Ok(Ok(status)) = timeout(WATCH_PAUSE, relay.call(GetStatus)).await else { return };
-                if status.liars.iter().take(members.servers().count()).any(is_news) {
+                if status.liars.iter().take(members.servers.len()).any(is_news) {
                     self.probes.pace.lock().hint(relay.node.key);
                 }
             };
-            let calls: Vec<_> = self.neighbours(&members).into_iter().map(listen).collect();
+            let calls: Vec<_> = members.relays.iter().filter(|relay| relay.node.key != self.key).map(listen).collect();
             tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE));
         }
     }

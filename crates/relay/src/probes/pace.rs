@@ -1,7 +1,7 @@
 //! When to probe, and how to look like a reader. There is no I/O here.
 //!
-//! Probes are scans, which a library at its peak cannot spare many of. So the relays share one small budget for each
-//! cell, in proportion to their readers. Every query that a server sees is then about equally likely to be a probe.
+//! Probes are scans, which a library at its peak cannot spare many of. So the relays share one small budget,
+//! in proportion to their readers. Every query that a server sees is then about equally likely to be a probe.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-/// Probes a second for each cell, up to half of them twins. A server that lies to a tenth of them is missed for
+/// Probes a second, up to half of them twins. A server that lies to a tenth of them is missed for
 /// 30 s about once in 3 million times. If it lies to a tenth of one kind alone, that is once in 2,000 at worst.
 const BUDGET: f64 = 5.0;
 /// Those 30 s. A relay keeps its budget for so long after its last reader, and one relay's hints count for so long at a stretch.
@@ -39,8 +39,7 @@ const LONGEST_VISIT: usize = 16;
 
 pub struct ProbeRate {
     rng: StdRng,
-    /// The replicas of a slice that this relay uses, and its share of their budgets.
-    cells: f64,
+    /// This relay's share of the budget.
     share: f64,
     readers: Count,
     last_reader: Option<Instant>,
@@ -80,10 +79,9 @@ impl ProbeRate {
     pub fn new(seed: [u8; 32]) -> Self {
         let (readers, last_reader, sent, ours, everyones, counters) = Default::default();
         let (hinted_until, hinters, heads, last_pin, visits) = Default::default();
-        let (rng, cells, share) = (StdRng::from_seed(seed), 1.0, 0.0);
+        let (rng, share) = (StdRng::from_seed(seed), 0.0);
         Self {
             rng,
-            cells,
             share,
             readers,
             last_reader,
@@ -169,16 +167,15 @@ impl ProbeRate {
         self.sent += 1.0;
     }
 
-    /// Works out this relay's share from the servers' counts of queries in one of the `cells` of a slice that it uses,
-    /// which take turns. If the load were even, its share would be one in `relays`. Liars cannot move a median.
-    pub fn note_counters(&mut self, counters: &[(PublicKey, u64)], cells: usize, relays: f64) {
+    /// Works out this relay's share from the servers' counts of queries.
+    /// If the load were even, its share would be one in `relays`. Liars cannot move a median.
+    pub fn note_counters(&mut self, counters: &[(PublicKey, u64)], relays: usize) {
         let rise = |&(key, now): &(PublicKey, u64)| now.checked_sub(self.counters.insert(key, now)?);
         let mut rises: Vec<u64> = counters.iter().filter_map(rise).collect();
         rises.sort_unstable();
         let everyones = self.everyones.add(rises.get(rises.len() / 2).map_or(0.0, |&rise| rise as f64));
-        let (ours, equal) = (self.ours.add(std::mem::take(&mut self.sent)), 1.0 / relays.max(1.0));
+        let (ours, equal) = (self.ours.add(std::mem::take(&mut self.sent)), 1.0 / relays.max(1) as f64);
         self.share = ((ours + equal) / (everyones + 1.0)).clamp(LEAST_SHARE * equal, 1.0);
-        self.cells = cells as f64;
     }
 
     /// Another relay says that it has caught a server that this one still uses.
@@ -203,7 +200,7 @@ impl ProbeRate {
         let has_readers = self.last_reader.is_some_and(|at| at.elapsed() < TIME_TO_CATCH);
         let is_hinted = self.hinted_until.is_some_and(|until| Instant::now() < until);
         let budget = if has_readers { BUDGET } else { IDLE_BUDGET };
-        budget * self.cells * if is_hinted { 1.0 } else { self.share }
+        budget * if is_hinted { 1.0 } else { self.share }
     }
 
     pub fn note_head(&mut self, head: Head) {

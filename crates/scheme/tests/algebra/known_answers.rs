@@ -36,13 +36,13 @@ struct Fetch {
     prepared: Vec<String>,
     aim: String,
     queries: Vec<String>,
-    unmasked: Vec<String>,
-    lanes: Vec<String>,
+    unmasked: String,
+    lanes: String,
 }
 
 #[test]
-fn a_plain_query_vector_over_two_slices_gives_the_known_answers() {
-    check(include_str!("../../../../docs/vectors/sliced.json"));
+fn a_plain_query_vector_gives_the_known_answers() {
+    check(include_str!("../../../../docs/vectors/plain.json"));
 }
 
 #[test]
@@ -52,42 +52,40 @@ fn a_factored_query_gives_the_known_answers() {
 
 fn check(json: &str) {
     let Vectors { settings: scheme, stripes, retrievals } = serde_json::from_str(json).unwrap();
-    for slice in 0..scheme.slices {
-        let mut coded: Vec<_> = stripes.iter().map(|stripe| encode(&scheme, stripe, slice)).collect();
-        coded.push(vec![vec![0; scheme.lanes]; scheme.servers]);
-        for known in retrievals.iter().flat_map(|retrieval| &retrieval.slots) {
-            let mut noise = Replay(hex::decode(&known.noise).unwrap());
-            let (prepared, pads) = scheme.prepare(known.stripes, &mut noise);
-            assert!(noise.0.is_empty(), "every byte of noise is used");
-            let aim = scheme.aim(pads, Slot(known.slot));
-            let finish = |(share, prepared)| scheme.finish(share, prepared, &aim, known.stripes).unwrap();
-            let queries: Vec<_> = prepared.iter().enumerate().map(finish).collect();
-            let in_hex = |all: &[Query]| all.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>();
-            assert_eq!(in_hex(&prepared), known.prepared);
-            assert_eq!(hex::encode(&aim), known.aim);
-            assert_eq!(in_hex(&queries), known.queries);
+    let mut coded: Vec<_> = stripes.iter().map(|stripe| encode(&scheme, stripe)).collect();
+    coded.push(vec![vec![0; scheme.lanes]; scheme.servers]);
+    for known in retrievals.iter().flat_map(|retrieval| &retrieval.slots) {
+        let mut noise = Replay(hex::decode(&known.noise).unwrap());
+        let (prepared, pads) = scheme.prepare(known.stripes, &mut noise);
+        assert!(noise.0.is_empty(), "every byte of noise is used");
+        let aim = scheme.aim(pads, Slot(known.slot));
+        let finish = |(share, prepared)| scheme.finish(share, prepared, &aim, known.stripes).unwrap();
+        let queries: Vec<_> = prepared.iter().enumerate().map(finish).collect();
+        let in_hex = |all: &[Query]| all.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>();
+        assert_eq!(in_hex(&prepared), known.prepared);
+        assert_eq!(hex::encode(&aim), known.aim);
+        assert_eq!(in_hex(&queries), known.queries);
 
-            let answer = |share: usize| sums(&scheme, &queries[share], coded.iter().map(|pieces| &pieces[share]));
-            let answers: Vec<_> = (0..scheme.servers).map(answer).collect();
-            let (mut steps, mut width) = (Vec::new(), scheme.lanes);
-            for shares in &known.steps {
-                steps.push(shares.iter().map(|&share| (share, &answers[share][width - 1][..])).collect());
-                width -= scheme.equations(shares.len());
-            }
-            let fold = scheme.fold(&steps);
-            assert_eq!(hex::encode(&fold), known.unmasked[slice]);
-            assert_eq!(hex::encode(scheme.unfold(&known.steps, &fold, Slot(known.slot))), known.lanes[slice]);
+        let answer = |share: usize| sums(&scheme, &queries[share], coded.iter().map(|pieces| &pieces[share]));
+        let answers: Vec<_> = (0..scheme.servers).map(answer).collect();
+        let (mut steps, mut width) = (Vec::new(), scheme.lanes);
+        for shares in &known.steps {
+            steps.push(shares.iter().map(|&share| (share, &answers[share][width - 1][..])).collect());
+            width -= scheme.equations(shares.len());
         }
+        let fold = scheme.fold(&steps);
+        assert_eq!(hex::encode(&fold), known.unmasked);
+        assert_eq!(hex::encode(scheme.unfold(&known.steps, &fold, Slot(known.slot))), known.lanes);
     }
 }
 
-fn encode(scheme: &Scheme, stripe: &Stripe, slice: usize) -> Vec<Vec<u8>> {
+fn encode(scheme: &Scheme, stripe: &Stripe) -> Vec<Vec<u8>> {
     let mut seats = vec![Vec::new(); scheme.seats];
     for (&seat, bytes) in &stripe.seats {
         seats[seat] = hex::decode(bytes).unwrap();
         seats[seat].resize(scheme.capacity(stripe.width), 0);
     }
-    scheme.encode(&borrowed(&seats), slice, stripe.width as usize)
+    scheme.encode(&borrowed(&seats), stripe.width as usize)
 }
 
 /// Passes recorded bytes off as random ones.

@@ -11,7 +11,7 @@ use crate::{borrowed, sums};
 
 const STRIPES: usize = 6;
 
-struct Cell {
+struct Library {
     scheme: Scheme,
     /// By stripe and share. The last stripe is empty.
     pieces: Vec<Vec<Vec<u8>>>,
@@ -23,7 +23,7 @@ struct Cell {
     rng: StdRng,
 }
 
-impl Cell {
+impl Library {
     fn new(seed: u64, liars: usize, down: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let settings = Settings { axes: rng.random_range(1..=2), slot_bytes: 300, ..Settings::default() };
@@ -32,7 +32,7 @@ impl Cell {
             let length = if stripe + 1 < STRIPES { scheme.slot_bytes } else { 0 };
             let documents: Vec<Vec<u8>> =
                 (0..scheme.seats).map(|_| (0..length).map(|_| rng.random()).collect()).collect();
-            scheme.encode(&borrowed(&documents), 0, scheme.answer_bytes())
+            scheme.encode(&borrowed(&documents), scheme.answer_bytes())
         };
         let pieces = (0..STRIPES).map(stripe).collect();
         let probe = crate::common::queries(&scheme, scheme.slot(STRIPES - 1, 0), STRIPES, &mut rng);
@@ -91,21 +91,21 @@ proptest! {
 
     #[test]
     fn with_up_to_eight_down_exactly_those_who_lied_are_named(seed: u64, liars in 0..=4usize, down in 0..=8usize) {
-        let (guilty, verdict) = Cell::new(seed, liars, down).examine();
+        let (guilty, verdict) = Library::new(seed, liars, down).examine();
         prop_assert_eq!(verdict, Some(guilty));
     }
 
     #[test]
     fn with_more_down_there_is_the_right_verdict_or_none(seed: u64, down in 9..=20usize) {
-        let (guilty, verdict) = Cell::new(seed, 4, down).examine();
+        let (guilty, verdict) = Library::new(seed, 4, down).examine();
         prop_assert!(verdict.is_none_or(|named| named == guilty));
     }
 
     #[test]
     fn answers_agree_unless_someone_lied(seed: u64, liars in 0..=4usize, down in 0..=5usize) {
-        let mut cell = Cell::new(seed, liars, down);
-        let (lying, dimension) = (cell.liars.clone(), cell.scheme.seats + cell.scheme.examination_rounds() - 1);
-        let answers = cell.answers(|share| share, &lying, dimension);
-        prop_assert_eq!(cell.scheme.answers_agree(&answers), liars == 0);
+        let mut library = Library::new(seed, liars, down);
+        let (lying, dimension) = (library.liars.clone(), library.scheme.seats + library.scheme.examination_rounds() - 1);
+        let answers = library.answers(|share| share, &lying, dimension);
+        prop_assert_eq!(library.scheme.answers_agree(&answers), liars == 0);
     }
 }

@@ -14,8 +14,8 @@ struct Library {
     scheme: Scheme,
     /// By stripe and seat.
     documents: Vec<Vec<Vec<u8>>>,
-    /// By slice, stripe and share.
-    pieces: Vec<Vec<Vec<Vec<u8>>>>,
+    /// By stripe and share.
+    pieces: Vec<Vec<Vec<u8>>>,
     rng: StdRng,
 }
 
@@ -26,7 +26,7 @@ impl Library {
         let small = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, ..usual(2, 2) };
         let shape = [usual(7, 1), usual(3, 2), usual(6, 2), usual(9, 2), usual(1, 1), usual(2, 2), small]
             [rng.random_range(0..7)];
-        let settings = Settings { slices: rng.random_range(1..=3), slot_bytes: rng.random_range(1..6000), ..shape };
+        let settings = Settings { slot_bytes: rng.random_range(1..6000), ..shape };
         let scheme = Scheme::try_from(settings).unwrap();
         let mut documents: Vec<Vec<Vec<u8>>> = Vec::new();
         for _ in 0..rng.random_range(1..=10) {
@@ -38,10 +38,10 @@ impl Library {
             documents.push((0..scheme.seats).map(document).collect());
         }
         documents.push(vec![Vec::new(); scheme.seats]);
-        let encode = |slice, stripe: &Vec<Vec<u8>>| {
-            scheme.encode(&borrowed(stripe), slice, scheme.stripe_width(stripe.iter().map(Vec::len).max().unwrap()))
+        let encode = |stripe: &Vec<Vec<u8>>| {
+            scheme.encode(&borrowed(stripe), scheme.stripe_width(stripe.iter().map(Vec::len).max().unwrap()))
         };
-        let pieces = (0..scheme.slices).map(|slice| documents.iter().map(|s| encode(slice, s)).collect()).collect();
+        let pieces = documents.iter().map(encode).collect();
         Self { scheme, documents, pieces, rng }
     }
 
@@ -67,15 +67,11 @@ impl Library {
         steps
     }
 
-    /// For each slice.
-    fn answers(&mut self, slot: Slot) -> Vec<Answers> {
+    fn answers(&mut self, slot: Slot) -> Answers {
         let queries = crate::common::queries(&self.scheme, slot, self.documents.len(), &mut self.rng);
-        let of_slice = |stripes: &Vec<Vec<Vec<u8>>>| {
-            let of_share = |(share, query)| sums(&self.scheme, query, stripes.iter().map(|pieces| &pieces[share]));
-            let shares: Vec<_> = queries.iter().enumerate().map(of_share).collect();
-            (0..self.scheme.lanes).map(|lane| shares.iter().map(|sums| sums[lane].clone()).collect()).collect()
-        };
-        self.pieces.iter().map(of_slice).collect()
+        let of_share = |(share, query)| sums(&self.scheme, query, self.pieces.iter().map(|pieces| &pieces[share]));
+        let shares: Vec<_> = queries.iter().enumerate().map(of_share).collect();
+        (0..self.scheme.lanes).map(|lane| shares.iter().map(|sums| sums[lane].clone()).collect()).collect()
     }
 
     fn fold(&self, steps: &[Vec<usize>], answers: &Answers) -> Vec<u8> {
@@ -111,14 +107,11 @@ proptest! {
     fn any_mix_of_sums_decodes_to_the_document_and_zeros(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let mut slices = Vec::new();
-        for answers in library.answers(slot) {
-            let shares = library.any_steps();
-            slices.push(library.decode(&shares, &answers, slot));
-        }
+        let (answers, shares) = (library.answers(slot), library.any_steps());
+let lanes = library.decode(&shares, &answers, slot);
         let (stripe, seat) = scheme.stripe_and_seat(slot);
         let mut expected = library.documents[stripe][seat].clone();
-        let decoded = scheme.assemble(&slices, expected.len());
+        let decoded = scheme.assemble(&lanes, expected.len());
         expected.resize(scheme.padded_bytes(), 0);
         prop_assert!(decoded == expected);
     }
@@ -127,7 +120,7 @@ proptest! {
     fn masks_can_be_removed_after_folding(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (answers, shares) = (library.answers(slot).remove(0), library.any_steps());
+        let (answers, shares) = (library.answers(slot), library.any_steps());
         let mask = |step: usize, share: usize| {
             let mut rng = StdRng::seed_from_u64(seed ^ (step << 8 | share) as u64);
             (0..scheme.answer_bytes()).map(move |_| rng.random::<u8>())
@@ -150,11 +143,11 @@ proptest! {
     fn damage_to_any_byte_of_one_answer_reaches_the_bytes_that_are_verified(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_steps());
+        let (mut answers, shares) = (library.answers(slot), library.any_steps());
         let length = library.rng.random_range(0..=scheme.slot_bytes);
-        let honest = scheme.assemble(&[library.decode(&shares, &answers, slot)], length);
+        let honest = scheme.assemble(&library.decode(&shares, &answers, slot), length);
         library.damage(&mut answers[scheme.lanes - 1], &shares[0][..1]);
-        prop_assert!(scheme.assemble(&[library.decode(&shares, &answers, slot)], length) != honest);
+        prop_assert!(scheme.assemble(&library.decode(&shares, &answers, slot), length) != honest);
     }
 
     #[test]
@@ -163,9 +156,9 @@ proptest! {
         let (scheme, shares) = (library.scheme, library.any_shares(library.scheme.seats + 1));
         let (lost, known) = shares.split_first().unwrap();
         for (stripe, documents) in library.documents.iter().enumerate() {
-            let slices: Vec<_> = library.pieces.iter().map(|stripes| of_shares(known, &stripes[stripe])).collect();
-            prop_assert!(scheme.extract(&slices, &documents.iter().map(Vec::len).collect::<Vec<_>>()) == *documents);
-            prop_assert!(scheme.rebuild(&slices[0], *lost) == library.pieces[0][stripe][*lost]);
+            let known = of_shares(known, &library.pieces[stripe]);
+            prop_assert!(scheme.extract(&known, &documents.iter().map(Vec::len).collect::<Vec<_>>()) == *documents);
+            prop_assert!(scheme.rebuild(&known, *lost) == library.pieces[stripe][*lost]);
         }
     }
 
@@ -173,7 +166,7 @@ proptest! {
     fn liars_up_to_half_of_the_spare_answers_of_each_width_are_corrected_and_named(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, steps) = (library.answers(slot).remove(0), library.any_steps());
+        let (mut answers, steps) = (library.answers(slot), library.any_steps());
         let truth = library.decode(&steps, &answers, slot);
         let (mut heard, mut named, mut width) = (Vec::new(), vec![false; scheme.servers], scheme.lanes);
         for needed in steps.iter().map(Vec::len) {
@@ -196,7 +189,7 @@ proptest! {
     fn more_liars_than_that_give_lanes_that_will_not_verify(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, steps) = (library.answers(slot).remove(0), library.any_steps());
+        let (mut answers, steps) = (library.answers(slot), library.any_steps());
         let (truth, shares) = (library.decode(&steps, &answers, slot), library.any_shares(scheme.servers));
         let spare = scheme.servers - scheme.fewest_answers();
         let liars = library.rng.random_range(spare / 2 + 1..=scheme.servers);

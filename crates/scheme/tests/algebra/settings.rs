@@ -42,7 +42,6 @@ fn settings_that_would_break_a_promise_are_refused_with_the_reason() {
         (Settings { servers: 240, ..good }, "256"),
         (Settings { seats: 2, ..good }, "point of its own"),
         (with(1, 3), "one or two axes"),
-        (Settings { slices: 0, ..good }, "slices"),
         (Settings { slot_bytes: 0, ..good }, "slot"),
         (Settings { slot_bytes: (1 << 20) + 1, ..good }, "slot"),
     ] {
@@ -63,16 +62,16 @@ proptest! {
     #[test]
     fn whatever_is_accepted_has_quorums_that_meet_and_stripes_that_fit(
         (servers, seats, colluders, silent) in (0..80usize, 0..30usize, 0..8usize, 0..12usize),
-        (lanes, axes, slices, slot_bytes) in (0..10usize, 0..4usize, 0..5usize, 0..1_100_000usize),
+        (lanes, axes,  slot_bytes) in (0..10usize, 0..4usize,  0..1_100_000usize),
         length in any::<prop::sample::Index>(),
     ) {
-        let settings = Settings { servers, seats, colluders, silent, lanes, axes, slices, slot_bytes };
+        let settings = Settings { servers, seats, colluders, silent, lanes, axes,  slot_bytes };
         let Ok(scheme) = Scheme::try_from(settings) else { return Ok(()) };
         prop_assert!(scheme.fewest_answers() + silent <= servers);
         prop_assert!(scheme.pin_quorum() + scheme.write_quorum() > servers + colluders, "a pin hears an honest holder");
         prop_assert!(scheme.write_quorum() >= seats + silent, "a write can be rebuilt when the outage moves");
         let length = length.index(slot_bytes + 1);
         let width = scheme.stripe_width(length);
-        prop_assert!(0 < width && width <= scheme.answer_bytes() && width * lanes * slices >= length);
+        prop_assert!(0 < width && width <= scheme.answer_bytes() && width * lanes  >= length);
     }
 }

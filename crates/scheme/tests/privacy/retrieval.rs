@@ -49,8 +49,7 @@ impl Retrieval {
         let (mut rng, width) = (StdRng::seed_from_u64(0), scheme.answer_bytes());
         let documents: Vec<Vec<u8>> =
             (0..STRIPES * scheme.seats).map(|_| (0..scheme.slot_bytes).map(|_| rng.random()).collect()).collect();
-        let encode =
-            |stripe: &[Vec<u8>]| scheme.encode(&stripe.iter().map(Vec::as_slice).collect::<Vec<_>>(), 0, width);
+        let encode = |stripe: &[Vec<u8>]| scheme.encode(&stripe.iter().map(Vec::as_slice).collect::<Vec<_>>(), width);
         let stripes: Vec<_> = documents.chunks(scheme.seats).map(encode).collect();
         let retrieval = |seat| {
             let slot = scheme.slot(seat % STRIPES, seat);
@@ -100,7 +99,7 @@ impl Retrieval {
     }
 
     fn verifies(&self, lanes: Vec<u8>) -> bool {
-        let padded = self.scheme.assemble(&[lanes], self.document.len());
+        let padded = self.scheme.assemble(&lanes, self.document.len());
         let (document, rest) = padded.split_at(self.document.len());
         document == self.document && rest.iter().all(|&byte| byte == 0)
     }

@@ -67,8 +67,8 @@ impl Inventory {
 
     /// Our pieces of what a commit writes.
     pub fn pieces_of(&self, manifest: &Manifest) -> impl Iterator<Item = File> {
-        let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| self.root_of(stripe));
-        let volumes = manifest.archive.written().filter_map(|coded| coded.roots.get(self.slice).copied());
+        let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| super::root_of(stripe));
+        let volumes = manifest.archive.written().map(|coded| coded.root);
         stripes.map(File::Piece).chain(volumes.map(File::Volume))
     }
 

@@ -21,9 +21,8 @@ impl Generated {
         sink: &Sink,
         progress: &ProgressBar,
     ) -> Result<Genesis> {
-        let slices: Vec<usize> = (0..scheme.slices).collect();
         let stripe = |(number, seated): (usize, &Vec<usize>)| {
-            let stripe = encode(scheme, self, number, seated, &slices, sink)?;
+            let stripe = encode(scheme, self, number, seated, sink)?;
             let entry = |(seat, &index)| {
                 let length = self.length(scheme, index) as u32;
                 (
@@ -41,13 +40,12 @@ impl Generated {
 
     /// Makes these servers' pieces in place, so that they need not cross the network.
     pub fn fill(&self, scheme: &Scheme, founders: &Founders, progress: &ProgressBar) -> Result<()> {
-        let slices = founders.slices();
-        if slices.is_empty() {
+        if !founders.has_servers() {
             return Ok(());
         }
         seating(scheme, self).par_iter().enumerate().try_for_each(|(number, seated)| {
             progress.inc(seated.len() as u64);
-            encode(scheme, self, number, seated, &slices, &|slice, pieces| founders.keep(slice, pieces)).map(drop)
+            encode(scheme, self, number, seated, &|pieces| founders.keep(pieces)).map(drop)
         })
     }
 }
@@ -64,19 +62,12 @@ fn seating(scheme: &Scheme, generated: &Generated) -> Vec<Vec<usize>> {
     by_width.values().flat_map(|indices| indices.chunks(scheme.seats)).map(<[usize]>::to_vec).collect()
 }
 
-fn encode(
-    scheme: &Scheme,
-    generated: &Generated,
-    number: usize,
-    seated: &[usize],
-    slices: &[usize],
-    sink: &Sink,
-) -> Result<Stripe> {
+fn encode(scheme: &Scheme, generated: &Generated, number: usize, seated: &[usize], sink: &Sink) -> Result<Stripe> {
     let document = |&index| {
         let slot = Packed::verbatim(generated.document(scheme, index).into()).slots().next().expect("it has one part");
         Seated::new(scheme, generated.name(index).key(), slot)
     };
     let documents: Vec<_> = (0..scheme.seats).map(|seat| seated.get(seat).map(document)).collect();
     let width = scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, seated[0])) as u32;
-    code_stripe(scheme, number, width, &documents, slices, sink)
+    code_stripe(scheme, number, width, &documents, sink)
 }

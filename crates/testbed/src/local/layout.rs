@@ -78,11 +78,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
 
 /// One for each node, then one for each front, then one for the page.
 pub fn port_count(plan: &Plan) -> usize {
-    server_count(plan) + 2 * (plan.relays + plan.librarians) + 1
-}
-
-fn server_count(plan: &Plan) -> usize {
-    plan.scheme.servers * plan.scheme.slices * plan.replicas
+    plan.scheme.servers + plan.unused_ports + 2 * (plan.relays + plan.librarians) + 1
 }
 
 pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
@@ -100,8 +96,9 @@ pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
 }
 
 fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
-    let roles = [(Role::Server, server_count(plan)), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
+    let roles = [(Role::Server, plan.scheme.servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
     let node = |(position, (role, index)): (usize, (Role, usize))| {
+        let position = position + if role == Role::Server { 0 } else { plan.unused_ports };
         let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
         let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
         let address = SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)));
@@ -155,7 +152,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     let (generated, progress) = (plan.generated, progress.clone());
     let generate = move || {
         let genesis = match export {
-            None => generated.genesis(&tenant, &scheme, &|slice, pieces| founders.keep(slice, pieces), &progress),
+            None => generated.genesis(&tenant, &scheme, &|pieces| founders.keep(pieces), &progress),
             Some(export) => {
                 let catalog = export.found(&roster, &founders, &progress);
                 catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, &catalog))
@@ -171,7 +168,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
 fn amend_roster(plan: &Plan, nodes: &[Process]) -> Result<()> {
     let tenant: NodeKeys = read_secret_toml(&plan.dir.join(TENANT_KEYS))?;
     let (_, mut roster) = NodeSettings::load(&nodes[0].settings)?.load_roster()?;
-    let servers = roster.cells.iter_mut().flat_map(|cell| &mut cell.servers);
+    let servers = roster.servers.iter_mut();
     for (listed, node) in servers.chain(&mut roster.relays).chain(&mut roster.librarians).zip(nodes) {
         listed.address = node.address.to_string();
         write_toml(

@@ -52,8 +52,9 @@ pub struct Plan {
     /// How much of what was deleted or replaced can be restored.
     #[serde(default)]
     pub keeping: Keeping,
-    /// The number of cells that hold each slice.
-    pub replicas: usize,
+    /// How many ports lie free between the servers' and the relays'. A migrated library keeps its addresses that way.
+    #[serde(default)]
+    pub unused_ports: usize,
     /// The number of relays.
     pub relays: usize,
     /// The number of librarians.
@@ -82,7 +83,7 @@ pub struct WebPlan {
 pub struct Library {
     /// What it was started from.
     pub plan: Plan,
-    /// Servers cell after cell, then relays, then librarians.
+    /// Servers, then relays, then librarians.
     pub nodes: Vec<Process>,
     _claim: File,
 }
@@ -104,7 +105,7 @@ impl Plan {
             long_documents: false,
             settling_ms: 0,
             keeping: Keeping::default(),
-            replicas: 1,
+            unused_ports: 0,
             relays: 1,
             librarians: 1,
             distinct_addresses: false,

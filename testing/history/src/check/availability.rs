@@ -23,12 +23,11 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         verdict.notes.push(format!("{unjudged} were counted but not judged: nothing says which nodes were down when"));
     }
     // Reads get time to resume only after too many were down at once, or six that keep changing would excuse them all.
-    let may_refuse_reads = outages.maybe.when(|down| layout.may_refuse_reads(down)).prolonged(REJOIN);
+    let is_lost = outages.maybe.when(|down| layout.is_lost(down)).prolonged(REJOIN);
     let rejoining = outages.maybe.prolonged(REJOIN);
-    let may_refuse_writes = rejoining.when(|down| layout.cannot_write(down));
+    let may_refuse_writes = rejoining.when(|down| layout.is_lost(down));
     let faulty = rejoining.when(|down| !down.is_empty());
-    let unreadable = outages.surely.when(|down| layout.cannot_read(down));
-    let unwritable = outages.surely.when(|down| layout.cannot_write(down));
+    let surely_lost = outages.surely.when(|down| layout.is_lost(down));
     let librarians: Vec<_> =
         (0..layout.librarians).map(|at| rejoining.when(|down| down.contains(&Node::Librarian(at)))).collect();
     // Where there are three librarians, two must sign each commit.
@@ -39,11 +38,11 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
 
     for op in case.operations() {
         let during = |spans: &Spans| spans.overlap(op.called, op.returned);
-        let impossible = during(if op.is_get() { &unreadable } else { &unwritable });
+        let impossible = during(&surely_lost);
         let throughout = impossible == Some(op.returned - op.called);
         let librarians_down = librarians.iter().filter(|down| during(down).is_some()).count();
         let met_outage = match op.is_get() {
-            true => during(&may_refuse_reads).is_some(),
+            true => during(&is_lost).is_some(),
             false => during(&may_refuse_writes).is_some() || librarians.len() - librarians_down < signers,
         };
         // A write that ends in a refusal was never in doubt, so it does not get the longer limit.
@@ -54,7 +53,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Acknowledged { .. } if throughout => {
                 (Promise::Quorum, "was acknowledged while too many servers were down to hold it".into())
             }
-            Outcome::Read { .. } | Outcome::Long { .. } if began_in_known_outage(&unreadable, op) => {
+            Outcome::Read { .. } | Outcome::Long { .. } if began_in_known_outage(&surely_lost, op) => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
             _ if impossible > Some(limit) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
@@ -103,22 +102,8 @@ fn began_in_known_outage(outages: &Spans, op: &Operation) -> bool {
 }
 
 impl Layout {
-    /// Whether these cells, taken together, lack more shares than they may.
-    fn is_lost(&self, cells: &[usize], down: &BTreeSet<Node>) -> bool {
-        let is_out = |share: &usize| cells.iter().all(|cell| down.contains(&Node::Server(cell * self.shares + share)));
-        (0..self.shares).filter(is_out).count() > self.tolerated
-    }
-
-    /// Reads must complete while every slice has one cell in order. Without a relay, readers ask the servers themselves.
-    fn may_refuse_reads(&self, down: &BTreeSet<Node>) -> bool {
-        self.slices().iter().any(|cells| cells.iter().all(|cell| self.is_lost(&[*cell], down)))
-    }
-
-    fn cannot_write(&self, down: &BTreeSet<Node>) -> bool {
-        (0..self.cell_slices.len()).any(|cell| self.is_lost(&[cell], down))
-    }
-
-    fn cannot_read(&self, down: &BTreeSet<Node>) -> bool {
-        self.slices().iter().any(|cells| self.is_lost(cells, down))
+    /// Whether more servers are down than may be. Without a relay, readers ask the servers themselves.
+    fn is_lost(&self, down: &BTreeSet<Node>) -> bool {
+        (0..self.shares).filter(|&share| down.contains(&Node::Server(share))).count() > self.tolerated
     }
 }

@@ -12,11 +12,6 @@ use crate::{Digest, Micros, Operation, Outcome};
 const PATIENCE_PER_NAME: Duration = Duration::from_secs(10);
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
-    if case.histories[0].header.layout.slices().iter().any(|replicas| replicas.len() > 1) {
-        let why = "linearizability was not checked: with replicas, one cell may show a write that is not yet \
-                   acknowledged before another does";
-        return verdict.notes.push(why.into());
-    }
     if case.strangers == Strangers::Meanwhile {
         return verdict.notes.push("linearizability was not checked: it needs every writer's history".into());
     }

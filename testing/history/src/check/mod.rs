@@ -23,7 +23,7 @@ use crate::{Action, Digest, History, Micros, Operation, SECOND};
 pub enum Promise {
     /// A retrieval returns what the name held at the snapshot it pinned.
     ExactBytes,
-    /// Retrievals complete while no more servers are down than a cell may lose. Within capacity, writes do too.
+    /// Retrievals complete while no more servers are down than the library may lose. Within capacity, writes do too.
     Completion,
     /// With more down, reads and writes are refused promptly.
     PromptRefusal,

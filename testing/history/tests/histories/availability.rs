@@ -142,16 +142,6 @@ fn service_must_resume_once_a_started_server_is_ready_or_has_had_time_to_be() {
 }
 
 #[test]
-fn a_lost_cell_stops_reads_only_if_it_has_no_replica() {
-    let mut history =
-        History { faults: vec![fault(0, Cut, 40..80)], ..history([failed_get(5..9, Refusal::Unavailable)]) };
-    history.header.layout.cell_slices = vec![0, 1];
-    assert_eq!(broken(&[history.clone()]), FINE);
-    history.header.layout.cell_slices = vec![0, 0];
-    assert_eq!(broken(&[history]), [Promise::Completion]);
-}
-
-#[test]
 fn a_lost_relay_or_librarian_excuses_no_retrieval() {
     let faults = [Fault { nodes: vec![Node::Relay(0), Node::Librarian(0)], ..fault(0, Kill, 0..0) }];
     assert_eq!(under(&faults, failed_get(5..9, Refusal::Unavailable)), [Promise::Completion]);

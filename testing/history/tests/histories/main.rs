@@ -12,12 +12,12 @@ use std::ops::Range;
 
 use lanternfold_history::*;
 
-/// A library of one cell in which "doc" holds "original" at snapshot 1.
+/// A library in which "doc" holds "original" at snapshot 1.
 fn history(operations: impl IntoIterator<Item = Operation>) -> History {
     History {
         header: Header {
             library: "test".into(),
-            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0], librarians: 2, settles: false },
+            layout: Layout { shares: 40, tolerated: 6, librarians: 2, settles: false },
             start: 0,
             seed: 0,
             generated_snapshot: 1,

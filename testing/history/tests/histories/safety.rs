@@ -90,12 +90,9 @@ fn a_receipt_must_say_truly_whether_the_name_existed() {
 }
 
 #[test]
-fn a_write_seen_and_then_unseen_is_wrong_only_without_replicas() {
-    let mut history = history([put(0..50, "new", acknowledged(2)), get(5..10, 2, "new"), get(15..20, 1, "original")]);
-    assert_eq!(broken(&[history.clone()]), [Linearizable]);
-    history.header.layout.cell_slices = vec![0, 0];
-    let verdict = check(&[history], Given::default());
-    assert!(verdict.violations.is_empty() && verdict.notes[0].contains("replicas"));
+fn a_write_seen_and_then_unseen_is_wrong() {
+    let history = history([put(0..50, "new", acknowledged(2)), get(5..10, 2, "new"), get(15..20, 1, "original")]);
+    assert_eq!(broken(&[history]), [Linearizable]);
 }
 
 #[test]

@@ -80,9 +80,9 @@ impl Lies {
     pub fn may_have_spoiled(&self, library: &Library, reader: PublicKey, since: Micros) -> bool {
         let (record, rosters, scheme) = (self.0.lock(), library.rosters.lock(), library.shape.scheme);
         let meanwhile = || record.wrong_answers.iter().filter(|&&(at, _, to)| at >= since && to.reader == Some(reader));
-        let shares_in = |slice, servers: &BTreeSet<PublicKey>| {
-            let places = servers.iter().filter_map(|key| rosters.iter().find_map(|roster| roster.cell_and_share(key)));
-            places.filter(|(cell, _)| cell.slice == slice).map(|(_, share)| share).collect::<BTreeSet<_>>().len()
+        let shares_in = |servers: &BTreeSet<PublicKey>| {
+            let shares = servers.iter().filter_map(|key| rosters.iter().find_map(|roster| roster.share_of(key)));
+            shares.collect::<BTreeSet<_>>().len()
         };
         let is_beyond_repair = |asker: Asker| {
             let Asker::Reader(ticket) = asker else { return true };
@@ -91,10 +91,10 @@ impl Lies {
                 .filter(|(_, by, to)| to.asker == asker && heard.contains(by))
                 .map(|&(_, by, _)| by)
                 .collect();
-            (0..scheme.slices).any(|slice| match shares_in(slice, &wrong) {
+            match shares_in(&wrong) {
                 0 => false,
-                wrong => shares_in(slice, heard) < scheme.write_quorum() + 2 * wrong,
-            })
+                wrong => shares_in(heard) < scheme.write_quorum() + 2 * wrong,
+            }
         };
         record.wrong_folds.iter().any(|&(at, to)| at >= since && to == reader)
             || meanwhile().any(|&(.., to)| is_beyond_repair(to.asker))

@@ -62,10 +62,6 @@ impl Service for Fronted {
         }
     }
 
-    fn share(&self) -> Option<usize> {
-        self.honest.share()
-    }
-
     fn is_relay(&self) -> bool {
         self.honest.is_relay()
     }
@@ -104,9 +100,5 @@ struct OnAccount {
 impl Service for OnAccount {
     async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Reply {
         self.honest.clone().handle_for(&self.account, request).await
-    }
-
-    fn share(&self) -> Option<usize> {
-        self.honest.share()
     }
 }

@@ -103,10 +103,10 @@ impl HostileRelay {
                 Pin::reply(Ok(round))
             }
             Request::Retrieve(retrieve) if has(Trick::Lie) && dice::one_in(4) => {
-                let Folds(mut folds) = decode(&truth)?;
-                folds[0].masked = garble(&folds[0].masked);
+                let mut fold: Fold = decode(&truth)?;
+                fold.masked = garble(&fold.masked);
                 self.lies.note_wrong_fold(&retrieve);
-                Retrieve::reply(Ok(Folds(folds)))
+                Retrieve::reply(Ok(fold))
             }
             _ => Ok(truth),
         }

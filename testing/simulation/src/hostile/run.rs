@@ -71,13 +71,13 @@ fn shape() -> Shape {
         return shape;
     }
     let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().expect("the settings are valid");
-    Shape { scheme, replicas: 1, ..shape }
+    Shape { scheme, ..shape }
 }
 
 /// Turns as many shares as may collude, or fewer, and perhaps a relay. Returns the servers that lie often.
 fn turn_hostile(load: &Load) -> Vec<Arc<Machine>> {
     let (library, scheme) = (&load.library, load.library.shape.scheme);
-    let (lies, cells) = (&library.lies, library.cells());
+    let (lies, servers) = (&library.lies, library.servers());
     let count = dice::pick(&[dice::within(0..=scheme.colluders), scheme.colluders]);
     let mut honest = dice::some(scheme.servers, 0..scheme.servers);
     let hostile = honest.split_off(scheme.servers - count);
@@ -91,31 +91,30 @@ fn turn_hostile(load: &Load) -> Vec<Arc<Machine>> {
         // A polynomial that is zero at the other honest servers makes the victims look like the ones who lie.
         let point = |share: usize| (scheme.seats + share) as u8;
         let damage = spared.iter().fold(1, |product, &h| lanternfold_field::mul(product, point(share) ^ point(h)));
-        for machine in cells.iter().map(|cell| &cell[share]) {
-            tracing::info!("Hostile {} {tricks:?}", machine.name);
-            if tricks.iter().any(|trick| matches!(trick, server::Trick::Lie(_))) {
-                liars.push(machine.clone());
-            }
-            let (tricks, key, lies) = (tricks.clone(), machine.key.clone(), lies.clone());
-            machine.state.lock().is_hostile = true;
-            machine.state.lock().pretends = tricks.contains(&server::Trick::Pretend);
-            let conduct = Arc::new(HostileServer {
-                tricks,
-                damage,
-                key,
-                library: tenant,
-                lies,
-                heads: Mutex::default(),
-                askers: Mutex::default(),
-            });
-            machine.misbehave(move |honest, request| conduct.clone().handle(honest, request));
+        let machine = &servers[share];
+        tracing::info!("Hostile {} {tricks:?}", machine.name);
+        if tricks.iter().any(|trick| matches!(trick, server::Trick::Lie(_))) {
+            liars.push(machine.clone());
         }
+        let (key, lies) = (machine.key.clone(), lies.clone());
+        machine.state.lock().is_hostile = true;
+        machine.state.lock().pretends = tricks.contains(&server::Trick::Pretend);
+        let conduct = Arc::new(HostileServer {
+            tricks,
+            damage,
+            key,
+            library: tenant,
+            lies,
+            heads: Mutex::default(),
+            askers: Mutex::default(),
+        });
+        machine.misbehave(move |honest, request| conduct.clone().handle(honest, request));
     }
     for machine in dice::some(usize::from(!dice::one_in(3)), library.machines_of(&library.roster().relays)) {
         let (tricks, lies) = (relay::Trick::draw(), lies.clone());
         tracing::info!("Hostile {} {tricks:?}", machine.name);
         machine.state.lock().is_hostile = true;
-        let victims = cells.iter().flat_map(|cell| victims.iter().map(|&share| cell[share].key.public())).collect();
+        let victims = victims.iter().map(|&share| servers[share].key.public()).collect();
         let conduct =
             Arc::new(HostileRelay { tricks, victims, lies, rounds: Mutex::default(), first_news: Mutex::default() });
         machine.misbehave(move |honest, request| conduct.clone().handle(honest, request));
@@ -129,12 +128,10 @@ async fn see_left_out(load: &Load, liars: &[Arc<Machine>]) {
     let (library, scheme) = (&load.library, load.library.shape.scheme);
     let is_honest = |machine: &Arc<Machine>| !machine.state.lock().is_hostile;
     // Those that are hostile may be silent, which is to be down.
-    let down = |cell: Vec<Arc<Machine>>| {
-        let hostile = cell.iter().filter(|machine| !is_honest(machine)).count();
-        let most = scheme.colluders.min(scheme.silent - hostile);
-        dice::some(dice::within(0..=most), cell.into_iter().filter(is_honest))
-    };
-    let down: Vec<_> = library.cells().into_iter().flat_map(down).collect();
+    let servers = library.servers();
+    let hostile = servers.iter().filter(|machine| !is_honest(machine)).count();
+    let most = scheme.colluders.min(scheme.silent - hostile);
+    let down = dice::some(dice::within(0..=most), servers.into_iter().filter(is_honest));
     down.iter().for_each(|machine| inject(library, machine, dice::pick(&[MachineFault::Kill, MachineFault::Pause])));
 
     let relays: Vec<_> = library.machines_of(&library.roster().relays).into_iter().filter(is_honest).collect();

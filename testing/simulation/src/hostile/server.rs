@@ -75,9 +75,7 @@ impl HostileServer {
         }
         let truth = honest.handle(request.clone());
         match request {
-            Request::Stage(_) | Request::StageCopy(_) | Request::Publish(_) | Request::Compact(_)
-                if has(Trick::Pretend) =>
-            {
+            Request::Stage(_) | Request::Publish(_) | Request::Compact(_) if has(Trick::Pretend) => {
                 report::count("false acknowledgments");
                 Publish::reply(Ok(()))
             }
@@ -88,7 +86,6 @@ impl HostileServer {
             | Request::GetTile(_)
             | Request::GetVote(_)
             | Request::GetPiece(_)
-            | Request::AwaitPiece(_)
                 if has(Trick::Garble) =>
             {
                 Ok(garble(&truth.await?))

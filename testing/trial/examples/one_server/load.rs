@@ -33,7 +33,7 @@ type Outcome = (Instant, Option<Instant>);
 
 pub async fn ask_once(stage: &Stage) -> Result<()> {
     let (ask, key) = make(stage);
-    key.check(stage, stage.relay.cells[0][0].call(ask).await?)
+    key.check(stage, stage.relay.servers[0].call(ask).await?)
 }
 
 /// Fails at a wrong answer, and at any refusal but for overload.
@@ -109,7 +109,7 @@ fn send(
 }
 
 async fn call(stage: Arc<Stage>, ask: Ask, key: Key, due: Instant) -> Result<Outcome> {
-    let answer = match stage.relay.cells[0][0].call(ask).await {
+    let answer = match stage.relay.servers[0].call(ask).await {
         Err(Refusal::Busy) => return Ok((due, None)),
         answer => answer?,
     };
@@ -143,7 +143,7 @@ impl Key {
         ensure!(answer.sums.0.len() == self.widths.len(), "an answer lacks a sum");
         for (width, sum) in self.widths.iter().zip(answer.sums.0) {
             let mut bytes = Vec::from(sum.masked);
-            self.mask.apply(0, width, &sum.nonce, &mut bytes);
+            self.mask.apply(width, &sum.nonce, &mut bytes);
             ensure!(stage.summariser.of_sum(&bytes) == summaries.expected(&coefficients, width), "a wrong answer");
         }
         Ok(())

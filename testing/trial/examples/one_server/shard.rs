@@ -3,8 +3,6 @@
 //! Each lane of each piece is summarised as a weighted sum of its blocks of 64 bytes. That is linear, so the summary of
 //! a right answer is the query applied to the summaries.
 
-use std::sync::Arc;
-
 use lanternfold_field::multiply_add;
 use lanternfold_protocol::catalog::{CommitAttempt, Piece, Stripe};
 use lanternfold_protocol::trust::Digest;
@@ -45,10 +43,9 @@ impl Summariser {
 
         // Only coding a whole stripe makes a label, which for a full library would take minutes.
         let digests = vec![Digest::of_piece(&data); self.scheme.servers];
-        let label =
-            decode(&encode(&(CommitAttempt::default(), number as u32, 0u32, digests))).expect("a label's fields");
+        let label = decode(&encode(&(CommitAttempt::default(), number as u32, digests))).expect("a label's fields");
         let piece = Piece { label, data: data.into() };
-        let stripe = Stripe { width: width as u32, digest: Digest::default(), roots: Arc::new([piece.label.root()]) };
+        let stripe = Stripe { width: width as u32, digest: Digest::default(), root: piece.label.root() };
         (stripe, piece, summaries)
     }
 }

@@ -30,7 +30,7 @@ use crate::Arguments;
 use crate::shard::{Summaries, Summariser};
 
 pub struct Stage {
-    /// The library as the relay sees it. The real server is share 0 of cell 0.
+    /// The library as the relay sees it. The real server is share 0.
     pub relay: Arc<Members>,
     /// A run is shorter than the key lasts.
     pub sealing_key: SealingKey,
@@ -105,11 +105,11 @@ impl Stage {
             newest: Mutex::new(Arc::new(genesis)),
             _folder: folder,
         };
-        while !stage.relay.cells[0][0].call(GetStatus).await.is_ok_and(|status| status.state == State::Ready) {
+        while !stage.relay.servers[0].call(GetStatus).await.is_ok_and(|status| status.state == State::Ready) {
             ensure!(stage.server.child.try_wait()?.is_none(), "the server did not start");
             sleep(Duration::from_millis(50)).await;
         }
-        let offer = stage.relay.cells[0][0].call(GetStatus).await?.sealing_key;
+        let offer = stage.relay.servers[0].call(GetStatus).await?.sealing_key;
         stage.sealing_key = offer.expect("a server that is ready offers a key").issue.key;
         crate::load::ask_once(&stage).await?;
         eprintln!("the server first answered after {:.1?}", started.elapsed());
@@ -133,7 +133,7 @@ impl Stage {
     }
 
     async fn commit(&self) -> Result<()> {
-        let (parent, server) = (self.newest(), &self.librarian.cells[0][0]);
+        let (parent, server) = (self.newest(), &self.librarian.servers[0]);
         let number = rand::random_range(0..parent.summaries.stripes());
         let (stripe, piece, lanes) = self.summariser.random_stripe(number);
         let mut history = parent.history.clone();

@@ -88,7 +88,6 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
     let roster: Signed<Roster> = read_binary(&plan.join("roster"))?;
     let dialer = Arc::new(lanternfold_net::transport::Dialer::new(part.nodes[0].keys.signing.clone(), None));
     let members = Membership::new(part.nodes[0].settings.library, roster.clone(), dialer, |_| Ok(()))?.members();
-    let own_key = part.nodes[0].keys.signing.public();
 
     let mut all_settings = Vec::new();
     for (Planned { settings, keys, .. }, node) in part.nodes.into_iter().zip(nodes) {
@@ -105,7 +104,7 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
         write_binary(&node.settings.with_file_name("roster"), &roster)?;
     }
     // A machine that lost its whole disk lost the mark too, so the others are asked. Its servers then start empty.
-    if has_moved_on(&members, &own_key).await {
+    if has_moved_on(&members).await {
         return Ok(());
     }
     let genesis: Genesis = read_binary(&plan.join("genesis"))?;

@@ -110,7 +110,7 @@ impl Plan {
             write_toml(&part_file(dir, host), part)
         })?;
         let progress = ProgressBar::new(generated.documents as u64);
-        let genesis = generated.genesis(&tenant, &scheme, &|_, _| Ok(()), &progress)?;
+        let genesis = generated.genesis(&tenant, &scheme, &|_| Ok(()), &progress)?;
         write_binary(&dir.join("genesis"), &genesis)?;
         println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
         Ok(())
@@ -118,16 +118,13 @@ impl Plan {
 
     /// Each node's role, index, host and port, in the roster's order.
     fn assignments(&self, scheme: &Scheme) -> Result<Vec<(Role, usize, &str, u16)>, BadInput> {
-        let (shares, cells) = (scheme.servers, scheme.slices * usize::from(self.shape.replicas));
-        let (servers, hosts) = (shares * cells, self.servers.len());
+        let (servers, hosts) = (scheme.servers, self.servers.len());
         require!((1..=servers).contains(&hosts), "{servers} servers cannot be spread over {hosts} hosts");
         require!(
             self.shape.etcd().is_some() || self.librarians.iter().all(|host| *host == self.librarians[0]),
             "librarians on several hosts need a register that they share; name one with --etcd"
         );
-        // Dealt out share by share, so that a host gets two servers of one cell only if it gets more than there are
-        // cells, and its loss costs each cell as few shares as can be.
-        let host_of = |index: usize| &self.servers[(index % shares * cells + index / shares) * hosts / servers];
+        let host_of = |index: usize| &self.servers[index * hosts / servers];
         let roles = [
             (Role::Server, (0..servers).map(host_of).collect::<Vec<_>>()),
             (Role::Relay, self.relays.iter().collect()),
@@ -161,19 +158,17 @@ mod tests {
     use crate::arguments::Command;
 
     #[test]
-    fn losing_a_host_costs_each_cell_as_few_shares_as_can_be() {
-        for (replicas, hosts) in [(1, 40), (1, 7), (4, 40), (6, 100), (25, 1000), (25, 333), (3, 8)] {
+    fn losing_a_host_costs_as_few_shares_as_can_be() {
+        for hosts in [40, 7, 8] {
             let servers = (0..hosts).map(|host| format!("host-{host}")).collect::<Vec<_>>().join(",");
-            let words = format!(
-                "trial cluster plan plan --relays host-0 --librarians host-0 --replicas {replicas} --servers {servers}"
-            );
+            let words = format!("trial cluster plan plan --relays host-0 --librarians host-0 --servers {servers}");
             let Command::Cluster(Cluster::Plan(plan)) = Command::parse_from(words.split(' ')) else { unreachable!() };
             let assignments = plan.assignments(&Scheme::default()).unwrap();
             let mut lost: BTreeMap<_, usize> = BTreeMap::new();
-            for (_, index, host, _) in assignments.iter().filter(|(role, ..)| *role == Role::Server) {
-                *lost.entry((host, index / 40)).or_default() += 1;
+            for (_, _, host, _) in assignments.iter().filter(|(role, ..)| *role == Role::Server) {
+                *lost.entry(host).or_default() += 1;
             }
-            assert_eq!(lost.values().max(), Some(&40usize.div_ceil(hosts)), "{replicas} cells on {hosts} hosts");
+            assert_eq!(lost.values().max(), Some(&40usize.div_ceil(hosts)), "on {hosts} hosts");
             assert_eq!(assignments.iter().map(|assigned| assigned.2).collect::<BTreeSet<_>>().len(), hosts);
             assert_eq!(
                 assignments.iter().map(|assigned| (assigned.2, assigned.3)).collect::<BTreeSet<_>>().len(),

@@ -1,6 +1,5 @@
 //! Libraries of real processes under reads and writes. A failure prints the trial's seed and timeline.
 
-mod cells;
 mod cluster;
 mod outages;
 mod planted;

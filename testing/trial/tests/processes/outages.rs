@@ -1,4 +1,4 @@
-//! Failures in a library of one cell.
+//! Failures of servers, relays and librarians.
 
 use lanternfold_history::{Action, Outcome, Refusal};
 

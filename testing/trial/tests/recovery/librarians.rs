@@ -147,7 +147,7 @@ async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that
 
     // Nor would the servers take that head, and so let a writer that had waited be acknowledged.
     let stray = Head::sign_for(&members.library, won, signed.roster, &keys.signing);
-    for server in members.servers() {
+    for server in members.servers.iter() {
         assert!(matches!(server.call(Publish { head: stray, is_settled: true }).await, Err(Refusal::Unavailable(_))));
     }
 

@@ -20,7 +20,7 @@ async fn catalog(scene: &Scene) -> Catalog {
 }
 
 fn roots(catalog: &Catalog) -> BTreeSet<Digest> {
-    catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]).collect()
+    catalog.stripes().iter().flatten().map(|stripe| stripe.root).collect()
 }
 
 /// For each server, its files and their sizes.
@@ -32,7 +32,8 @@ fn disks(scene: &Scene) -> Vec<Vec<(File, u64)>> {
 /// Servers hand out pieces from memory, so this asks whether that has let go of one.
 async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
     let members = scene.operator.members();
-    let replies = join_all(members.servers().enumerate().map(|(share, peer)| fetch_piece(peer, root, share))).await;
+    let replies =
+        join_all(members.servers.iter().enumerate().map(|(share, peer)| fetch_piece(peer, root, share))).await;
     replies.iter().all(|reply| matches!(reply, Err(Refusal::Missing)))
 }
 
@@ -60,7 +61,7 @@ async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
     scene.strike(Kill, &servers(0..3)).await;
     let before = catalog(&scene).await;
     let (stripe, _) = writer.members().roster.scheme.stripe_and_seat(before.get(&name).unwrap().slot);
-    let root = before.stripes()[stripe].as_ref().unwrap().roots[0];
+    let root = before.stripes()[stripe].as_ref().unwrap().root;
     assert!(!is_in_no_memory(&scene, root).await);
     writer.delete(name).await.unwrap();
     scene.revive(&servers(0..3)).await;
@@ -74,7 +75,7 @@ async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
 async fn until_only_live_pieces_remain(scene: &Scene) {
     until("every disk held the live pieces and the log of writes, and no other pieces or volumes", async || {
         let catalog = catalog(scene).await;
-        let log = catalog.archive().shelf(Shelf::Log).iter().map(|volume| File::Volume(volume.coded.roots[0]));
+        let log = catalog.archive().shelf(Shelf::Log).iter().map(|volume| File::Volume(volume.coded.root));
         let live: BTreeSet<_> = roots(&catalog).into_iter().map(File::Piece).chain(log).collect();
         let coded = |&(file, _): &(File, u64)| matches!(file, File::Piece(_) | File::Volume(_)).then_some(file);
         disks(scene).iter().all(|files| files.iter().filter_map(coded).collect::<BTreeSet<_>>() == live)
@@ -114,7 +115,7 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     // Up to a sixth of the seats may be free, and a stripe and a half of each width.
     assert!(roots(&last).len() * scheme.seats <= documents * 6 / 5 + widths.len() * scheme.seats * 3 / 2);
 
-    let peers = Peers::new(members.servers(), 0);
+    let peers = Peers::new(&members.servers, 0);
     let newcomer = history::fetch::<Catalog>(&peers, None, last.id(), &Progress::default()).await.unwrap();
     let log: usize = newcomer.manifests.iter().map(|manifest| manifest.bytes().len()).sum();
     let checkpoint = newcomer.checkpoint.unwrap().to_checkpoint();
@@ -134,7 +135,7 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     for root in roots(&first).difference(&roots(&last)) {
         assert!(is_in_no_memory(&scene, *root).await);
     }
-    for peer in members.servers() {
+    for peer in members.servers.iter() {
         assert_eq!(peer.call(GetManifests { newest: first.id(), above: 0 }).await.err(), Some(Refusal::Missing));
     }
 }

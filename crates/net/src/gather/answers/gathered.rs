@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 
 use lanternfold_protocol::messages::{Fold, Folded, Sum};
-use lanternfold_protocol::trust::PublicKey;
 use lanternfold_scheme::{Scheme, Step};
 
-/// Masked sums of the right length, by width and share, each with the server that sent it.
+/// Masked sums of the right length, by width and share.
 #[derive(Clone, Default)]
-pub struct Gathered(BTreeMap<usize, BTreeMap<usize, (Sum, PublicKey)>>);
+pub struct Gathered(BTreeMap<usize, BTreeMap<usize, Sum>>);
 
 impl Gathered {
     /// Keeps the first sum of each share and width.
-    pub fn insert(&mut self, width: usize, share: usize, sum: Sum, sender: PublicKey) {
-        self.0.entry(width).or_default().entry(share).or_insert((sum, sender));
+    pub fn insert(&mut self, width: usize, share: usize, sum: Sum) {
+        self.0.entry(width).or_default().entry(share).or_insert(sum);
     }
 
     /// Whether this share's sum of this width has come.
@@ -33,12 +32,7 @@ impl Gathered {
 
     /// The sums of one width with their shares, in the order of those.
     pub fn of_width(&self, width: usize) -> Vec<(usize, Sum)> {
-        self.0.get(&width).into_iter().flatten().map(|(&share, (sum, _))| (share, sum.clone())).collect()
-    }
-
-    /// By share, the servers that sent the sums of one width. Another width may have come from another replica.
-    pub fn senders(&self, width: usize) -> BTreeMap<usize, PublicKey> {
-        self.0.get(&width).into_iter().flatten().map(|(&share, &(_, sender))| (share, sender)).collect()
+        self.0.get(&width).into_iter().flatten().map(|(&share, sum)| (share, sum.clone())).collect()
     }
 
     /// The cheapest steps that these sums make up, if they decode.
@@ -50,7 +44,7 @@ impl Gathered {
     /// One document's worth of bytes, if these sums decode.
     pub fn fold(&self, scheme: &Scheme) -> Option<Fold> {
         let steps = self.steps(scheme)?;
-        let sums = |step: &Step| self.0[&step.width].iter().take(step.servers).map(|(share, (sum, _))| (share, sum));
+        let sums = |step: &Step| self.0[&step.width].iter().take(step.servers);
         let masked: Vec<Vec<_>> =
             steps.iter().map(|step| sums(step).map(|(&share, sum)| (share, &sum.masked[..])).collect()).collect();
         let steps = steps.iter().map(|step| Folded(sums(step).map(|(&share, sum)| (share, sum.nonce)).collect()));

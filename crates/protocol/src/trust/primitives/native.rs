@@ -64,10 +64,6 @@ impl HpkeSecret {
         Self(seed.to_vec().into())
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        self.0.secret_bytes()
-    }
-
     pub fn open(&self, sender: &[u8; 32], info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         HPKE.open(&EncapsulatedSecret(sender.into()), info, b"", sealed, &self.0).ok()
     }

@@ -63,10 +63,6 @@ impl HpkeSecret {
         Self(seed.to_vec().into())
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.0
-    }
-
     pub fn open(&self, sender: &[u8; 32], info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let (secret, sender) = (Deserializable::from_bytes(&self.0).ok()?, Deserializable::from_bytes(sender).ok()?);
         hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519>(&OpModeR::Base, &secret, &sender, info, sealed, b"")
