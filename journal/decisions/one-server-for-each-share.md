@@ -1,7 +1,7 @@
 # One server for each share
 
 **Decision.** A library has 40 servers, always. Cells, slices and replicas as cells, siblings and shared sealing keys are deleted. An operator who needs more
-machines puts workers behind its own server, and nobody else knows. The last commit with cells is `TAGHASH`, tagged `last-with-cells`.
+machines puts workers behind its own server, and nobody else knows. The last commit with cells is `bc51e224`, tagged `last-with-cells`.
 
 ## The problem, and how we knew
 
