@@ -68,7 +68,8 @@ fn is_all_of_a_name(text: &str) -> bool {
 pub fn speaks_of_court_below(head: &[Line], at: usize, own: Option<&Court>) -> bool {
     let says_so = pattern!(
         r"(?i)\bappeal(?:s|ed)? (?:\w+ ){0,2}from\b|\bon appeal\b|\b(?:review|error|certiorari) (?:of|from|to)\b|",
-        r"\b(?:trial|lower|originating) (?:court|ct|tribunal|case)\b|\bcourt below\b|^reported (?:at|below)"
+        r"\b(?:trial|lower|originating) (?:court|ct|tribunal|case)\b|\bcourt below\b|^reported (?:at|below)|",
+        r"^(?:memorandum )?(?:opinion|decision|judgment|order) of the (?:court of|\w+ court|appellate)\b"
     );
     let kind = |at: usize| pattern!(KIND).find(&head[at].text).map(|kind| kind.as_str().to_lowercase());
     let is_another =
@@ -132,7 +133,11 @@ fn named_at(head: &[Line], at: usize) -> Court {
         let (line, after) = (&head[next], column.get(number + 1).map(|&after| &*head[after].text));
         let is_party = after.is_some_and(super::parties::follows_a_party);
         let is_place = pattern!(r"(?i)^(?:(?:state|commonwealth) of|\w+ county, ", STATE, ")$").is_match(&line.text);
-        if is_seat(&line.text) || is_place && !is_party || pattern!(r"(?i) (?:of|the|for)$").is_match(&name) {
+        // Without this it would be the trial court.
+        let is_appellate = pattern!(r"(?i)^appellate (?:division|term|department)\b").is_match(&line.text);
+        if is_appellate {
+            name = format!("{}, {}", name.trim_end_matches(','), line.text);
+        } else if is_seat(&line.text) || is_place && !is_party || pattern!(r"(?i) (?:of|the|for)$").is_match(&name) {
             name = name + " " + &line.text;
         } else if state.is_none() && !is_party && state_in(line).is_some() {
             state = state_in(line);

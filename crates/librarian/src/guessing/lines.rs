@@ -63,7 +63,8 @@ fn without_tags(page: &str) -> String {
 
 /// Each with where it starts.
 fn columns(row: &str) -> Vec<(usize, String)> {
-    let between = pattern!(r"\s*(?:(?:^|\s)(?:[)}\]:§|│┐┘*]|\)\()+(?:\s+|$)|\s{3}\s*|\t\s*|[_*=─-]{4,}[xX]?)");
+    let between =
+        pattern!(r"\s*(?:(?:^|\s)(?:[)}\]:§|│┐┘*]|\)\()+(?:\s+|$)|\s{3}\s*|\t\s*|-+ ?o+[0O]o+ ?-+|[_*=─-]{4,}[xX]?)");
     // A PDF's text may have only a space between its columns.
     let run_together = pattern!(
         r"^(.*?,|(?i:vs?\.?|.*\bcourt)|.* \d{4}\.) ((?i:(?:(?:case|record|docket|appeal|index|civil action|lc) )?nos?\.) ?\S*\d\S{3}.*|",
@@ -134,7 +135,7 @@ pub fn in_title_case(text: &str) -> String {
             [&prefix.replace("MC", "Mc"), first, &rest.to_lowercase()].concat()
         }
     };
-    pattern!(r"\pL[\pL&'’]*").replace_all(text, word).into()
+    pattern!(r"\pL[\pL&'’‘]*").replace_all(text, word).into()
 }
 
 fn is_among(list: &str, word: &str) -> bool {

@@ -2,6 +2,7 @@
 
 use lanternfold_protocol::catalog::{Date, DateHabits};
 use lanternfold_text::{Cited, find_citations};
+use regex::Regex;
 
 use super::courts::{Court, speaks_of_court_below};
 use super::lines::{Line, is_prose};
@@ -59,6 +60,9 @@ pub fn docket_in(line: &str) -> Option<String> {
 
 pub fn docket(head: &[Line], court: Option<&Court>) -> Option<String> {
     let is_supreme = court.is_some_and(|court| head[court.lines.start].text.to_lowercase().contains("supreme"));
+    let is_appellate = court.is_some_and(|it| {
+        head[it.lines.clone()].iter().any(|line| pattern!("(?i)appe(?:al|llate)").is_match(&line.text))
+    });
     let mut numbers = (0..head.len()).filter_map(|at| {
         let (line, next) = (&head[at], head[at + 1..].iter().find(|next| next.is_beside == head[at].is_beside));
         let is_broken = |next: &&Line| {
@@ -69,7 +73,13 @@ pub fn docket(head: &[Line], court: Option<&Court>) -> Option<String> {
         let whole = next.filter(is_broken).map_or(line.text.clone(), |next| format!("{} {}", line.text, next.text));
         let is_a_rest = at > 0 && pattern!(r"(?i)\bnos?\.:?$").is_match(&head[at - 1].text);
         let is_of_appeals = is_supreme && pattern!(r"(?i)^\(?court of appeals").is_match(&whole);
-        let number = docket_in(&whole).filter(|_| !is_a_rest && !is_of_appeals)?;
+        let is_of_trial = is_appellate && pattern!(r"(?i)^\(?(?:index|civil action)\b").is_match(&whole);
+        // A running head has the opinion's number and its day.
+        let is_in_head =
+            at == 0 && head.get(1).is_some_and(|next| next.row == line.row && pattern!("^", DATE).is_match(&next.text));
+        let is_anothers =
+            |number: &String| is_a_rest || is_of_appeals || is_of_trial || is_in_head && number.len() <= 3;
+        let number = docket_in(&whole).filter(|number| !is_anothers(number))?;
         let has_judge = |line: &Line| pattern!(r"(?i)\b(?:judge|chancellor)\b").is_match(&line.text);
         let has_judge_at = |at: usize| head.iter().any(|line| line.row == head[at].row && has_judge(line));
         match nearness(head, at, court) {
@@ -98,7 +108,11 @@ pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date
     };
     let is_of_hearing =
         |at: usize| head[at + 1..].iter().take(3).any(|next| pattern!(r"(?i)^time:").is_match(&next.text));
-    let is_passed_over = |at: usize| is_prose(&head[at].text) || is_of_court_below(at) || is_of_hearing(at);
+    let is_outdated = |at: usize| {
+        pattern!(r"(?i)\b(?:withdrawn|re-?filed|(?:prior|original|former|previous) opinion)\b").is_match(&head[at].text)
+    };
+    let is_passed_over =
+        |at: usize| is_prose(&head[at].text) || is_outdated(at) || is_of_court_below(at) || is_of_hearing(at);
     let headings: Vec<_> = (0..head.len()).map(|at| if is_passed_over(at) { "…" } else { &head[at].text }).collect();
     let text = headings.join("\n");
     // Labels that stand side by side are a table's, whose dates follow in the same order.
@@ -121,11 +135,17 @@ pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date
     let alone = || {
         let is_labelled = |line| pattern!(r"(?i)(?:argued|submitted|heard|denied|argument|:|\bon|…)$").is_match(line);
         let lines = headings.array_windows().filter(|[before, _]| !is_labelled(before));
-        let mut dates = lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line));
-        dates.next().filter(|first| dates.all(|other| other[1] == first[1]))
+        let dates = lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line));
+        dates.map(|found| day(&found[1], this_year)).collect()
     };
-    let elsewhere = || decided.captures(&labelled).or_else(|| filed.captures(&labelled)).or_else(alone);
-    day(in_table.or_else(|| Some(elsewhere()?.get(1)?.as_str()))?, this_year)
+    let after = |label: &Regex| Vec::from_iter(label.captures_iter(&labelled).map(|found| day(&found[1], this_year)));
+    let kinds = [Vec::from_iter(in_table.map(|date| day(date, this_year))), after(decided), after(filed), alone()];
+    // Of two days with the same kind of label, either may be another paper's.
+    let days = kinds.into_iter().find(|days| !days.is_empty())?;
+    let own = days[0].filter(|_| days.iter().all(|other| *other == days[0]))?;
+    let mut all = head.iter().flat_map(|line| pattern!(DATE).find_iter(&line.text));
+    let may_be_replaced = (0..head.len()).any(|at| is_outdated(at) && !is_prose(&head[at].text));
+    (!may_be_replaced || all.all(|other| day(other.as_str(), this_year) <= Some(own))).then_some(own)
 }
 
 /// As American courts write it. None has ruled in the future.
