@@ -301,9 +301,17 @@ impl SeatingPlan<'_> {
         true
     }
 
-    /// The details of each name that the plan changes. A document that only moves keeps its own.
-    pub fn details(&self) -> Vec<Details> {
-        self.names.keys().map(|name| self.details_of(name)).collect()
+    /// The names that the plan changes, and the details of each. A document that only moves keeps its own.
+    pub fn changes(&self) -> (Vec<(Name, Option<Entry>)>, Vec<Details>) {
+        let changes = self.names.iter().flat_map(|(name, &entry)| {
+            // A listing would take other bytes of the same length for a move, and keep their serial. So the old are deleted first.
+            let is_put = self.keys.contains_key(&name.key().short()) && self.described.contains_key(name);
+            let looks_moved =
+                self.seating.catalog.get(name).zip(entry).is_some_and(|(old, new)| old.length == new.length);
+            let deletion = (is_put && looks_moved).then(|| ((name.clone(), None), Details::default()));
+            deletion.into_iter().chain([((name.clone(), entry), self.details_of(name))])
+        });
+        changes.unzip()
     }
 
     /// As the plan so far leaves them.

@@ -154,6 +154,7 @@ impl<'a> Draft<'a> {
             applied.extend(self.turned_down.iter().map(|id| (id.turned_down(), false)));
         }
         let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
+        let (names, details) = plan.changes();
         let commit = Commit {
             attempt: choices.attempt,
             roster: members.roster.version,
@@ -161,9 +162,9 @@ impl<'a> Draft<'a> {
             earlier_checkpoints,
             stripe_count,
             block_stripe_count: plan.block_stripe_count() as u32,
-            details: plan.details(),
+            details,
             vacated: plan.vacated(),
-            names: plan.names.into_iter().collect(),
+            names,
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes: applied,
             text_index: plan.switched_to,

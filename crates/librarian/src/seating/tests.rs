@@ -60,9 +60,15 @@ impl Model {
             stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
         }
         let (next, stripe_count) = (self.seating.catalog.next_commit(), plan.stripe_count() as u32);
-        let (details, vacated, names) = (plan.details(), plan.vacated(), plan.names.into_iter().collect());
+        let ((names, details), vacated) = (plan.changes(), plan.vacated());
         let commit = Commit { stripe_count, stripes, names, details, vacated, ..next };
+        let earlier = self.seating.catalog.listing().clone();
         self.seating.apply(&Manifest::new(commit)).unwrap();
+        for listed in self.seating.catalog.listing().iter().filter(|listed| !listed.is_text) {
+            let is_written = writes.iter().any(|(number, _)| number.to_string() == listed.name);
+            let keeps_serial = earlier.get(listed.name).is_some_and(|old| old.serial == listed.serial);
+            assert_eq!(keeps_serial, !is_written, "the index of the text knows a document's words by its serial");
+        }
         self.check();
         tidied
     }
@@ -195,4 +201,12 @@ fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
     assert_eq!([&old, &new, &other].map(|name| plan.clashes(&put(name))), [false, true, false]);
     plan.keys.insert(other.key().short(), old.clone());
     assert!(plan.clashes(&put(&other)), "with a name in the same commit");
+}
+
+#[test]
+fn a_replacement_of_the_same_length_takes_a_new_serial() {
+    let mut model = Model::new();
+    model.commit(&[(0, Some(100)), (1, Some(100))], false);
+    model.commit(&[(0, Some(100))], false);
+    assert_eq!(Vec::from_iter(model.seating.catalog.listing().iter().map(|listed| listed.serial)), [3, 2]);
 }

@@ -39,7 +39,8 @@ pub struct Listed<'a> {
     /// Its title, citations and so on.
     pub details: Details<&'a str>,
     /// What the index of the text knows it by. Serials count from 1, and none is given twice. A name keeps its own for as
-    /// long as it is listed with the same length, which is all that a listing shows of its bytes.
+    /// long as it is listed with the same length, which is all that a listing shows of its bytes. So a librarian deletes
+    /// the name first when it puts other bytes of that length.
     pub serial: u64,
 }
 

@@ -158,7 +158,7 @@ impl Part for Catalog {
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         self.summary.history.check(manifest)?;
-        // A thief's manifest may have a name twice.
+        // A manifest may have a name twice.
         let names = BTreeSet::from_iter(manifest.names.iter().map(|(name, _)| name.as_str()));
         let bytes_in = |listing: &Listing| names.iter().filter_map(|name| listing.row(name)).map(bytes_of).sum::<u64>();
         let others = self.listed_bytes.saturating_sub(bytes_in(&self.listing));
