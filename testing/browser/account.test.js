@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { assertAccessible, click, linger, open, sees, signInAs, texts, until } from "./support/browser.js";
+import { assertAccessible, click, fill, linger, open, sees, signInAs, texts, until } from "./support/browser.js";
 import { RULINGS, TEXT } from "./support/documents.js";
 import { TestProvider } from "./support/provider.js";
 import { suite } from "./support/suite.js";
@@ -154,7 +154,31 @@ test("signing out closes the document in every tab, and leaves no token", async 
   }
 });
 
-test("signing out clears the screen before the provider has answered, and an upload does not hold it up", async () => {
+test("signing out lets the uploads that are under way finish", async () => {
+  const page = await signIn("clara");
+  await sees(page, "#account", "Sign out");
+  await sees(page, "#count", "in the library");
+  await page.evaluate(() => {
+    const [read, released] = [Blob.prototype.arrayBuffer, new Promise((release) => (window.release = release))];
+    File.prototype.arrayBuffer = function () {
+      return released.then(() => read.call(this));
+    };
+    const chosen = new DataTransfer();
+    for (let number = 0; number < 9; number++) chosen.items.add(new File([`text ${number}`], `parting-${number}.txt`));
+    Object.assign(document.getElementById("files"), { files: chosen.files }).dispatchEvent(new Event("change"));
+  });
+  await click(page, "Sign out");
+  await sees(page, "#signing-out", "Finishing 9 changes first");
+  await page.evaluate(() => window.release());
+  await sees(page, "#gate", "Sign in with your work account");
+  assert.deepEqual(await texts(page, "#abandoned"), []);
+  const reader = await signIn("ada");
+  await sees(reader, "#count", "in the library");
+  await fill(reader, "#query", "parting");
+  await sees(reader, "#count", "9 documents found");
+});
+
+test("signing out clears the screen before the provider has answered, and an upload that hangs can be stopped", async () => {
   const page = await signIn("clara");
   await open(page, "lindqvist");
   await sees(page, ".sheet", "So ordered");
@@ -168,8 +192,9 @@ test("signing out clears the screen before the provider has answered, and an upl
   });
   await click(page, "Library");
   await until(() => page.evaluate(() => window.isUploading));
-  await sees(page, "#account", "Signing out now stops 1 change");
   await click(page, "Sign out");
+  assert.equal(await page.evaluate(() => document.body.innerText.trim().replace(/\s+/g, " ")), "Signing out… Finishing 1 change first. Stop, and sign out now");
+  await click(page, "Stop, and sign out now");
   await page.keyboard.press("/");
   assert.equal(await page.evaluate(() => document.body.innerText.trim()), "Signing out…");
   assert.equal(await page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))), true);

@@ -12,7 +12,7 @@ import { startLoss } from "./loss.ts";
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
-import { startWriter, tellOfUnfinished } from "./writer/index.ts";
+import { finishChanges, startWriter, tellOfUnfinished } from "./writer/index.ts";
 
 const arrivedBy = takeLink();
 const reload = () => location.reload();
@@ -103,7 +103,9 @@ function startAccount(config: Config, session: Session, library: Library) {
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
     byId("signing-out").hidden = false;
     byId("close").click();
-    void session.signOut().finally(reload);
+    void finishChanges()
+      .then(() => session.signOut())
+      .finally(reload);
   };
   // It comes before the writer's, which would let whoever sits down next cancel the reload.
   addEventListener("beforeunload", (event) => byId("signing-out").hidden || event.stopImmediatePropagation());

@@ -175,6 +175,6 @@ export class Batch {
     Object.assign(byId("batch-progress"), { max: changes, value: acknowledged + failed });
     byId("retry-all").hidden = this.#retries.size < 2;
     setText("retry-all", `Try all ${number(this.#retries.size)} again`);
-    this.#noteUnfinished(this.#unfinished);
+    this.#noteUnfinished({ unfinished: this.#unfinished, acknowledged, failed });
   }
 }

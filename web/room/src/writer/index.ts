@@ -11,7 +11,7 @@ import { Batch } from "./batch.ts";
 import { startChanging } from "./changing.ts";
 import { type Named, catchDrops, named } from "./dropping.ts";
 
-export { tellOfUnfinished } from "./leaving.ts";
+export { finishChanges, tellOfUnfinished } from "./leaving.ts";
 
 const LITTER_NAMED = 5;
 

@@ -1,21 +1,53 @@
 /**
- * Changes that are still on their way when the page ends. Signing out never waits for them, since the person may have
- * walked away. So they are warned beforehand, and the next page in this tab says how many there were, but no name.
+ * Changes that are still on their way when the person leaves. Signing out lets them finish behind an empty screen. If
+ * the page ends first, the next one in this tab says how many there were, but no name.
  */
 
 import { byId, counted, onClick, setText } from "../dom.ts";
 
 const KEY = "lanternfold unfinished";
+/** The person may have walked away, so the key is not kept for changes of which none is acknowledged in this time. */
+const STALLED_MS = 60_000;
 
-/** Returns the function that is told how many there are. */
-export function guardUnfinished(): (count: number) => void {
-  let unfinished = 0;
-  addEventListener("beforeunload", (event) => unfinished > 0 && event.preventDefault());
-  addEventListener("pagehide", () => unfinished > 0 && sessionStorage.setItem(KEY, `${unfinished}`));
-  return (count) => {
-    unfinished = count;
-    setText("unfinished", count > 0 ? `Signing out now stops ${counted(count, "change")}.` : "");
+let counts = { unfinished: 0, acknowledged: 0, failed: 0 };
+/** Once the screen is empty: how many failures the person could still see. */
+let failuresShown: number | undefined;
+let onCounts: ((hasAdvanced: boolean) => void) | undefined;
+
+/** Returns the function that is told how the changes stand. */
+export function guardUnfinished(): (now: typeof counts) => void {
+  addEventListener("beforeunload", (event) => counts.unfinished > 0 && event.preventDefault());
+  addEventListener("pagehide", () => {
+    const untold = counts.unfinished + counts.failed - (failuresShown ?? counts.failed);
+    if (untold > 0) sessionStorage.setItem(KEY, `${untold}`);
+  });
+  return (now) => {
+    const hasAdvanced = now.acknowledged > counts.acknowledged;
+    counts = now;
+    // One change may lead to another.
+    queueMicrotask(() => onCounts?.(hasAdvanced));
   };
+}
+
+/** Resolves once no change is on its way, they have stalled, or the person stops them. */
+export function finishChanges(): Promise<void> {
+  failuresShown = counts.failed;
+  return new Promise<void>((done) => {
+    let stalling = setTimeout(done, STALLED_MS);
+    onClick("stop-changes", () => done());
+    onCounts = (hasAdvanced) => {
+      if (counts.unfinished === 0) return done();
+      setText("unfinished", `Finishing ${counted(counts.unfinished, "change")} first.`);
+      byId("finishing").hidden = false;
+      if (!hasAdvanced) return;
+      clearTimeout(stalling);
+      stalling = setTimeout(done, STALLED_MS);
+    };
+    onCounts(false);
+  }).then(() => {
+    onCounts = undefined;
+    byId("finishing").hidden = true;
+  });
 }
 
 export function tellOfUnfinished() {
