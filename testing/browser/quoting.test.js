@@ -87,7 +87,7 @@ test("a document that a search of the text has found opens at its phrase, or els
   for (const [typed, found] of [['"plea offers"', "plea offer"], ["legislature waiver", "legislature"]]) {
     await fill(page, "#query", typed);
     await click(page, "Search the text");
-    await sees(page, "#count", "Found in the text");
+    await sees(page, "#count", typed.startsWith('"') ? "Found in the text" : "Some or all of this is in the text");
     await page.click('[role=option][title="08-1.pdf"]');
     await until(async () => (await chosenMatch(page)) === found, () => chosenMatch(page));
   }

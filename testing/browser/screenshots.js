@@ -37,7 +37,7 @@ try {
   await sees(page, "#health", "40 of 40");
   await fill(page, "#query", "home without heat");
   await click(page, "Search the text");
-  await sees(page, "#count", "Found in the text");
+  await sees(page, "#count", "in the text of");
   await click(page, "Reyes", "[role=option]");
   await sees(page, ".citation");
   await shoot("light");

@@ -26,8 +26,14 @@ pub enum Caution {
         "this PDF is a scan, at least in part, and words in pictures cannot be searched; have its text recognised (OCR)"
     )]
     Scan,
-    #[error("this kind of file can be saved by readers, but not shown or searched; save it as a PDF and add that")]
+    #[error(
+        "this kind of file can be saved by readers, but not shown or searched; save it as a PDF and add that (or as UTF-8, if it is UTF-16 text with no byte order mark)"
+    )]
     NoText,
+    #[error(
+        "some of its letters come out garbled, since its encoding is not known (Macintosh, MS-DOS or a mixture); save it as UTF-8"
+    )]
+    Encoding,
     #[error("this long PDF is stored without its text: it is a scan, locked, damaged or too hard to read")]
     TextUnread,
     #[error("this long PDF is stored without its text: that is too long for one slot")]
@@ -88,9 +94,12 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
         None if is_pdf(file) && is_cut_off() => (None, Some(Caution::CutOff)),
         None if is_pdf(file) => (None, Some(if has(file, b"/Encrypt") { Caution::Locked } else { Caution::Damaged })),
         None => {
-            let text = lanternfold_text::decode(file);
-            let caution = name.to_lowercase().ends_with(".pdf").then_some(Caution::NoPdf);
-            (text.as_ref().and_then(|text| heading(None, text)), caution.or(text.is_none().then_some(Caution::NoText)))
+            let (heading, caution) = match lanternfold_text::decode(file) {
+                None => (None, Some(Caution::NoText)),
+                Some(decoded) if decoded.garbled_word().is_some() => (None, Some(Caution::Encoding)),
+                Some(decoded) => (heading(None, &decoded.text), None),
+            };
+            (heading, name.to_lowercase().ends_with(".pdf").then_some(Caution::NoPdf).or(caution))
         }
     };
     Vetted { heading, caution }
@@ -141,6 +150,8 @@ mod tests {
         for (name, file, pdf, caution) in [
             ("a.pdf", &whole[..], read("Affirmed.", false), None),
             ("a.txt", b"Pe\xf1a speaks of %PDF-", None, None),
+            ("a.txt", b"Jos\x8e Mu\x96oz", None, Some(Caution::Encoding)),
+            ("a.txt", b"P\0e\0\xf1\0a\0", None, Some(Caution::NoText)),
             ("a.pdf", b"", None, Some(Caution::Empty)),
             ("a.pdf", &[0; 4096], None, Some(Caution::Empty)),
             ("a.pdf", b"%PDF-1.7 bo", read("Affirmed.", false), Some(Caution::CutOff)),

@@ -142,28 +142,35 @@ fn search_text(session: &Session, about: About, query: SearchRequest, near: bool
 
 fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
     if found.indexed.is_none() {
-        remark!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
+        remark!(
+            "This library's text has not been indexed yet. Where an indexer runs, as it does under `up`, try again in a minute. Otherwise its tenant must run `lanternfold index`."
+        );
         return Ok(());
     }
     print_names(&found.page, offset, near)?;
     if !near && found.page.total > found.page.found {
         let doubtful = found.page.total - found.page.found;
         remark!(
-            "Near misses, with a phrase's words apart or citing a name that several cases have: {doubtful}. --near lists them."
+            "Near misses, with a phrase's words apart or citing what may be another case: {doubtful}. --near lists them."
         );
     }
     for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
-        remark!("Inferred: {} is the case that other documents cite in that way.", hit.name);
+        remark!(
+            "Inferred: {} has the parties, year and court that other documents give this citation. Check it.",
+            hit.name
+        );
     }
     if !found.left_out.is_empty() {
         remark!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
     if found.unsearched > 0 {
-        remark!("Not searched: {} documents that were written since the index was last updated.", found.unsearched);
+        let what = if found.unsearched == 1 { "document that was" } else { "documents that were" };
+        remark!("Not searched: {} {what} written since the index was last updated.", found.unsearched);
     }
     if found.without_text > 0 {
+        let what = if found.without_text == 1 { "scan or other file" } else { "scans or other files" };
         remark!(
-            "Not searched in full: {} scans or other files whose text could not all be read. `search --text is:scan` lists them.",
+            "Not searched in full: {} {what} whose text could not all be read. `search --text is:scan` lists them.",
             found.without_text
         );
     }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use crate::cases::Cases;
+use crate::cases::{Cases, Meant};
 use crate::citations::Citation;
 use crate::hashes::Term;
 use crate::header::Part;
@@ -149,12 +149,19 @@ impl<'a> Builder<'a> {
         let (mut cited, mut votes) = (Vec::new(), BTreeSet::new());
         if let Some(text) = text {
             for mention in &text.mentions {
-                let meant = self.cases.meant_by(mention, name);
-                let is_sure = self.cases.are_copies(&meant);
-                cited.extend(mention.citation.iter().filter_map(Citation::key).map(|key| Term::citation(&key)));
-                cited.extend(meant.iter().copied().map(if is_sure { Term::citing } else { Term::perhaps_citing }));
-                let vote = mention.citation.as_ref().filter(|it| is_sure && it.page.is_some() && !mention.is_guess);
-                votes.extend(meant.into_iter().filter_map(|copy| Some((copy, vote?.clone()))));
+                let Meant { surely, perhaps } = self.cases.meant_by(mention, name);
+                if let Some(key) = mention.citation.as_ref().and_then(Citation::key) {
+                    cited.push(Term::citation(&key));
+                    cited.extend(mention.is_in_table.then(|| Term::table(&key)));
+                }
+                cited.extend(
+                    surely.iter().copied().map(Term::citing).chain(perhaps.into_iter().map(Term::perhaps_citing)),
+                );
+                let vote = mention
+                    .citation
+                    .as_ref()
+                    .filter(|it| it.page.is_some() && !mention.is_guess && !mention.is_in_table);
+                votes.extend(surely.into_iter().filter_map(|copy| Some((copy, vote?.clone()))));
             }
             let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));
             let lacking = text.extent().lacks_text.then(|| (Term::without_text(), 1));

@@ -1,19 +1,23 @@
 //! Tells which of the library's documents a citation means.
 //!
 //! A slip opinion does not print its own citation, but later ones do: `Lafler v. Cooper, 566 U. S. 156 (2012)`. The
-//! parties, the year, the kind of court and all that the document says of its volume must agree, and fit one ruling
+//! parties, the year, the court and all that the document says of its volume must agree, and fit one ruling
 //! alone, which may be stored several times. A wrong authority is worse than none.
 
 use foldhash::HashMap;
 use itertools::Itertools;
 
 use crate::citations::{Citation, Cited, find_typed_citations};
+use crate::courts::Forum;
+use crate::hashes::Term;
 use crate::mentions::{Caption, Mention};
 use crate::text::Extent;
 use crate::{hashes, words};
 
 /// A name that more documents of one year have is taken to mean none of them, which bounds the work for a citation.
 const MOST_NAMESAKES: usize = 32;
+/// A page of a table lists no more decisions.
+const MOST_ON_A_PAGE: usize = 64;
 
 /// What the catalog says of a document.
 #[derive(Clone, Default)]
@@ -40,17 +44,28 @@ pub struct Cases<'a> {
     cases: Vec<Known<'a>>,
     by_name: HashMap<&'a str, usize>,
     by_caption: HashMap<(Caption, u16), Vec<usize>>,
+    by_citation: HashMap<Term, Vec<usize>>,
+}
+
+/// The documents that a citation means.
+#[derive(Default)]
+pub struct Meant<'a> {
+    /// The copies of one ruling.
+    pub surely: Vec<&'a str>,
+    /// Nothing speaks against these, but they are several rulings, or the court is not known to be the same.
+    pub perhaps: Vec<&'a str>,
 }
 
 struct Known<'a> {
     name: &'a str,
     year: Option<u16>,
     day: Option<(u8, u8)>,
+    title: Option<&'a str>,
     /// Hashes of their words.
-    title: Option<u32>,
     court: Option<u32>,
     docket: Option<u32>,
-    is_of_supreme_court: bool,
+    forum: Forum,
+    is_in_table: bool,
     /// Those of its details, and the volume that it says it will appear in.
     citations: Vec<Citation>,
     print: Option<u32>,
@@ -67,14 +82,16 @@ impl<'a> FromIterator<(Case<'a>, Option<&'a Extent>)> for Cases<'a> {
             let given = case.citations.iter().flat_map(|citation| find_typed_citations(citation)).collect_vec();
             let own = extent.and_then(|extent| extent.volume.clone()).map(Citation::blank);
             let citations = given.iter().flat_map(Cited::citations).cloned().chain(own).collect_vec();
-            let court = case.court.unwrap_or_default().to_lowercase();
-            let is_of_supreme_court = court.contains("supreme") && court.contains("united states")
-                || citations.iter().any(Citation::is_of_supreme_court);
+            let forum = Forum::of(&citations, case.court.unwrap_or_default());
+            let is_in_table = given.iter().any(|cited| cited.is_in_table);
+            for key in citations.iter().filter_map(Citation::key) {
+                cases.by_citation.entry(Term::citation(&key)).or_default().push(at);
+            }
             let print = extent.filter(|extent| !extent.lacks_text).map(|extent| extent.print);
             cases.by_name.insert(case.name, at);
-            let Case { name, year, day, .. } = case;
-            let [title, court, docket] = [case.title, case.court, case.docket].map(|detail| detail.map(plain));
-            cases.cases.push(Known { name, year, day, title, court, docket, is_of_supreme_court, citations, print });
+            let Case { name, title, year, day, .. } = case;
+            let [court, docket] = [case.court, case.docket].map(|detail| detail.map(plain));
+            cases.cases.push(Known { name, year, day, title, court, docket, forum, is_in_table, citations, print });
         }
         cases
     }
@@ -82,20 +99,41 @@ impl<'a> FromIterator<(Case<'a>, Option<&'a Extent>)> for Cases<'a> {
 
 impl<'a> Cases<'a> {
     /// The documents that the one called `by` can mean, unless that may be itself.
-    pub(crate) fn meant_by(&self, mention: &Mention, by: &str) -> Vec<&'a str> {
-        let (Some(caption), Some(citing)) = (&mention.caption, self.get(by)) else { return Vec::new() };
+    pub(crate) fn meant_by(&self, mention: &Mention, by: &str) -> Meant<'a> {
+        let (Some(caption), Some(citing)) = (&mention.caption, self.get(by)) else { return Meant::default() };
         let of_year = |year| self.by_caption.get(&(caption.clone(), year)).filter(|all| all.len() <= MOST_NAMESAKES);
         let named = |years: Vec<u16>| years.into_iter().filter_map(of_year).flatten().map(|&at| &self.cases[at]);
-        let meant = match &mention.citation {
-            Some(cited) => named(mention.year.into_iter().collect()).filter(|case| case.may_be(cited)).collect_vec(),
-            None => {
-                let years = citing.year.into_iter().flat_map(|year| year.saturating_sub(1)..=year + 1);
-                named(years.collect()).filter(|case| case.shares_volume_with(citing)).collect_vec()
+        let mut meant = Meant { surely: self.in_table(mention, caption), perhaps: Vec::new() };
+        if mention.citation.is_none() {
+            let years = citing.year.into_iter().flat_map(|year| year.saturating_sub(1)..=year + 1);
+            meant
+                .surely
+                .extend(named(years.collect()).filter(|case| case.shares_volume_with(citing)).map(|it| it.name));
+        } else if meant.surely.is_empty() {
+            for case in named(mention.year.into_iter().collect()) {
+                match case.is_meant_by(mention) {
+                    Some(true) => meant.surely.push(case.name),
+                    None => meant.perhaps.push(case.name),
+                    Some(false) => {}
+                }
             }
-        };
-        let names = meant.iter().map(|it| it.name).collect_vec();
+        }
         // A running head can come between a case's name and its citation, and names the document itself.
-        if names.contains(&by) { Vec::new() } else { names }
+        if meant.surely.contains(&by) {
+            return Meant::default();
+        } else if !self.are_copies(&meant.surely) {
+            meant.perhaps.append(&mut meant.surely);
+        }
+        meant.perhaps.retain(|&name| name != by);
+        meant
+    }
+
+    /// Of the cases on a table's page, those that have the cited parties.
+    fn in_table(&self, mention: &Mention, caption: &Caption) -> Vec<&'a str> {
+        let on_page = mention.citation.iter().filter_map(|cited| self.by_citation.get(&Term::citation(&cited.key()?)));
+        let on_page = on_page.flatten().take(MOST_ON_A_PAGE).map(|&at| &self.cases[at]);
+        let is_named = |case: &&Known| Caption::all_of(case.title.unwrap_or_default()).contains(caption);
+        on_page.filter(|case| mention.is_in_table || case.is_in_table).filter(is_named).map(|case| case.name).collect()
     }
 
     /// Whether they are all one ruling.
@@ -116,8 +154,17 @@ impl<'a> Cases<'a> {
 }
 
 impl Known<'_> {
-    fn may_be(&self, cited: &Citation) -> bool {
-        self.is_of_supreme_court == cited.is_of_supreme_court() && self.citations.iter().all(|own| agree(own, cited))
+    /// Of a case with the cited name and year. `None` if too little is known to say.
+    fn is_meant_by(&self, mention: &Mention) -> Option<bool> {
+        let mut pairs = self.citations.iter().cartesian_product(mention.citation.iter().chain(&mention.parallel));
+        if !pairs.clone().all(|(own, cited)| agree(own, cited)) {
+            Some(false)
+        } else if pairs.any(|(own, cited)| own.page.is_some() && own == cited) {
+            Some(true)
+        } else {
+            // A court may rule twice in a year on one case. But a ruling may also be filed a day after it is signed.
+            self.forum.is_same(&mention.forum).filter(|&is_same| !is_same || same(self.day, mention.day) != Some(false))
+        }
     }
 
     /// As a case that is cited `ante` or `post` does. Where no volume is known, the court and the year stand for it.
@@ -136,9 +183,10 @@ impl Known<'_> {
         let differs = docket == Some(false)
             || day == Some(false)
             || self.year != other.year
+            || self.forum.is_same(&other.forum) == Some(false)
             || !citations.clone().all(|(own, its)| agree(own, its));
         let is_alike = docket == Some(true)
-            || day == Some(true) && same(self.title, other.title) == Some(true)
+            || day == Some(true) && same(self.title.map(plain), other.title.map(plain)) == Some(true)
             || self.print.is_some() && self.print == other.print
             || citations.any(|(own, its)| own.page.is_some() && own == its);
         is_alike && !differs

@@ -4,15 +4,37 @@ use std::borrow::Cow;
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 
-/// The text of a file, as a browser would read it: UTF-8, UTF-16 with its mark, or a code page such as Windows-1252.
+use crate::garbled;
+
+/// The text of a file.
+pub struct Decoded<'a> {
+    /// Without a byte order mark.
+    pub text: Cow<'a, str>,
+    /// The encoding that it was read in, unless it is sound Unicode. Nothing in a file says which code page it has.
+    pub assumed: Option<&'static str>,
+}
+
+/// Reads a file as a browser would: as UTF-8, UTF-16 with its mark, or a code page such as Windows-1252.
 /// `None` if it has more control characters than a text would.
-pub fn decode(file: &[u8]) -> Option<Cow<'_, str>> {
+pub fn decode(file: &[u8]) -> Option<Decoded<'_>> {
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(file, true);
     // Where the bytes leave it open, a file is taken to come from an American office.
-    let (text, ..) = detector.guess(Some(b"us"), Utf8Detection::Allow).decode(file);
+    let (text, encoding, has_errors) = detector.guess(Some(b"us"), Utf8Detection::Allow).decode(file);
+    let assumed = (has_errors || encoding.output_encoding() != encoding_rs::UTF_8).then(|| encoding.name());
     let controls = text.bytes().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count();
-    (controls * 100 <= text.len()).then_some(text)
+    (controls * 100 <= text.len()).then_some(Decoded { text, assumed })
+}
+
+impl Decoded<'_> {
+    /// The first word that speaks against the assumed encoding, such as `JosŽ`, after the number of its line.
+    pub fn garbled_word(&self) -> Option<(usize, &str)> {
+        self.assumed?;
+        let mut lines = (1..).zip(self.text.lines().flat_map(|line| line.split('\r')));
+        lines.find_map(|(number, line)| {
+            Some((number, line.split([' ', '\t', ',', ';', '|', '"']).find(|word| garbled::is_misspelt(word))?))
+        })
+    }
 }
 
 #[cfg(test)]
@@ -28,9 +50,31 @@ mod tests {
             let windows = encoding_rs::WINDOWS_1252.encode(text).0.into();
             let marked = format!("\u{feff}{text}").into();
             for file in [Vec::from(text), marked, windows, utf16(u16::to_le_bytes), utf16(u16::to_be_bytes)] {
-                assert_eq!(decode(&file).as_deref(), Some(text));
+                let decoded = decode(&file).unwrap();
+                assert_eq!((&*decoded.text, decoded.garbled_word()), (text, None));
             }
         }
-        assert_eq!(decode(&(0..=255).collect::<Vec<u8>>()), None);
+        assert!(decode(&(0..=255).collect::<Vec<u8>>()).is_none());
+    }
+
+    #[test]
+    fn a_code_page_that_no_browser_knows_and_a_mixture_show_in_a_garbled_word() {
+        let names = "José|Muñoz|Peña|García|López|Ramón|Rodríguez|O’Hare|Müller|François|Sánchez|Émile|“The end”|§ 5";
+        let macintosh = names.split('|').map(|name| encoding_rs::MACINTOSH.encode(name).0.into_owned());
+        let dos = [&b"Jos\x82"[..], b"Mu\xa4oz", b"Garc\xa1a", b"L\xa2pez", b"M\x81ller", b"Bj\x94rn"];
+        let mixed = [&b"Jos\xc3\xa9 Pe\xf1a"[..], b"it\xe2\x80\x99s \xa7 5"];
+        for name in macintosh.chain(dos.into_iter().chain(mixed).map(Vec::from)) {
+            let file = [b"name,title\ra.txt,", &name[..], b" v. Ash\r"].concat();
+            let decoded = decode(&file).unwrap();
+            assert_eq!(decoded.garbled_word().map(|(line, _)| line), Some(2), "{}", decoded.text);
+        }
+        assert_eq!(decode(b"\xef\xbb\xbfAna Pe\xf1a").unwrap().garbled_word(), Some((1, "Pe\u{fffd}a")));
+    }
+
+    #[test]
+    fn the_punctuation_of_a_windows_text_is_not_garbled() {
+        let text = "The Court—a body—held “O’Hare’s Ass’n” and the Comm’r to the Attorney–client rule…in Hawai‘i, \
+            §\u{a0}5, ¶¶ 2–3, Acme® and Hart–Scott, for MUÑOZ, d’Été and McÉwan at 5°C.† ¿Qué? ½ £5 €6";
+        assert_eq!(decode(&encoding_rs::WINDOWS_1252.encode(text).0).unwrap().garbled_word(), None);
     }
 }

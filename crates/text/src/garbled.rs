@@ -1,4 +1,4 @@
-//! Tells a page whose font draws well but maps to the wrong letters, so that its text is nonsense.
+//! Tells text that came out as nonsense: from a font that maps to the wrong letters, or from bytes in another code page.
 
 use crate::words::{self, Word};
 
@@ -16,7 +16,7 @@ pub fn is_garbled(page: &str) -> bool {
         return true;
     }
     let mut words = words::split(page);
-    words.retain(|word| word.text.bytes().filter(u8::is_ascii_lowercase).count() >= 2);
+    words.retain(|word| page[word.range.clone()].bytes().filter(u8::is_ascii_alphabetic).count() >= 2);
     let runs = words.chunks_exact(RUN_WORDS);
     let nonsense = runs.clone().filter(|run| is_nonsense(run)).count();
     nonsense > 0 && 2 * nonsense >= runs.len()
@@ -28,6 +28,40 @@ fn is_nonsense(run: &[Word]) -> bool {
     let usual = letters.clone().filter(|letter| USUAL_LETTERS.contains(letter)).count();
     let common = run.iter().filter(|word| words::is_common(&word.text)).count();
     common <= 1 && 100 * usual < LEAST_USUAL_PERCENT * letters.count()
+}
+
+/// Whether a word has a sign, a capital or another alphabet where nobody writes one.
+pub fn is_misspelt(word: &str) -> bool {
+    const WITHIN_WORDS: &str = "’‘´–—…·\u{a0}\u{ad}";
+    const AFTER_WORDS: &str = "”“»«®™©°†¹²³";
+    word.char_indices().filter(|(_, one)| !one.is_ascii()).any(|(at, one)| {
+        let before =
+            Vec::from_iter(word[..at].chars().rev().take(words::MOST_CHARACTERS).take_while(|it| it.is_alphabetic()));
+        let after =
+            Vec::from_iter(word[at..].chars().skip(1).take(words::MOST_CHARACTERS).take_while(|it| it.is_alphabetic()));
+        let is_upper = |letter: Option<&char>| letter.is_some_and(|it| it.is_uppercase());
+        let is_lower = |letter: Option<&char>| letter.is_some_and(|it| it.is_lowercase());
+        let is_in_name = is_upper(before.last()) && is_lower(after.first());
+        match one {
+            '\u{80}'..='\u{9f}' | '¤' | 'ƒ' | 'ˆ' | char::REPLACEMENT_CHARACTER => true,
+            // A Macintosh has its ñ, ó and í where Windows has these three.
+            '–' => is_in_name && before.len().min(after.len()) <= 3,
+            '—' => {
+                is_in_name && (before.len() == 1 && !"AI".contains(before[0]) || after.len() == 1 && after != ['a'])
+            }
+            '’' => is_in_name && ("ao".contains(after[0]) && after.len() <= 2 || after.ends_with(&['z'])),
+            '\u{370}'..='\u{1dff}' | '\u{3040}'.. => {
+                one.is_alphabetic() && [before.first(), after.first()].into_iter().flatten().any(char::is_ascii)
+            }
+            _ if one.is_uppercase() => {
+                is_lower(before.first()) && before != ['c', 'M']
+                    || is_upper(after.first()) && is_lower(after.get(1))
+                    || is_upper(before.first()) && is_lower(after.first())
+            }
+            _ if one.is_alphabetic() || before.is_empty() || WITHIN_WORDS.contains(one) => false,
+            _ => !(after.is_empty() && AFTER_WORDS.contains(one)),
+        }
+    })
 }
 
 #[cfg(test)]

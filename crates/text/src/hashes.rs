@@ -17,6 +17,11 @@ impl Term {
         Self::of("#", key)
     }
 
+    /// Those that cite it as a page of a table of decisions.
+    pub fn table(key: &str) -> Self {
+        Self::of("~", key)
+    }
+
     /// The document that this citation stands for.
     pub fn case(key: &str) -> Self {
         Self::of("=", key)
@@ -27,7 +32,7 @@ impl Term {
         Self::of(">", name)
     }
 
-    /// Those that cite a case by parties and a year that this one shares with another.
+    /// Those that cite a case by its parties and year, but may mean another.
     pub fn perhaps_citing(name: &str) -> Self {
         Self::of("?", name)
     }

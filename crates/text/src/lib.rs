@@ -12,7 +12,9 @@ mod asides;
 mod build;
 mod cases;
 mod citations;
+mod courts;
 mod decoding;
+mod folding;
 mod garbled;
 mod hashes;
 mod header;
@@ -35,7 +37,9 @@ pub use cases::Case;
 pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,
 };
-pub use decoding::decode;
+pub use courts::{Forum, Place};
+pub use decoding::{Decoded, decode};
+pub use folding::split_name;
 pub use header::{Header, Part, UnknownFormat};
 pub use library::{Built, Document, Library, Main};
 pub use numbering::Numbering;
@@ -45,7 +49,7 @@ pub use rank::{Address, Doubt, Found, Identity, SearchPlan};
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// Every search fetches this many blocks, whatever was typed.
 pub const BLOCKS_PER_SEARCH: usize = 16;

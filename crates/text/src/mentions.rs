@@ -5,6 +5,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::citations::{Citation, Cited, Volume, find_citations};
+use crate::courts::Forum;
 use crate::words::{self, Word};
 
 /// On each side of a page's end, to hold a case's name, its citations and its year.
@@ -12,6 +13,8 @@ const SEAM_WORDS: usize = 30;
 const LEAST_SEAMS: usize = 500;
 /// A year ends no further after the pages that a citation points at.
 const MOST_BYTES_TO_YEAR: usize = 40;
+/// No case is cited in more reporters at once.
+const MOST_PARALLEL: usize = 6;
 /// They end many parties' names, and tell none from another.
 const ENDINGS: [&str; 14] = ["inc", "co", "corp", "llc", "llp", "ltd", "et", "al", "l", "p", "c", "n", "a", "s"];
 
@@ -22,6 +25,11 @@ pub struct Mention {
     pub citation: Option<Citation>,
     pub caption: Option<Caption>,
     pub year: Option<u16>,
+    pub day: Option<(u8, u8)>,
+    pub forum: Forum,
+    /// What the same place gives the case in other reporters.
+    pub parallel: Vec<Citation>,
+    pub is_in_table: bool,
     /// It is not in the text as that stands. It finds the document, but says nothing of whose citation it is.
     pub is_guess: bool,
 }
@@ -49,15 +57,15 @@ impl Caption {
 /// The volume in which a document says that it will appear, and all that it cites, also across the ends of its pages.
 pub fn read(text: &str, words: &[Word], seams: &[(usize, usize)]) -> (Option<Volume>, Vec<Mention>) {
     let (own, others): (Vec<_>, Vec<_>) = find_citations(text).into_iter().partition(|cited| cited.is_own);
-    let mut mentions = others.iter().flat_map(|cited| of(cited, false)).collect_vec();
-    let forms =
-        |it: &Mention| [None, it.caption.clone().map(|name| (name, it.year))].map(|named| (it.citation.clone(), named));
+    let mut mentions = of(&others, false);
+    let forms = |it: &Mention| {
+        [None, it.caption.clone().map(|name| (name, it.year, it.forum.clone()))]
+            .map(|named| (it.citation.clone(), named))
+    };
     let mut known: HashSet<_> = mentions.iter().flat_map(forms).collect();
     // A real page has far more words than seams, so only a text that was made to be slow loses any.
-    for cited in
-        seams.iter().take(LEAST_SEAMS + words.len() / 4).flat_map(|&(end, start)| across(text, words, end, start))
-    {
-        for guess in of(&cited, true) {
+    for &(end, start) in seams.iter().take(LEAST_SEAMS + words.len() / 4) {
+        for guess in of(&across(text, words, end, start), true) {
             let before = known.len();
             known.extend(forms(&guess));
             // However its pages are cut, it adds no more to the index than it has words.
@@ -69,10 +77,22 @@ pub fn read(text: &str, words: &[Word], seams: &[(usize, usize)]) -> (Option<Vol
     (own.into_iter().find_map(|cited| Some(cited.citation?.volume)), mentions)
 }
 
-fn of(cited: &Cited, is_guess: bool) -> Vec<Mention> {
-    let caption = cited.parties.as_ref().and_then(|parties| Caption::all_of(&parties.text).pop());
-    let citations = [cited.citation.clone()].into_iter().chain(cited.other_half.clone().map(Some));
-    citations.map(|citation| Mention { citation, caption: caption.clone(), year: cited.year, is_guess }).collect()
+fn of(found: &[Cited], is_guess: bool) -> Vec<Mention> {
+    let named_at = |cited: &Cited| cited.parties.as_ref().map(|parties| parties.range.start);
+    let mut mentions = Vec::new();
+    for of_one_case in found.chunk_by(|one, next| named_at(one).is_some() && named_at(one) == named_at(next)) {
+        let caption = of_one_case[0].parties.as_ref().and_then(|parties| Caption::all_of(&parties.text).pop());
+        let all = of_one_case.iter().flat_map(Cited::citations).take(MOST_PARALLEL);
+        for cited @ &Cited { year, day, is_in_table, .. } in of_one_case {
+            for citation in [cited.citation.clone()].into_iter().chain(cited.other_half.clone().map(Some)) {
+                let is_other = |it: &&Citation| citation.iter().all(|own| own.volume.reporter != it.volume.reporter);
+                let parallel = all.clone().filter(is_other).cloned().collect();
+                let (caption, forum) = (caption.clone(), cited.forum.clone());
+                mentions.push(Mention { citation, caption, year, day, forum, parallel, is_in_table, is_guess });
+            }
+        }
+    }
+    mentions
 }
 
 /// What is cited where the word at `start` follows the one at `end`.

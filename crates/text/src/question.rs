@@ -43,6 +43,8 @@ pub(crate) enum Kind {
     Quoted(Term),
     /// Documents that are in no other list are near misses.
     Perhaps(Term),
+    /// Its documents cite a page as a table's, so that being in that citation's list makes them only near misses.
+    Table(Term),
     /// Documents without it are near misses.
     Pair(u32),
 }
@@ -73,8 +75,16 @@ impl Question {
         for citation in citations {
             let found = find_typed_citations(citation);
             let halves = found.iter().flat_map(Cited::citations);
-            needs
-                .extend(halves.clone().filter_map(Citation::key).map(|key| (1, Kind::Word(Term::citation(&key)), key)));
+            for cited in &found {
+                for key in cited.citations().filter_map(Citation::key) {
+                    if cited.is_in_table {
+                        needs.push((1, Kind::Perhaps(Term::citation(&key)), key));
+                    } else {
+                        needs.push((1, Kind::Word(Term::citation(&key)), key.clone()));
+                        needs.push((3, Kind::Table(Term::table(&key)), key));
+                    }
+                }
+            }
             not_understood
                 .extend((found.is_empty() || !halves.clone().all(Citation::is_known)).then(|| citation.into()));
         }

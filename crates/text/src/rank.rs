@@ -48,7 +48,7 @@ pub struct Found {
 /// Why a document may not be what was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
-    /// It cites a name and a year that fit this case and another.
+    /// What it cites fits this case, but may be another of that name and year, or on that page of a table.
     Namesake,
     /// It has the words of a phrase, but no reading of it has them in a row. A mark or a footnote may still be all that
     /// parts them.
@@ -69,7 +69,8 @@ struct Tally {
     score: f64,
     /// How many of the required lists it is in.
     required: u8,
-    is_listed: bool,
+    /// How many lists speak for it.
+    listed: i8,
     is_perhaps: bool,
     identity: Option<Identity>,
 }
@@ -80,7 +81,7 @@ impl SearchPlan {
         let addresses_of = |kind: Kind| {
             let parts = header.parts.iter().enumerate();
             let address = |(at, part): (usize, &crate::Part)| match kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) => {
+                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) | Kind::Table(term) => {
                     Address { part: at, block: part.block_of_term(term) }
                 }
                 Kind::Pair(pair) => {
@@ -98,6 +99,7 @@ impl SearchPlan {
         for need in &question.needs {
             match addresses.next().and_then(|addresses| plan.make_room(&addresses)) {
                 Some(blocks) => plan.needs.push((need.clone(), blocks)),
+                None if matches!(need.kind, Kind::Table(_)) => {}
                 None if crate::words::is_common(&need.label) || plan.left_out.contains(&need.label) => {}
                 None => plan.left_out.push(need.label.clone()),
             }
@@ -123,7 +125,9 @@ impl SearchPlan {
         let (mut required, mut rests, mut pairs) = ([0; 2], [0.0; 2], Vec::new());
         for (need, places) in &self.needs {
             let term = match need.kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) => term,
+                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) | Kind::Table(term) => {
+                    term
+                }
                 Kind::Pair(pair) => {
                     pairs.push((pair, places));
                     continue;
@@ -154,7 +158,7 @@ impl SearchPlan {
             };
             let doubt = if tally.identity.is_some() {
                 None
-            } else if tally.is_listed && tally.required == required[part] {
+            } else if tally.listed > 0 && tally.required == required[part] {
                 (!pairs.iter().all(has_pair)).then_some(Doubt::Apart)
             } else if tally.is_perhaps {
                 Some(Doubt::Namesake)
@@ -182,10 +186,11 @@ impl Tally {
                 self.identity = self.identity.max(Some(if score > 0.5 { Identity::Given } else { Identity::Inferred }));
             }
             Kind::Perhaps(_) => self.is_perhaps = true,
+            Kind::Table(_) => (self.is_perhaps, self.listed) = (true, self.listed.saturating_sub(1)),
             _ => {
                 self.score += gain;
                 self.required += u8::from(is_required);
-                self.is_listed = true;
+                self.listed = self.listed.saturating_add(1);
             }
         }
     }

@@ -8,13 +8,17 @@ use std::borrow::Cow;
 
 use foldhash::HashSet;
 
-use crate::words::{MOST_CHARACTERS, SOFT_HYPHEN, Word};
+use crate::words::{APOSTROPHES, MOST_CHARACTERS, SOFT_HYPHEN, Word};
 use crate::{asides, pages, statutes};
 
 const HYPHENS: [char; 4] = ['-', '\u{2010}', '\u{2011}', SOFT_HYPHEN];
 /// In a row.
 const MOST_ASIDES: usize = 6;
 const MOST_INITIALS: usize = 8;
+/// Of one word, as in `[r]etaliat[ed]`.
+const MOST_PIECES: usize = 3;
+/// After an apostrophe these are words of their own: `we'll` is not `well`.
+const CONTRACTED: [&str; 7] = ["s", "t", "d", "m", "ll", "re", "ve"];
 
 pub struct Readings<'a> {
     words: &'a [Word<'a>],
@@ -96,6 +100,9 @@ impl<'a> Readings<'a> {
             readings.push(self.joined(at, at));
             readings.extend(self.initials(at));
         }
+        // `[w]ell-⏎known` may end before its last piece.
+        let ends = (at + 1..self.ends[at]).take(MOST_PIECES).filter(|&end| self.joins[end].is_in_doubt);
+        readings.extend(ends.map(|end| self.joined(at, end)));
         if join.is_in_doubt {
             readings.push(self.joined(at, at + 1));
             readings.extend(
@@ -151,11 +158,21 @@ enum Break {
     Hyphen,
     /// Some programs that extract text drop soft hyphens.
     Bare,
+    /// A quotation has changed a part of the word, as in `[r]etaliatory` and `impose[s]`.
+    Bracket,
+    /// As in `O'Brien` and `Hawaiʻi`.
+    Apostrophe,
 }
 
-/// Whether `next` may be the rest of this word, and if so what stands at the end of the line.
+/// Whether `next` may be the rest of this word, and if so what stands between them.
 fn break_between([word, next]: &[Word; 2]) -> Option<Break> {
-    if !word.ends_line() || !word.is_letters() || !next.is_letters() {
+    if word.gap == " " || !word.is_letters() || !next.is_letters() {
+        return None;
+    } else if matches!(word.gap, "[" | "]" | "[]") {
+        return (next.text != "sic").then_some(Break::Bracket);
+    } else if word.gap.strip_prefix(APOSTROPHES) == Some("") {
+        return (!CONTRACTED.contains(&&*next.text)).then_some(Break::Apostrophe);
+    } else if !word.ends_line() {
         return None;
     }
     match word.gap.trim() {
@@ -180,6 +197,8 @@ fn joins(words: &[Word]) -> Vec<Join> {
         let are_two = whole.contains(start) && whole.contains(rest);
         let is_one = whole.contains(&*[start, rest].concat());
         match kind {
+            Break::Bracket => Join { is_likely: true, is_in_doubt: start.len().min(rest.len()) > 2 },
+            Break::Apostrophe => Join { is_likely: true, is_in_doubt: true },
             Break::Bare if words[at + 1].is_capitalised() => Join { is_likely: false, is_in_doubt: is_one },
             _ if words[at + 1].is_capitalised() => Join { is_likely: false, is_in_doubt: true },
             Break::SoftHyphen => Join { is_likely: true, is_in_doubt: are_two || words[at].ends_page() },

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::citations::Volume;
+use crate::decoding::decode;
 use crate::garbled::is_garbled;
 use crate::hashes::{self, Pair, Term};
 use crate::mentions::{self, Mention};
@@ -54,6 +55,14 @@ impl Text {
     /// Of a plain text.
     pub fn new(text: &str) -> Self {
         Self::of_file(text, 0, text.len())
+    }
+
+    /// Of a file that is no PDF. It lacks text if it has none, or if some of its letters came out garbled.
+    pub fn of_bytes(file: &[u8]) -> Self {
+        let Some(decoded) = decode(file) else { return Self::new("") };
+        let mut text = Self::new(&decoded.text);
+        text.extent.lacks_text |= decoded.garbled_word().is_some();
+        text
     }
 
     /// Of the pages of a PDF that has so many bytes. One page that is a scan, or nonsense, means that it lacks text.

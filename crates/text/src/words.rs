@@ -7,6 +7,10 @@ use foldhash::HashSet;
 use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::char::{decompose_compatible, is_combining_mark};
 
+use crate::folding::plain_letters;
+
+/// With the letters that look like one, as in `Hawaiʻi`.
+pub const APOSTROPHES: [char; 7] = ['\'', '’', '‘', 'ʻ', 'ʼ', 'ʾ', 'ʿ'];
 pub const SOFT_HYPHEN: char = '\u{ad}';
 /// Raised signs, which would otherwise become a part of the word that they follow.
 const RAISED: [char; 12] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹', '™', '℠'];
@@ -16,7 +20,7 @@ pub const MOST_CHARACTERS: usize = 40;
 /// A run of letters and digits.
 #[derive(Clone)]
 pub struct Word<'a> {
-    /// In lower case and without accents.
+    /// In lower case and in plain letters.
     pub text: String,
     /// Its bytes in the text.
     pub range: Range<usize>,
@@ -67,7 +71,7 @@ pub fn split(text: &str) -> Vec<Word<'_>> {
         decompose_compatible(written, |character| {
             if !character.is_ascii() && is_combining_mark(character) {
                 return words.last_mut().filter(|_| is_open).into_iter().for_each(|word| word.range.end = end);
-            } else if !character.is_alphanumeric() {
+            } else if !character.is_alphanumeric() || !character.is_ascii() && APOSTROPHES.contains(&character) {
                 return is_open = false;
             }
             if !(is_open && words.last().is_some_and(|word| word.is_raised == is_raised)) {
@@ -80,8 +84,10 @@ pub fn split(text: &str) -> Vec<Word<'_>> {
             word.range.end = end;
             if length < MOST_CHARACTERS {
                 word.capital_at = word.capital_at.or(character.is_uppercase().then_some(word.text.len()));
-                word.text.extend(character.to_lowercase());
-                length += 1;
+                for letter in plain_letters(character).take(MOST_CHARACTERS - length) {
+                    word.text.extend(letter.to_lowercase());
+                    length += 1;
+                }
             }
         });
     }

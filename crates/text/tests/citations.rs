@@ -1,6 +1,6 @@
 //! The parser of citations, on each form that it knows.
 
-use lanternfold_text::{Citation, Cited, find_citations, find_dockets, find_typed_citations, split_citations};
+use lanternfold_text::{Citation, Cited, Forum, find_citations, find_dockets, find_typed_citations, split_citations};
 use proptest::prelude::*;
 
 fn keys(found: &[Cited]) -> String {
@@ -76,6 +76,50 @@ fn star_pages_and_the_numbers_of_lines_are_no_part_of_a_citation() {
     assert_keys(find_citations, &cases);
     assert_eq!(find_citations("See 412 F. [*77]\n Supp. 2d 9.")[0].written, "412 F. Supp. 2d 9");
     assert_eq!(find_citations("566 U. S. 156 and 45 Misc. 3d 1201(A).")[1].written, "45 Misc. 3d 1201(A)");
+}
+
+#[test]
+fn a_pages_own_number_is_no_part_of_a_citation() {
+    let cited = ["219", "Ill.", "App.", "3d", "640 (1991)."];
+    for number in ["\n\n- 4 -\n\n", "\n\n4\n\n", "\r\n-112-\r\n", "\n[4]\n", "\nPage 4 of 12\n", "\n  112\n\x0c"] {
+        for at in 1..cited.len() {
+            let text = format!("See {}{number}{}", cited[..at].join(" "), cited[at..].join(" "));
+            assert_keys(find_citations, &[(&text, "219 illapp3d 640")]);
+            assert_eq!(find_citations(&text)[0].written, "219 Ill. App. 3d 640");
+        }
+    }
+    assert_keys(find_citations, &[("392 U.S.\n\n1\n\n(1968)", "392 us 1"), ("392 U.S.\n\n- 4 -\n\nat 21", "")]);
+}
+
+#[test]
+fn a_page_may_be_roman_follow_a_comma_or_have_a_tables_letter() {
+    let cases = [
+        ("250 Neb. xxiv (1996)", "250 neb r24"),
+        ("131 U.S. cxliv", "131 us r144"),
+        ("521 U. S., 507, 519 (1997)", "521 us 507"),
+        ("12 Mass., 14 is in point", "12 mass 14"),
+        ("521 U. S., 117 S. Ct. 2157", "117 sct 2157"),
+        ("521 U. S.,\n12\nat 507", ""),
+        ("3 Cal., 1999, and 2 Pa. v. Orr, and 4 Vt. civil", ""),
+        ("61 Misc 3d 141(A) or 61 Misc. 3d 141[B]", "61 misc3d 141(a); 61 misc3d 141(b)"),
+    ];
+    assert_keys(find_citations, &cases);
+    assert_keys(find_typed_citations, &cases);
+}
+
+#[test]
+fn a_citation_is_of_a_court_only_if_its_reporter_or_its_parenthesis_says_so() {
+    let mut wrong = Vec::new();
+    for line in include_str!("courts.txt").lines().skip(1) {
+        let [court, same, other, unsure] = Vec::from_iter(line.split('|'))[..] else { panic!("{line}") };
+        for (citations, expected) in [(same, Some(true)), (other, Some(false)), (unsure, None)] {
+            for (court, text) in itertools::iproduct!(court.split(';'), citations.split_terminator(';')) {
+                let (own, cited) = (Forum::of([], court), find_citations(text).remove(0).forum);
+                wrong.extend((own.is_same(&cited) != expected).then(|| format!("{court}: {own:?}, {text}: {cited:?}")));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]

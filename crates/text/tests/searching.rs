@@ -350,6 +350,26 @@ fn a_phrase_that_no_reading_has_in_a_row_is_a_near_miss_and_is_not_denied() {
 }
 
 #[test]
+fn a_word_is_found_with_or_without_its_brackets_its_foreign_letters_and_its_apostrophe() {
+    for (written, plain) in [
+        ("[r]etaliatory eviction offends policy", "retaliatory eviction offends policy"),
+        ("[t]he [l]essor impose[s] strict penalt[ies]", "the lessor imposes strict penalties"),
+        ("[the d]efendant judg[]ment", "defendant judgment"),
+        ("Herr Weiß of Große Straße", "Herr Weiss of Grosse Strasse"),
+        ("Søren Łukasz Đặng Þór Æbelø Işık", "Soren Lukasz Dang Thor Aebelo Isik"),
+        ("land in Hawaiʻi escheats", "land in Hawaii escheats"),
+        ("land in Hawaiʻi escheats", "land in Hawai'i escheats"),
+        ("Mr. O’Brien testified", "Mr. OBrien testified"),
+        ("Иванов testified", "Ivanov testified"),
+    ] {
+        assert_eq!(missed(&[(written, plain), (&format!("the {plain}"), written)]), [""; 0]);
+    }
+    assert_eq!(missed(&[("A “[w]ell-\nknown rule”", "well-known rule"), ("de l’homme libre", "homme libre")]), [""; 0]);
+    let others = [("an [un]lawful entry", "lawful entry"), ("we'll drill", "well drill"), ("北京 court", "背景 court")];
+    assert_eq!(missed(&others).len(), others.len());
+}
+
+#[test]
 fn a_statute_is_found_however_its_code_is_spelled() {
     let spellings = [
         [
@@ -478,6 +498,57 @@ fn each_copy_of_a_ruling_is_cited_and_two_rulings_of_one_name_are_only_near_miss
             assert_eq!(citing(&shelf, name, (!are_copies).then_some(Doubt::Namesake)), ["brief"], "{text}");
         }
         assert_eq!(shelf.search(&shelf.index(LAYOUT), "572 U.S. 701").len(), if are_copies { 3 } else { 1 }, "{text}");
+    }
+}
+
+#[test]
+fn a_namesake_of_another_court_is_not_this_case_and_one_of_an_unknown_court_is_a_near_miss() {
+    for (court, own, cited, expected) in [
+        ("Supreme Court of Ohio", "2019-Ohio-77", "155 Ohio St.3d 10 (2019)", Some(true)),
+        ("Supreme Court of Ohio", "2019-Ohio-77", "120 N.E.3d 5, 2019-Ohio-77", Some(true)),
+        ("Supreme Court of Ohio", "2019-Ohio-77", "310 Kan. 44 (2019)", Some(false)),
+        ("Supreme Court of Ohio", "2019-Ohio-77", "440 P.3d 1, 310 Kan. 44 (2019)", Some(false)),
+        ("Supreme Court of Ohio", "2019-Ohio-77", "155 Ohio St.3d 10, 2019-Ohio-900", Some(false)),
+        ("Supreme Court of Ohio", "2019-Ohio-77", "120 N.E.3d 5 (2019)", None),
+        ("2d Cir.", "900 F.3d 12", "312 F. Supp. 3d 400 (S.D.N.Y. 2019)", Some(false)),
+        ("2d Cir.", "900 F.3d 12", "2019 WL 44 (2d Cir. Jan. 10, 2019)", Some(true)),
+        ("2d Cir.", "900 F.3d 12", "2019 WL 44 (2d Cir. Oct. 2, 2019)", None),
+        ("", "2019 IL 118441", "63 Cal. 4th 200 (2019)", Some(false)),
+        ("", "unreported", "63 Cal. 4th 200 (2019)", None),
+    ] {
+        let (title, court, year, day) = (Some("State v. Marrow"), Some(court), Some(2019), Some((1, 10)));
+        let mut shelf = Shelf::default();
+        shelf.put_as("ruling", Case { title, court, year, day, citations: vec![own], ..Case::default() }, "Affirmed.");
+        shelf.put("brief", &format!("See State v. Marrow, {cited}."));
+        let listed = [None, Some(Doubt::Namesake)].map(|doubt| citing(&shelf, "ruling", doubt) == ["brief"]);
+        assert_eq!(listed, [expected == Some(true), expected.is_none()], "{cited}");
+        let inferred = shelf.case_of(&shelf.index(LAYOUT), &find_citations(cited)[0].written);
+        assert_eq!(inferred, (expected == Some(true)).then_some(("ruling", Identity::Inferred)), "{cited}");
+    }
+}
+
+#[test]
+fn a_page_of_a_table_means_a_case_only_with_its_parties() {
+    for (own, text, expected) in [
+        ("61 Misc. 3d 141(A)", "Vale v Orr, 61 Misc 3d 141[A]", Some(true)),
+        ("61 Misc. 3d 141(A)", "Kemp v. Lusk, 61 Misc 3d 141(A), 2018 NY Slip Op 51702(U)", None),
+        ("61 Misc. 3d 141(A)", "Kemp v. Lusk, 61 Misc 3d 141[B]", Some(false)),
+        ("61 Misc. 3d 141", "Kemp v. Lusk, 61 Misc 3d 141(A)", Some(false)),
+        ("2018 NY Slip Op 51702(U)", "61 Misc 3d 141(A), 2018 NY Slip Op 51702(U)", Some(true)),
+        ("900 F.2d 250 (Table)", "Kemp v. Lusk, 900 F.2d 250 (4th Cir. 1990)", None),
+        ("900 F.2d 250", "Kemp v. Lusk, 900 F.2d 250, 1990 WL 4 (4th Cir. 1990) (unpublished table decision)", None),
+        ("900 F.2d 250", "Vale v. Orr, 900 F.2d 250 (4th Cir. 1990) (table)", Some(true)),
+        ("900 F.2d 250", "900 F.2d 250 (4th Cir. 1990) (reading the table of fees)", Some(true)),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put_as(
+            "ruling",
+            Case { title: Some("Vale v. Orr"), citations: vec![own], ..Case::default() },
+            "Affirmed.",
+        );
+        shelf.put("brief", &format!("See {text}."));
+        let listed = [None, Some(Doubt::Namesake)].map(|doubt| citing(&shelf, "ruling", doubt) == ["brief"]);
+        assert_eq!(listed, [expected == Some(true), expected.is_none()], "{text}");
     }
 }
 

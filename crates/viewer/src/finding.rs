@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use lanternfold_text::{Citation, Cited, find_citations, find_phrase, find_typed_citations};
-use serde::Serialize;
+use lanternfold_text::{Citation, Cited, Forum, find_citations, find_phrase, find_typed_citations};
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -15,11 +15,27 @@ pub struct Link {
     reported: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reporter: Option<String>,
-    is_of_supreme_court: bool,
+    forum: Forum,
+    is_in_table: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     parties: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     year: Option<String>,
+}
+
+/// Those of a listed case's details that tell its court.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Listed {
+    court: String,
+    citations: Vec<String>,
+}
+
+impl Listed {
+    pub fn is_surely_of(&self, forum: &Forum) -> bool {
+        let cited = Vec::from_iter(self.citations.iter().flat_map(|citation| find_typed_citations(citation)));
+        Forum::of(cited.iter().flat_map(Cited::citations), &self.court).is_same(forum) == Some(true)
+    }
 }
 
 /// The citations that could lead to another case, in order and without overlaps.
@@ -39,7 +55,8 @@ pub fn links(text: &str) -> impl Iterator<Item = Link> {
             start,
             end,
             reported: has_page(&cited).then(|| cited.written.clone()),
-            is_of_supreme_court: cited.citation.as_ref().is_some_and(Citation::is_of_supreme_court),
+            forum: cited.forum,
+            is_in_table: cited.is_in_table,
             reporter: cited.citation.map(|citation| citation.volume.reporter),
             parties: cited.parties.map(|parties| parties.text),
             year: cited.year.map(|year| year.to_string()),
@@ -126,6 +143,14 @@ mod tests {
             linked("Cite as: 560 U. S. ____ (2010); 28 U. S. C. 2254; 110 Stat. 1214; 441 U. S., at 373"),
             [""; 0]
         );
+    }
+
+    #[test]
+    fn a_link_leads_only_to_a_case_of_its_own_court() {
+        let forum = links("State v. Marrow, 310 Kan. 44 (2019)").next().unwrap().forum;
+        let courts = ["Supreme Court of Kansas", "Supreme Court of Ohio", "Supreme Court of the United States", ""];
+        let is_meant = |court: &str| Listed { court: court.into(), citations: Vec::new() }.is_surely_of(&forum);
+        assert_eq!(courts.map(is_meant), [true, false, false, false]);
     }
 
     #[test]

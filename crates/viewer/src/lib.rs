@@ -38,6 +38,11 @@ enum Question {
         texts: Vec<String>,
         most: usize,
     },
+    /// Whether each case is surely of the court that a citation has.
+    Courts {
+        forum: lanternfold_text::Forum,
+        cases: Vec<finding::Listed>,
+    },
     Find {
         text: String,
         query: String,
@@ -70,7 +75,7 @@ impl Desk {
                 self.document = attachment;
                 json!(true)
             }
-            Question::Decode => json!(lanternfold_text::decode(&self.document)?),
+            Question::Decode => json!(lanternfold_text::decode(&self.document)?.text),
             Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
             Question::Inspect { pages } => json!(Inspection::of(self.pdf()?.0, pages)),
             Question::Read { page } => {
@@ -82,6 +87,7 @@ impl Desk {
                 self.buffers[1] = picture.pixels;
                 json!({ "width": picture.width, "hasGap": picture.has_gap })
             }
+            Question::Courts { forum, cases } => json!(Vec::from_iter(cases.iter().map(|it| it.is_surely_of(&forum)))),
             Question::Citations { texts, mut most } => {
                 let links = texts.iter().map(|text| {
                     let links = Vec::from_iter(finding::links(text).take(most));

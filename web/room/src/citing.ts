@@ -10,7 +10,7 @@ import { type Child, button, byId, counted, fill, make, onClick, setText } from 
 import type { Found, Library } from "./library.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
-import { isSameCase } from "./same-case.ts";
+import { hasParties, isSameCase } from "./same-case.ts";
 import { type Hit, gapsOf } from "./search/index.ts";
 import type { Viewer } from "./viewer/index.ts";
 import type { Citation } from "./viewer/questions.ts";
@@ -18,7 +18,7 @@ import type { Citation } from "./viewer/questions.ts";
 const MOST_CANDIDATES = 5;
 /** So many are looked through for a second case of the same name and year. */
 const MOST_COMPARED = 200;
-const NAMESAKE = "may cite another case of this name and year";
+const NAMESAKE = "may cite another case of this name and year, or on this page of a table";
 
 type OnChoice = (hit: Hit) => unknown;
 
@@ -69,7 +69,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   async function infer(title: string, reported: string) {
     const found = await search(title, () => library.inferCitation(reported));
     if (!found) return;
-    const some = "Inferred: other documents in the library give this citation to a case of this name and year.";
+    const some = "Inferred: other documents in the library give this citation to a case of this name, year and court.";
     showFound(title, found, some, "Nothing in the library shows that it holds this case.");
   }
 
@@ -103,19 +103,22 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   });
 }
 
-/** A case is `sure` if it is listed under the citation, or is the only one of that name and year. */
+/** A case is `sure` if it is listed under the citation, or is the only one of that name, year and court. */
 async function resolve(library: Library, viewer: Viewer, citation: Citation) {
   const { reported, parties, year } = citation;
   const find = async (text: string) =>
     library.overview.catalog ? (await library.search({ text, limit: MOST_COMPARED })).documents : [];
   const listed = reported ? (await find(reported)).filter(({ near, unconfirmed }) => !near && !unconfirmed) : [];
-  if (listed.length === 1) return { sure: listed[0], possible: [] };
-  if (listed.length > 1 || !parties) return { possible: listed.slice(0, MOST_CANDIDATES) };
+  const meant = listed.filter((hit) => !citation.isInTable || hasParties(hit, parties));
+  if (meant.length === 1) return { sure: meant[0], possible: [] };
+  if (listed.length > 0 || !parties) return { possible: listed.slice(0, MOST_CANDIDATES) };
 
   const named = await find([parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : ""));
   const possible = named.filter(({ near }) => !near || near === "words").map((hit) => ({ ...hit, unconfirmed: true }));
   const alike = possible.filter((hit) => !hit.near && isSameCase(citation, hit, []));
   const own = await viewer.citationsIn(alike.map(({ details }) => details.citations?.join("; ") ?? ""));
-  const same = own ? alike.filter((hit, at) => isSameCase(citation, hit, own[at])) : [];
+  const cases = alike.map(({ details }) => details);
+  const areOfCourt = await viewer.areOfCourt(citation, cases);
+  const same = own ? alike.filter((hit, at) => areOfCourt?.[at] && isSameCase(citation, hit, own[at])) : [];
   return { sure: same.length === 1 ? same[0] : undefined, possible: possible.slice(0, MOST_CANDIDATES) };
 }

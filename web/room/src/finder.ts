@@ -40,9 +40,13 @@ export function summary(isSearch: boolean, { total, found, documents }: Page): s
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
 }
 
-function textSummary({ hasIndex, total, found, leftOut, withoutText }: TextPage): string {
+function textSummary(query: string, { hasIndex, total, found, leftOut, withoutText }: TextPage): string {
   if (!hasIndex) return "This library’s text has not been indexed yet.";
-  const sure = found === 0 ? "No document’s text matches." : `Found in the text of ${counted(found, "document")}.`;
+  // A document needs only one of the words that are not in quotation marks.
+  const where = /\S\s+\S/.test(query.replace(/(?:["“][^"”]*["”]?\s*)+/g, "phrase "))
+    ? `Some or all of this is in the text of ${counted(found, "document")}, best first.`
+    : `Found in the text of ${counted(found, "document")}.`;
+  const sure = found === 0 ? "No document’s text matches." : where;
   const near = total > found && `The words stand apart in ${counted(total - found, "document")}.`;
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
   const scans =
@@ -141,7 +145,8 @@ export function startFinder(library: Library, openings: Openings) {
         "count",
         `Nothing matches with ${filters.join(" and ")}. Clear ${filters.length > 1 ? "those" : "that"} to look further.`,
       );
-    else setText("count", ("hasIndex" in page ? textSummary(page) : summary(isSearch, page)) + gapsOf(page));
+    else
+      setText("count", ("hasIndex" in page ? textSummary(query.value, page) : summary(isSearch, page)) + gapsOf(page));
   }
 
   function row(hit: Hit, position: number) {

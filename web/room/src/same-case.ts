@@ -4,27 +4,28 @@ import type { Listed } from "@lanternfold/reader";
 import { describe } from "./names.ts";
 import type { Citation } from "./viewer/questions.ts";
 
-type Cited = Omit<Citation, "start" | "end">;
+type Cited = Pick<Citation, "parties" | "reported" | "reporter" | "year">;
+type Case = Pick<Listed, "name" | "details">;
 
 /** They tell no party from another. */
 const FILLERS = new Set("the of and inc co corp llc llp ltd lp et al".split(" "));
 
 /**
- * The parties must agree side by side, and so must the year, the kind of court, and any page in the same reporter.
+ * The parties must agree side by side, and so must the year, and any page in the same reporter.
  * `own` are the listed case's citations. One without a page is never enough: a decree follows an opinion in its year.
  */
-export function isSameCase(citation: Cited, { name, details }: Pick<Listed, "name" | "details">, own: Cited[]) {
-  const { parties, reported, reporter, isOfSupremeCourt, year } = citation;
-  if (!parties || !reported || !year || !details.date?.startsWith(year)) return false;
+export function isSameCase({ parties, reported, reporter, year }: Cited, listed: Case, own: Cited[]) {
+  if (!reported || !year || !listed.details.date?.startsWith(year) || !hasParties(listed, parties)) return false;
+  // Had it been the same page, the case would have been found by it.
+  return !own.some((other) => other.reporter === reporter);
+}
+
+export function hasParties({ name, details }: Case, parties: string | undefined): boolean {
+  if (!parties) return false;
   const [cited, titled] = [parties, describe(name, details).title].map(sidesOf);
   const isSameSide = (words: string[], at: number) =>
     words.length === titled[at].length && words.every((word, place) => standsFor(word, titled[at][place]));
-  if (cited.length !== titled.length || !cited.every(isSameSide)) return false;
-
-  const isSupreme = (court: string) => /supreme/i.test(court) && /united states/i.test(court);
-  if (details.court && isOfSupremeCourt !== isSupreme(details.court)) return false;
-  // Had it been the same page, the case would have been found by it.
-  return !own.some((other) => other.reporter === reporter);
+  return cited.length === titled.length && cited.every(isSameSide);
 }
 
 /** The words of each party. One that is cut short keeps its period or apostrophe. */

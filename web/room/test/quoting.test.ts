@@ -179,6 +179,31 @@ test("no opinion is named under two heads, over two opinions, or where one begin
   assert.equal(passageOf(pages, "I would", ".").label, "HOLT, J., dissenting");
 });
 
+test("what follows the start of an opinion is named only by a head that names that opinion", () => {
+  const cases: [string, string, boolean][] = [
+    ["HOLT, J., concurring", "JUSTICE LIU, with whom JUSTICE HOLT joins, concurring.", false],
+    ["HOLT, J., concurring", "LIU, Circuit Judge, dissenting:", false],
+    ["HOLT, J., concurring", "Justice Holt, dissenting.", false],
+    ["Per Curiam", "* * *\nJustice Liu, dissenting.", false],
+    ["Per Curiam", "Statement of Justice Liu respecting the denial of certiorari.", false],
+    ["Syllabus", "Justice Holt delivered the opinion of the Court.", false],
+    ["Opinion of the Court", "Justice Holt delivered the opinion of the Court.", true],
+    ["Opinion of HOLT, J.", "JUSTICE HOLT announced the judgment of the Court.", true],
+    ["Per Curiam", "PER CURIAM.", true],
+    ["HOLT, C. J., dissenting", "THE CHIEF JUSTICE, with whom JUSTICE LIU joins, dissenting.", true],
+  ];
+  for (const [head, opening, isNamed] of cases) {
+    const pages = [`A v. B\n${head}\n\nThat came before.\n${opening}\nThis comes after.`, "A v. B\nIt is so."];
+    assert.equal(passageOf(pages, "That came", ".").label, undefined, opening);
+    assert.equal(passageOf(pages, "This comes", ".").label, isNamed ? head : undefined, opening);
+  }
+});
+
+test("Find counts a word that a bracket interrupts along with the plain ones", async () => {
+  const { matcher } = readingOf(["“[R]etaliatory acts” are retaliatory, and retaliat[ory] too."]);
+  assert.equal((await matcher.find("retaliatory", async () => undefined)).all.length, 3);
+});
+
 test("a very long line does not hold up a quotation", () => {
   const before = process.cpuUsage();
   assert.equal(remarkUnder(`(${"Vance, ".repeat(10_000)})`), UNKNOWN);

@@ -105,7 +105,7 @@ test("a document is cited, and saved, by what is known of it", () => {
   assert.equal(fileName("1", { title: "Evil.exe" }), "1");
 });
 
-test("a citation is taken for a case only if each party is on its own side, and the court and the page may be its own", () => {
+test("a citation is taken for a case only if each party is on its own side, and the page may be its own", () => {
   const SUPREME = "Supreme Court of the United States";
   const cases: [string, string, boolean, string?, string?][] = [
     ["Vance v. Old Mill Housing Assn., 12 F. 3d 7", "Vance v. Old Mill Housing Association, Inc.", true],
@@ -115,7 +115,6 @@ test("a citation is taken for a case only if each party is on its own side, and 
     ["Holt v. Vance, 12 F. 3d 7", "Vance v. Holt", false],
     ["Holt v. Ohio, 12 F. 3d 7", "Holt v. Ohio Gas", false],
     ["Holt v. Vance, 12 F. 3d 7", "Holton v. Vance", false],
-    ["Holt v. Vance, 12 F. 3d 7", "Holt v. Vance", false, SUPREME],
     ["Holt v. Vance, 12 F. 3d 7", "Holt v. Vance", false, undefined, "14 F.3d 90"],
     // The same parties may have an opinion and a decree in one year.
     ["Kansas v. Nebraska, 574 U. S. ___", "Kansas v. Nebraska", false, SUPREME],
@@ -123,12 +122,10 @@ test("a citation is taken for a case only if each party is on its own side, and 
   const citationIn = (text: string) => {
     const [, parties, reported, letters] = text.match(/(.*), (\d+ (.*) \S+)$/)!;
     const reporter = letters.replace(/\W/g, "");
-    const isOfSupremeCourt = ["US", "SCt"].includes(reporter);
     return {
       parties,
       reported: reported.endsWith("_") ? undefined : reported,
       reporter,
-      isOfSupremeCourt,
       year: "2012",
     };
   };

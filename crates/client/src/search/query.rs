@@ -102,7 +102,7 @@ pub enum Near {
     Beginning,
     /// A typed word is spelled a little differently in it.
     Spelling,
-    /// It does not bear out the typed citation, docket number or year. Or it cites a name that several cases have.
+    /// It does not bear out the typed citation, docket number or year. Or what it cites may be another case.
     Details,
     /// It lacks some of the typed words. Or it has those of a quoted phrase, but not plainly in a row.
     Words,

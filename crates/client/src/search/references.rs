@@ -72,5 +72,5 @@ pub fn words_of_docket(Docket { office, year, kind, serial, .. }: &Docket) -> Ve
 
 fn words_of(citation: &Citation) -> Vec<String> {
     let volume = [citation.volume.number.to_string(), marker::reporter(citation)];
-    volume.into_iter().chain(citation.page.map(|page| page.to_string())).collect()
+    volume.into_iter().chain(citation.page_word()).collect()
 }

@@ -31,7 +31,11 @@ impl Texts {
         }
         for field in [details.title(), Some(name), details.docket()].into_iter().flatten() {
             self.push_citations(&find_typed_citations(field));
-            find_dockets(field).iter().for_each(|docket| self.push_field(words_of_docket(docket)));
+            for words in find_dockets(field).iter().map(words_of_docket) {
+                self.push_field(&words);
+                // People leave the kind of case out: `22-8841`.
+                self.push_field(words.iter().filter(|word| !word.starts_with(marker::DOCKET)));
+            }
         }
         for citation in details.citations() {
             if self.push_plain_citation(citation).is_some() {

@@ -9,6 +9,9 @@ use lanternfold_protocol::trust::Digest;
 use super::row::{self, EntryError, Row, resolved};
 use super::table::{self, Entry, Place};
 
+/// Characters of a word in a message.
+const MOST_SHOWN: usize = 60;
+
 /// The details of some documents, each checked.
 #[derive(Default)]
 pub struct List {
@@ -20,6 +23,7 @@ pub struct List {
     /// Whether that is from a program that may have put texts into other/.
     is_older: bool,
     unread_columns: Vec<String>,
+    assumed_encoding: Option<&'static str>,
 }
 
 /// Why a list cannot be used.
@@ -29,8 +33,15 @@ pub enum ListError {
     #[error(transparent)]
     Io(#[from] std::io::Error),
     /// It is a workbook, or some other file that is no text.
-    #[error("it is not a text in a known encoding; save it from the spreadsheet as \"CSV UTF-8\"")]
+    #[error(
+        "it is not a text in a known encoding, but perhaps a workbook, or UTF-16 with no byte order mark; save it from the spreadsheet as \"CSV UTF-8\""
+    )]
     NoText,
+    /// It is not Unicode, and this word on this line cannot be what was meant.
+    #[error(
+        "line {0}: `{1}` looks garbled, since the list's encoding is not known (Macintosh, MS-DOS or a mixture); save it from the spreadsheet as \"CSV UTF-8\""
+    )]
+    Garbled(usize, String),
     /// No row of it could be the heading of a table.
     #[error(
         "it has no heading with a column `name` or `file`; the columns may be separated by commas, semicolons, tabs or bars"
@@ -58,8 +69,12 @@ impl List {
         check_hash(path, &file, &[])?;
         // A crash may leave only zeros of a file.
         let written = if file.iter().all(|&byte| byte == 0) { &[][..] } else { &file };
-        let text = lanternfold_text::decode(written).ok_or(ListError::NoText)?;
-        let (places, entries): (Vec<_>, Vec<_>) = table::entries(&text)?.into_iter().unzip();
+        let decoded = lanternfold_text::decode(written).ok_or(ListError::NoText)?;
+        if let Some((line, word)) = decoded.garbled_word() {
+            return Err(ListError::Garbled(line, word.chars().take(MOST_SHOWN).flat_map(char::escape_debug).collect()));
+        }
+        list.assumed_encoding = decoded.assumed;
+        let (places, entries): (Vec<_>, Vec<_>) = table::entries(&decoded.text)?.into_iter().unzip();
         check_hash(path, &file, &entries)?;
         let is_exported = |entry: &Entry| entry.contains_key("stripes") && entry.contains_key("snapshot");
         // An index that was cut to nothing has only its name to show what it is.
@@ -90,6 +105,11 @@ impl List {
             list.rows.push(row);
         }
         Ok(list)
+    }
+
+    /// The code page that it was read in, if it is not Unicode. Its writer should be told, since that is a guess.
+    pub fn assumed_encoding(&self) -> Option<&'static str> {
+        self.assumed_encoding
     }
 
     /// Reads an export's index as text, once it is seen to have its hash.

@@ -117,3 +117,11 @@ fn the_day_of_decision_beats_a_bare_date_and_a_column_that_loses_is_named() {
     assert_eq!(row.fields.date.unwrap().to_string(), "2019-02-13");
     assert_eq!(super::row::unread_columns(&entries), ["Clerk", "Date"]);
 }
+
+#[test]
+fn a_list_whose_encoding_is_not_known_is_refused_with_the_cause() {
+    let macintosh = details_from(b"name,title\ra,Jos\x8e Mu\x96oz v. Ren\x8ee O\xd5Hare\r").unwrap_err();
+    assert!(macintosh.starts_with("line 2: `JosŽ` looks garbled") && macintosh.contains("CSV UTF-8"), "{macintosh}");
+    let unmarked = Vec::from_iter("name,title\na,Peña".encode_utf16().flat_map(u16::to_le_bytes));
+    assert!(details_from(unmarked).unwrap_err().contains("UTF-16 with no byte order mark"));
+}

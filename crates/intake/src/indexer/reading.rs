@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Extent, Text, decode};
+use lanternfold_text::{Extent, Text};
 
 use crate::indexer::cache::Cache;
 use crate::pdf::{self, Sandbox};
@@ -54,7 +54,7 @@ pub async fn read(
             Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_scans, document.len()),
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
             None if document.starts_with(b"%PDF-") => Text::new(""),
-            None => Text::new(&decode(&document).unwrap_or_default()),
+            None => Text::of_bytes(&document),
         };
         if text.extent().words > 0 {
             cache.put(content, &text)?;

@@ -40,8 +40,14 @@ impl Remarks {
     }
 }
 
-/// What of a list went unused, and which of so many `files` it does not speak of.
+/// How a list was read, what of it went unused, and which of so many `files` it does not speak of.
 pub fn on_list(list: &List, unlisted: &[&Path], files: usize) {
+    if let Some(encoding) = list.assumed_encoding() {
+        eprintln!(
+            "lanternfold: the list does not say its encoding, and is read as {encoding}. If accents come out wrong, save it \
+             as \"CSV UTF-8\""
+        );
+    }
     if !list.unread_columns().is_empty() {
         eprintln!(
             "lanternfold: these columns of the list are not used: {:?}. Details are taken from title, citations, docket, \

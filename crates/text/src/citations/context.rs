@@ -1,7 +1,9 @@
-//! Reads the name of a case before its citation, and its year after it.
+//! Reads the name of a case before its citation, and its court and year after it.
 
+use super::forms::MONTHS;
 use super::tokens::has_only;
 use super::{Cited, Parties};
+use crate::courts::Forum;
 
 /// A name begins no further before its citation, and a parenthesis with the year is no longer.
 const MOST_NAME_BYTES: usize = 240;
@@ -34,7 +36,19 @@ pub fn add(text: &str, found: &mut Vec<Cited>) {
         let year = year_after(&text[end..]).or(year_before).or(own_year).map(|year| year as u16);
         let parties = parties_ending(before)
             .map(|at| Parties { range: from + at..from + before.len(), text: tidy(&before[at..]) });
-        parallel.iter_mut().for_each(|cited| (cited.parties, cited.year) = (parties.clone(), year));
+        // California puts the parenthesis first. After a court's own numbering, as in Ohio, it has no year.
+        let is_of_court =
+            |inside: &&str| year_in(inside).is_some() || own_year.is_some() && inside.starts_with(char::is_numeric);
+        let inside = parenthesis(&text[end..]).filter(is_of_court).or(parenthesis(&text[from + before.len()..start]));
+        let (court, day) = court_and_day(inside.unwrap_or_default());
+        let forum = Forum::of(parallel.iter().flat_map(Cited::citations), court);
+        let is_in_table = parallel[parallel.len() - 1].is_in_table;
+        for cited in parallel {
+            (cited.parties, cited.year, cited.day, cited.forum) = (parties.clone(), year, day, forum.clone());
+            // A database's number beside the table's page is one decision's.
+            let is_of_book = cited.citations().all(|it| !is_year(it.volume.number));
+            cited.is_in_table = is_of_book && (cited.is_in_table || is_in_table);
+        }
         from = end;
     }
     found.retain(|cited| cited.citation.is_some() || cited.parties.is_some());
@@ -69,10 +83,31 @@ fn tidy(name: &str) -> String {
 
 /// The year that ends a parenthesis at the start of `text`.
 fn year_after(text: &str) -> Option<u32> {
+    year_in(parenthesis(text)?)
+}
+
+fn year_in(parenthesis: &str) -> Option<u32> {
+    parenthesis.rsplit(|one: char| !one.is_ascii_digit()).next()?.parse().ok().filter(|&year| is_year(year))
+}
+
+/// What is inside the one at the start of `text`. Texas has brackets within it: `(Tex. App.—Houston [1st Dist.] 2019)`.
+fn parenthesis(text: &str) -> Option<&str> {
     let text = &text[..text.floor_char_boundary(MOST_PARENTHESIS_BYTES)];
     let (gap, rest) = text.split_once(['(', '['])?;
-    let year = rest.split_once([')', ']'])?.0.rsplit(|one: char| !one.is_ascii_digit()).next()?.parse().ok()?;
-    (has_only(gap, ",]_*0123456789") && is_year(year)).then_some(year)
+    let closing = if text[gap.len()..].starts_with('(') { ')' } else { ']' };
+    Some(rest.split_once(closing)?.0).filter(|_| has_only(gap, ",]_*0123456789"))
+}
+
+/// Of `S.D.N.Y. Jan. 3, 2018`.
+fn court_and_day(parenthesis: &str) -> (&str, Option<(u8, u8)>) {
+    let year_digits = year_in(parenthesis).map_or(0, |_| 4);
+    let undated = parenthesis[..parenthesis.len() - year_digits].trim_end().trim_end_matches(',');
+    let dated = undated.rsplit_once(char::is_whitespace).and_then(|(rest, day)| {
+        let (court, month) = rest.trim_end().rsplit_once(char::is_whitespace).unwrap_or(("", rest));
+        let month = MONTHS.iter().position(|name| month.to_lowercase().starts_with(name))?;
+        Some((court, Some((month as u8 + 1, day.parse().ok()?))))
+    });
+    dated.unwrap_or((undated, None))
 }
 
 /// The text without its last comma, or without the year that ends it as in `People v. Ames (1999)`.

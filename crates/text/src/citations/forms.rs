@@ -1,15 +1,17 @@
 //! The forms that a citation takes, read from tokens. Each looks only a few tokens ahead, so the work is linear.
 
 use super::tokens::{Kind, Token, has_only};
-use super::{Citation, Cited, Volume, dockets, reporters, written};
+use super::{Citation, Cited, Paging, Volume, dockets, reporters, written};
+use crate::courts::Forum;
 use crate::statutes;
 
 /// As in `U. S. Dist. LEXIS` or `Fed. Sec. L. Rep. (CCH)`.
 const MOST_REPORTER_TOKENS: usize = 9;
 const MOST_UNKNOWN_TOKENS: usize = 5;
-const YEARS: std::ops::Range<u32> = 1600..2100;
+pub const YEARS: std::ops::Range<u32> = 1600..2100;
 const DASHES: &str = "-‐‑‒–—";
-const MONTHS: [&str; 13] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "sept", "oct", "nov", "dec"];
+pub const MONTHS: [&str; 13] =
+    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec", "sept"];
 /// No reporter has these words.
 const OTHER_WORDS: [&str; 10] = ["v", "vs", "no", "nos", "at", "id", "ibid", "see", "cf", "the"];
 
@@ -41,7 +43,12 @@ struct Reporter {
 
 impl Reporter {
     fn at(&self, number: u32, page: Option<u32>) -> Citation {
-        Citation { volume: Volume { reporter: self.name.clone(), number }, page, is_known: self.is_known }
+        Citation {
+            volume: Volume { reporter: self.name.clone(), number },
+            page,
+            paging: Paging::Plain,
+            is_known: self.is_known,
+        }
     }
 }
 
@@ -57,6 +64,7 @@ impl Parser<'_> {
             let pinned = self.pins(last);
             let is_own = matches!(&self.tokens[..at], [.., cite, r#as] if cite.is(&["cite"]) && r#as.is(&["as"]));
             let (range, pinned_end) = (self.tokens[at].start..end, end.max(self.tokens[pinned].end()));
+            let is_lettered = citation.as_ref().is_some_and(|it| matches!(it.paging, Paging::Lettered(_)));
             found.push(Cited {
                 range,
                 pinned_end,
@@ -66,6 +74,9 @@ impl Parser<'_> {
                 suffix,
                 parties: None,
                 year: None,
+                day: None,
+                forum: Forum::default(),
+                is_in_table: is_lettered || self.is_called_table(pinned),
                 is_own,
             });
             at = pinned + 1;
@@ -114,7 +125,9 @@ impl Parser<'_> {
             }
             let old = self.nominative(reporter.last);
             let before_page = old.as_ref().map_or(reporter.last, |(_, old)| old.last);
-            let (page, last) = match self.page(before_page, signs) {
+            let is_telling = reporter.is_known && reporter.name.len() > 1 && !YEARS.contains(&volume);
+            let unusual = || self.page_after_comma(before_page).or_else(|| self.roman_page(before_page));
+            let (page, last) = match self.page(before_page, signs).or_else(|| unusual().filter(|_| is_telling)) {
                 Some((page, _)) if page.is_none() && !reporter.is_known => return None,
                 Some(page) => page,
                 None if is_typed && self.may_stand_alone(&reporter, old.is_some()) => (None, before_page),
@@ -124,8 +137,13 @@ impl Parser<'_> {
             let official = official.map(|number| (number, Reporter { name: "us".into(), is_known: true, last }));
             let other_half = old.or(official).map(|(number, other)| other.at(number, page));
             let suffix = page.and_then(|_| self.suffix(last));
-            let (citation, last) = (Some(reporter.at(volume, page)), last + usize::from(suffix.is_some()));
-            Some(Form { citation, other_half, suffix, last })
+            let paging = match suffix.as_ref().and_then(|suffix| suffix.chars().next()) {
+                Some(letter) if reporters::has_lettered_tables(&reporter.name) => Paging::Lettered(letter),
+                _ if page.is_some() && self.tokens[last].kind == Kind::Letters => Paging::Roman,
+                _ => Paging::Plain,
+            };
+            let citation = Some(Citation { paging, ..reporter.at(volume, page) });
+            Some(Form { citation, other_half, last: last + usize::from(suffix.is_some()), suffix })
         })
     }
 
@@ -229,29 +247,6 @@ impl Parser<'_> {
             .then(|| (volume.unwrap_or(1), Reporter { name: name.unwrap_or(letters), is_known, last }))
     }
 
-    /// The page after the token at `before`, or `None` for a blank, and the place of its last token.
-    fn page(&self, before: usize, signs: &str) -> Option<(Option<u32>, usize)> {
-        let is_paragraph = self.tokens[before].after.contains('¶');
-        let signs = [".)¶", signs].concat();
-        // What looks like a line's number is the page after all, if words follow it.
-        let at = self.following(before, &signs).filter(|&at| self.tokens[at].kind != Kind::Letters).last()?;
-        let token = &self.tokens[at];
-        match (token.kind, self.tokens.get(at + 1)) {
-            (Kind::Blank, _) => Some((None, at)),
-            (Kind::Number(_), _) if token.is_star_page() => None,
-            // `111 S.W. 12th St.`
-            (Kind::Number(_), Some(next)) if token.after.is_empty() && next.is(&["st", "nd", "rd", "th"]) => None,
-            // The number of the document's own next page.
-            (Kind::Number(_), _) if token.before.contains('\x0c') && has_only(token.after, "") => None,
-            // A loose-leaf service's `¶ 64,689`.
-            (Kind::Number(high), Some(low)) if is_paragraph && token.after == "," && low.text.len() == 3 => {
-                Some((Some(high.checked_mul(1000)?.checked_add(low.number()?)?), at + 1))
-            }
-            (Kind::Number(page), _) => Some((Some(page), at)),
-            _ => None,
-        }
-    }
-
     /// As in `566 U.S.` and `372 U.S. at 344`. After `2019 Ohio` there may never come a page.
     fn may_stand_alone(&self, reporter: &Reporter, has_nominative: bool) -> bool {
         let next = self.tokens.get(reporter.last + 1);
@@ -259,15 +254,6 @@ impl Parser<'_> {
             ["us", "sct"].contains(&&*reporter.name) || reporter.name.contains(|one: char| one.is_ascii_digit());
         let is_end = next.is_none_or(|next| next.kind != Kind::Letters || !has_only(next.before, "."));
         reporter.is_known && (has_nominative || is_plain && is_end || next.is_some_and(|next| next.is(&["at"])))
-    }
-
-    fn suffix(&self, page_at: usize) -> Option<String> {
-        let token = self.tokens.get(page_at + 1).filter(|token| token.kind == Kind::Letters)?;
-        let is_close = match token.before.trim_start_matches(' ') {
-            "(" | "[" => token.text.len() == 1 && token.after.starts_with([')', ']']),
-            _ => token.before.is_empty() && token.text.len() <= 2 || token.before == "-" && token.text.len() == 1,
-        };
-        (is_close && !token.is(&["n", "v"])).then(|| token.text.to_lowercase())
     }
 
     /// The place of the last token of the pages, paragraphs and notes that a citation points at.

@@ -1,4 +1,4 @@
-//! Steps over the star pages and the numbers of lines that may stand within a citation.
+//! Steps over the star pages, and the numbers of lines and pages, that may stand within a citation.
 
 use super::forms::Parser;
 use super::tokens::has_only;
@@ -27,6 +27,9 @@ impl Parser<'_> {
 
     pub fn is_interruption(&self, at: usize) -> bool {
         let token = &self.tokens[at];
+        if token.may_number_page() {
+            return true;
+        }
         let Some(number) = token.as_line_number() else { return token.is_star_page() };
         // In a list of citations, each line may begin with the next volume.
         let counts = |other: usize, wanted: u32| {

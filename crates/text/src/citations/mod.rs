@@ -7,6 +7,7 @@ mod context;
 mod dockets;
 mod forms;
 mod interruptions;
+mod pages;
 mod reporters;
 mod tokens;
 mod written;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dockets::{Docket, find_dockets};
 use self::forms::{Parser, Style};
+use crate::courts::Forum;
 
 /// One volume of a reporter. In a court's own numbering, such as `2021 CO 17`, it is a year.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +36,17 @@ pub struct Citation {
     pub volume: Volume,
     /// `None` until the reporter is printed, as in `566 U. S. ___`.
     pub page: Option<u32>,
+    paging: Paging,
     is_known: bool,
+}
+
+/// One volume may have the pages `24`, `xxiv` and `24(A)`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Paging {
+    Plain,
+    Roman,
+    /// In a table of unreported decisions.
+    Lettered(char),
 }
 
 /// A place where a text cites a case. Ranges count bytes.
@@ -56,6 +68,12 @@ pub struct Cited {
     pub parties: Option<Parties>,
     /// When it was decided.
     pub year: Option<u16>,
+    /// The month and day, if it gives them.
+    pub day: Option<(u8, u8)>,
+    /// What it and its parallel citations say of the court.
+    pub forum: Forum,
+    /// Its page lists many decisions, as in `141(A)` or before `(table)`, so it does not name one case.
+    pub is_in_table: bool,
     /// It follows "Cite as", so it is the document's own.
     pub is_own: bool,
 }
@@ -77,7 +95,13 @@ impl Citation {
 
     /// The same for all its spellings: `566 us 156`.
     pub fn key(&self) -> Option<String> {
-        self.page.map(|page| format!("{} {} {page}", self.volume.number, self.volume.reporter))
+        let key = format!("{} {} {}", self.volume.number, self.volume.reporter, self.page_word()?);
+        Some(if let Paging::Lettered(letter) = self.paging { format!("{key}({letter})") } else { key })
+    }
+
+    /// Its page without a table's letter: `24`, or `r24` for `xxiv`.
+    pub fn page_word(&self) -> Option<String> {
+        self.page.map(|page| if self.paging == Paging::Roman { format!("r{page}") } else { page.to_string() })
     }
 
     /// Whether its reporter is a known one. If not, it equals only what has the same letters, and may be no case at all.
@@ -86,12 +110,12 @@ impl Citation {
     }
 
     /// Whether its reporter has the cases of the Supreme Court of the United States.
-    pub fn is_of_supreme_court(&self) -> bool {
+    pub(crate) fn is_of_supreme_court(&self) -> bool {
         reporters::is_of_supreme_court(&self.volume.reporter)
     }
 
     pub(crate) fn blank(volume: Volume) -> Self {
-        Self { volume, page: None, is_known: true }
+        Self { volume, page: None, paging: Paging::Plain, is_known: true }
     }
 }
 

@@ -37,3 +37,8 @@ pub fn volume_of_us_reports(reporter: &str, volume: u32) -> Option<u32> {
 pub fn is_of_supreme_court(reporter: &str) -> bool {
     OF_SUPREME_COURT.contains(&reporter) || EARLY.iter().any(|(name, ..)| *name == reporter)
 }
+
+/// New York's reports list unreported decisions on pages such as `141(A)`.
+pub fn has_lettered_tables(reporter: &str) -> bool {
+    matches!(reporter.split(|one: char| one.is_ascii_digit()).next(), Some("misc" | "ad" | "ny"))
+}

@@ -2,6 +2,7 @@
 
 /// Pleading paper counts its lines up to this.
 const MOST_LINES: u32 = 99;
+const LINE_ENDS: [char; 3] = ['\n', '\r', '\x0c'];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -47,7 +48,19 @@ impl Token<'_> {
     }
 
     pub fn starts_line(&self) -> bool {
-        self.start == self.before.len() || self.before.contains(['\n', '\r', '\x0c'])
+        self.start == self.before.len() || self.before.contains(LINE_ENDS)
+    }
+
+    /// Whether it is a number with a line to itself, beside an empty line or a page's end.
+    pub fn may_number_page(&self) -> bool {
+        let lines = |space: &str| {
+            space.matches('\n').count().max(space.matches('\r').count()) + 2 * space.matches('\x0c').count()
+        };
+        self.number().is_some() && self.starts_line() && {
+            let above = lines(&self.before[self.before.trim_end().len()..]);
+            let below = lines(&self.after[..self.after.len() - self.after.trim_start().len()]);
+            above.min(below) > 0 && above.max(below) > 1
+        }
     }
 
     /// Its number, if it stands where a line's would.
@@ -57,11 +70,14 @@ impl Token<'_> {
     }
 }
 
+/// A line that can only be a page's number gives none.
 pub fn of(text: &str) -> Vec<Token<'_>> {
     let end_of = |start: usize, is_in: fn(char) -> bool| {
         text[start..].find(|one| !is_in(one)).map_or(text.len(), |at| start + at)
     };
     let (mut tokens, mut at, mut last_end) = (Vec::<Token>::with_capacity(text.len() / 4 + 2), 0, 0);
+    // From the first to the last such line since the last token.
+    let mut passed: Option<(usize, usize)> = None;
     while let Some(first) = text[at..].chars().next() {
         let start = at;
         let kind = if first.is_ascii_digit() {
@@ -85,16 +101,32 @@ pub fn of(text: &str) -> Vec<Token<'_>> {
             Kind::Blank
         } else {
             at += first.len_utf8();
+            if let Some(length) = LINE_ENDS.contains(&first).then(|| page_label(&text[at..])).flatten() {
+                passed = Some((passed.map_or(at, |(from, _)| from), at + length));
+                at += length;
+            }
             continue;
         };
-        let before = &text[last_end..start];
+        let (from, to) = passed.take().unwrap_or((start, last_end));
+        let (after, before) = (&text[last_end..from], &text[to..start]);
+        let before = if to > last_end && has_only(before, "") { after } else { before };
         if let Some(last) = tokens.last_mut() {
-            last.after = before;
+            last.after = after;
         }
         tokens.push(Token { kind, text: &text[start..at], start, before, after: &text[at..] });
         last_end = at;
     }
     tokens
+}
+
+/// The length of the line that `text` begins with, if that is like `- 4 -`, `[4]` or `Page 4 of 12`.
+fn page_label(text: &str) -> Option<usize> {
+    let line = &text[..text.find(LINE_ENDS)?];
+    let label = line.trim();
+    let is_number = |text: &str| text.trim().parse::<u16>().is_ok();
+    let within = label.strip_prefix(['-', '–', '—', '[']).and_then(|rest| rest.strip_suffix(['-', '–', '—', ']']));
+    let counted = label.strip_prefix("Page ").or_else(|| label.strip_prefix("PAGE "));
+    (within.is_some_and(is_number) || counted.is_some_and(|it| it.split(" of ").all(is_number))).then_some(line.len())
 }
 
 /// The length of the blank that `text` begins with: two underscores or more, or as many dashes as Westlaw prints.

@@ -8,7 +8,7 @@ import { selected } from "./nodes.ts";
 import { type Passage, passage } from "./passage.ts";
 import { PdfPages } from "./pdf.ts";
 import { type Size, paperPage } from "./picture.ts";
-import type { Citation, Inspection } from "./questions.ts";
+import type { Citation, Inspection, Questions } from "./questions.ts";
 import { Source, isScan, pagesOf } from "./source.ts";
 import { showText } from "./text.ts";
 
@@ -26,6 +26,8 @@ export interface Viewer {
   inspect(bytes: Uint8Array, pages: number): Promise<Inspection | undefined>;
   /** The citations in each of some texts of a line or so. `undefined` if that cannot be told. */
   citationsIn(texts: string[]): Promise<Citation[][] | undefined>;
+  /** Whether each case is surely of the court that a citation has. */
+  areOfCourt(citation: Citation, cases: Questions["courts"]["given"]["cases"]): Promise<boolean[] | undefined>;
 }
 
 export interface Shown {
@@ -57,6 +59,10 @@ export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
     citationsIn: (texts) =>
       engine
         .about(new Uint8Array())({ ask: "citations", texts, most: 1000 })
+        .catch(() => undefined),
+    areOfCourt: ({ forum }, cases) =>
+      engine
+        .about(new Uint8Array())({ ask: "courts", forum, cases })
         .catch(() => undefined),
     async inspect(bytes, pages) {
       if (!isPdf(bytes)) return;

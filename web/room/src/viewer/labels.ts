@@ -15,6 +15,7 @@ const LABELS = [
 const LABEL = new RegExp(`^(?:${LABELS})$`, "u");
 /** Some courts put it after the docket number, or in parentheses. So does a citation, but not on page after page. */
 const IN_RUNNING_LINE = new RegExp(String.raw`(?:^|\d,? |  )(?:(${LABELS})|\((${SEPARATE})\))(?=$|  | \d+$)`, "u");
+const FORMAL = new Set("mr the chief justice statement opinion of".split(" "));
 /** The patterns take time by the square of what they are given. */
 const LONGEST = 200;
 
@@ -25,6 +26,16 @@ export const isLabel = (line: string) => line.length < LONGEST && LABEL.test(lin
 export function labelIn(line: string): string | undefined {
   const found = isLabel(line) ? [line] : line.length < LONGEST ? IN_RUNNING_LINE.exec(line)?.slice(1) : undefined;
   return found?.find(Boolean)!.replace(/\s+/g, " ");
+}
+
+/** Whether the words with which an opinion begins bear a label out: they have its judge first, and its stance. */
+export function opens(opening: string, label: string): boolean {
+  if (label === OF_THE_COURT) return /delivered the opinion/i.test(opening);
+  const telling = (text: string) => (text.toLowerCase().match(/\p{L}+/gu) ?? []).filter((word) => !FORMAL.has(word));
+  const [written, named] = [opening, label].map(telling);
+  // The Chief Justice goes by his office.
+  const isAuthor = /^The Chief Justice/i.test(opening) ? /C\. ?J\./.test(label) : named.includes(written[0]);
+  return isAuthor && named.every((word) => !/^(?:dissenting|concurring)$/.test(word) || written.includes(word));
 }
 
 /** As a citation gives it: `Holt, J., dissenting`, or `opinion of Holt, J.` */

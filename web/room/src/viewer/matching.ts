@@ -71,13 +71,13 @@ class Flow {
 /** Without accents, and with raised digits lowered. Each character stays in its place. */
 const plainly = (text: string) => text.replace(/[À-ɏ²³¹⁰-⁹]/g, (character) => character.normalize("NFKD")[0]);
 
-/** Matches through a word that the end of a line breaks, whichever way quotes are curled, and with `U. S.` for `U.S.` */
+/** Matches through a word that a line’s end or a bracket breaks, whichever way quotes are curled, and with `U. S.` for `U.S.` */
 function pattern(query: string): RegExp {
   const one = (character: string, at: number, all: string[]) => {
     const alike = ALIKE.find((set) => set.includes(character));
     const own = alike ? `[${alike}]` : `\\u{${character.codePointAt(0)!.toString(16)}}`;
     if (at === all.length - 1) return own;
-    if (/\p{L}/u.test(character)) return `${own}(?:[-\u00ad]?\\n|\u00ad)?`;
+    if (/\p{L}/u.test(character)) return `${own}(?:[-\u00ad]?\\n|\u00ad|\\[\\]?|\\])?`;
     return /[.§¶]/.test(character) ? `${own}\\s{0,2}` : `${own}\\n?`;
   };
   const words = query.trim().split(/\s+/);

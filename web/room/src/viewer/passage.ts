@@ -1,7 +1,7 @@
 /** What a document says between two spots, and whose words those are. It does no I/O. */
 
 import type { Joiner } from "./joining.ts";
-import { OF_THE_COURT, labelIn } from "./labels.ts";
+import { labelIn, opens } from "./labels.ts";
 import { type Line, type Parts, numbersOf } from "./parts.ts";
 import { type Piece, type Span, endOf, pageOf, textOf, within, without } from "./pieces.ts";
 
@@ -26,6 +26,9 @@ const OPENING = new RegExp(
     String.raw`\b(?:dissenting|concurring)(?:,? (?:in|part|and|the|judgment|result|dissenting|concurring))*[.:]( |$)`,
   "iu",
 );
+/** The same for the court's own opinion, a plurality's, and a statement. */
+const OTHER_OPENING =
+  /^(?:(?:Mr\. |The |Chief )*Justice\b|\S+(?: \S+)?, (?:C\. ?)?J\.,)[^():;]{0,60}?\b(?:delivered the opinion|announced the judgment)|^Per Curiam ?[.:]|^Statement of (?:The Chief )?Justice \S*/iu;
 /** A line that may be a second head, or what a program made of two. */
 const LIKE_A_LABEL = /^(?:Opinion|Appendix|Per Curiam|Syllabus)\b|\bJJ?\.(?:,? (?:dissenting|concurring)[a-z ]*)?$/;
 
@@ -85,19 +88,22 @@ function linesIn(pages: Parts[], [from, to]: Span): { line: Line; isUnbroken: bo
   });
 }
 
-/** Only a head that has one label, on a page where no other opinion begins, says whose a passage is. */
+/** Only a head that has one label says whose a passage is, and where an opinion begins, only if it names that one. */
 function labelOf({ head, body }: Parts, firstLine: Line): string | undefined {
   const labels = head.map(({ text }) => labelIn(text));
   const label = labels.find(Boolean);
   const others = [...head.filter((_, at) => labels[at] !== label), ...body.slice(0, 2)];
   if (!label || others.some(({ text }) => text.length < 50 && LIKE_A_LABEL.test(text))) return;
-  // It names the opinions that it sums up.
-  if (label === "Syllabus") return label;
   const textFrom = (at: number) =>
     textOf(body.slice(at, at + 4).flatMap(({ text }) => [{ text: `${text.slice(0, 150)} ` }]));
-  const isAfterSentence = (at: number) => at === 0 || /[.\]]\W?$/.test(body[at - 1].text.slice(-3));
-  const opening = body.findLast((_, at) => isAfterSentence(at) && OPENING.test(textFrom(at)));
-  return opening && (opening.at > firstLine.at || label === OF_THE_COURT) ? undefined : label;
+  // A syllabus ends by naming the opinions that it sums up, as in "HOLT, J., delivered the opinion".
+  const mayOpen = (at: number) =>
+    (at === 0 || !/[\p{Ll},;(-]$/u.test(body[at - 1].text.slice(-1)) || body[at].followsBlank) &&
+    (label !== "Syllabus" || /^(?:(?:Mr\. |The |Chief )*Justice\b|Per Curiam)/i.test(body[at].text));
+  const patterns = label === "Syllabus" ? [OTHER_OPENING] : [OPENING, OTHER_OPENING];
+  const openingAt = (at: number) => patterns.map((pattern) => pattern.exec(textFrom(at))?.[0]).find(Boolean);
+  const last = body.findLastIndex((_, at) => mayOpen(at) && openingAt(at));
+  return last < 0 || (body[last].at <= firstLine.at && opens(openingAt(last)!, label)) ? label : undefined;
 }
 
 function printedNumber({ head }: Parts): number | undefined {

@@ -10,6 +10,8 @@ export interface Questions {
   /** The document as a text. */
   decode: { given: {}; answer: string };
   citations: { given: { texts: string[]; most: number }; answer: Citation[][] };
+  /** Whether each case is surely of the court that a citation has. */
+  courts: { given: { forum: unknown; cases: { court?: string; citations?: string[] }[] }; answer: boolean[] };
   /** Where a text has a citation or a phrase, as the index of the library's text would match it. */
   find: { given: { text: string; query: string; most: number }; answer: Stretch[][] };
 }
@@ -57,7 +59,10 @@ export interface Citation {
   reported?: string;
   /** The same for every spelling of the reporter, whose volume need not have pages yet. */
   reporter?: string;
-  isOfSupremeCourt: boolean;
+  /** What it says of the court. Only the module reads it. */
+  forum: unknown;
+  /** Its page lists many decisions, so it does not name one case. */
+  isInTable: boolean;
   /** Such as `Lafler v. Cooper`. */
   parties?: string;
   year?: string;
