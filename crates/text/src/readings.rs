@@ -123,6 +123,10 @@ impl<'a> Readings<'a> {
         let is_glued = (1..=3).contains(&digits) && word.capital_at == Some(digits) && word.starts_line();
         let plain = if is_glued { &word.text[digits..] } else { without_mark(&word.text) };
         readings.extend((plain.len() < word.text.len()).then(|| Reading { text: plain.into(), last: at }));
+        let Reading { text, last } = &readings[0];
+        if *last > at && without_mark(text) != text {
+            readings.push(Reading { text: without_mark(text).to_owned().into(), last: *last });
+        }
         readings
     }
 
@@ -166,8 +170,10 @@ enum Break {
 
 /// Whether `next` may be the rest of this word, and if so what stands between them.
 fn break_between([word, next]: &[Word; 2]) -> Option<Break> {
-    if word.gap == " " || !word.is_letters() || !next.is_letters() {
+    if word.gap == " " || !word.is_letters() {
         return None;
+    } else if !next.is_letters() {
+        return (word.gap == "]" && without_mark(&next.text) != next.text).then_some(Break::Bracket);
     } else if matches!(word.gap, "[" | "]" | "[]") {
         return (next.text != "sic").then_some(Break::Bracket);
     } else if word.gap.strip_prefix(APOSTROPHES) == Some("") {

@@ -156,6 +156,8 @@ fn the_name_and_the_year_of_a_case_are_read_around_its_citations() {
         ("(Quill v Orr, 46 AD3d 90, 92 [2d Dept 2007])", "Quill v Orr", Some(2007)),
         ("See State v. Orr, 2016-Ohio-88, ¶ 4.", "State v. Orr", Some(2016)),
         ("See Rye School Dist. #1 v. al-\nAmin, 557 U. S. 364 (2009)", "Rye School Dist. #1 v. al-Amin", Some(2009)),
+        ("People v Orr, 322 Mich App 12, 14; 910 NW2d 5 (2018)", "People v Orr", Some(2018)),
+        ("Orr v. State, 303 Ga. 12 (810 SE2d 5) (2018)", "Orr v. State", Some(2018)),
         ("as in In re Gault, 387 U.S. 1 (1967)", "In re Gault", Some(1967)),
         ("of Strick-\nland v. *12 Washington, 466 U. S. ___, ___ (1984)", "Strickland v. Washington", Some(1984)),
         ("and in Missouri v. Frye, ante, p. ___, also decided", "Missouri v. Frye", None),

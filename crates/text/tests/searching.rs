@@ -364,7 +364,14 @@ fn a_word_is_found_with_or_without_its_brackets_its_foreign_letters_and_its_apos
     ] {
         assert_eq!(missed(&[(written, plain), (&format!("the {plain}"), written)]), [""; 0]);
     }
-    assert_eq!(missed(&[("A “[w]ell-\nknown rule”", "well-known rule"), ("de l’homme libre", "homme libre")]), [""; 0]);
+    assert_eq!(
+        missed(&[
+            ("A “[w]ell-\nknown rule”", "well-known rule"),
+            ("[c]ounsel12 erred", "counsel erred"),
+            ("de l’homme libre", "homme libre")
+        ]),
+        [""; 0]
+    );
     let others = [("an [un]lawful entry", "lawful entry"), ("we'll drill", "well drill"), ("北京 court", "背景 court")];
     assert_eq!(missed(&others).len(), others.len());
 }

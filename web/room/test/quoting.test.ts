@@ -190,6 +190,7 @@ test("what follows the start of an opinion is named only by a head that names th
     ["Opinion of the Court", "Justice Holt delivered the opinion of the Court.", true],
     ["Opinion of HOLT, J.", "JUSTICE HOLT announced the judgment of the Court.", true],
     ["Per Curiam", "PER CURIAM.", true],
+    ["HOLT, J., dissenting", "JUSTICE HOLT, with whom JUSTICE\nLIU, and JUSTICE ORR join, dissenting.", true],
     ["HOLT, C. J., dissenting", "THE CHIEF JUSTICE, with whom JUSTICE LIU joins, dissenting.", true],
   ];
   for (const [head, opening, isNamed] of cases) {

@@ -26,20 +26,27 @@ pub fn add(text: &str, found: &mut Vec<Cited>) {
     let ends: Vec<_> = found.iter().map(|cited| cited.citation.is_some()).collect();
     let mut has_citation = ends.array_windows().map(|[one, next]| *one && *next);
     let is_parallel = |one: &Cited, next: &Cited| {
-        has_citation.next() == Some(true) && has_only(&text[one.pinned_end..next.range.start], ",[(")
+        // Michigan, which writes no periods, parts them with semicolons.
+        let reporters = [one, next].map(|cited| cited.citation.as_ref().map(|it| &it.volume.reporter));
+        let is_michigans = reporters[0] != reporters[1] && !one.written.contains('.') && !next.written.contains('.');
+        let signs = if is_michigans { ",[(;" } else { ",[(" };
+        has_citation.next() == Some(true) && has_only(&text[one.pinned_end..next.range.start], signs)
     };
     for parallel in found.chunk_by_mut(is_parallel) {
         let (start, end) = (parallel[0].range.start, parallel[parallel.len() - 1].pinned_end);
         from = text.ceil_char_boundary(start.saturating_sub(MOST_NAME_BYTES)).max(from);
         let (before, year_before) = year_ending(&text[from..start]);
         let own_year = parallel.iter().flat_map(Cited::citations).map(|it| it.volume.number).find(|&it| is_year(it));
-        let year = year_after(&text[end..]).or(year_before).or(own_year).map(|year| year as u16);
+        // Georgia has the last in a parenthesis of its own.
+        let is_enclosed = parallel.len() > 1 && text[start..end].rfind('(') > text[start..end].rfind(')');
+        let after = text[end..].strip_prefix(')').filter(|_| is_enclosed).unwrap_or(&text[end..]);
+        let year = year_after(after).or(year_before).or(own_year).map(|year| year as u16);
         let parties = parties_ending(before)
             .map(|at| Parties { range: from + at..from + before.len(), text: tidy(&before[at..]) });
         // California puts the parenthesis first. After a court's own numbering, as in Ohio, it has no year.
         let is_of_court =
             |inside: &&str| year_in(inside).is_some() || own_year.is_some() && inside.starts_with(char::is_numeric);
-        let inside = parenthesis(&text[end..]).filter(is_of_court).or(parenthesis(&text[from + before.len()..start]));
+        let inside = parenthesis(after).filter(is_of_court).or(parenthesis(&text[from + before.len()..start]));
         let (court, day) = court_and_day(inside.unwrap_or_default());
         let forum = Forum::of(parallel.iter().flat_map(Cited::citations), court);
         let is_in_table = parallel[parallel.len() - 1].is_in_table;

@@ -14,7 +14,9 @@ type Kinds = u32;
 // Each state has its own of these.
 const HIGHEST: Kinds = 1;
 const APPEALS: Kinds = 1 << 1;
-const CRIMINAL_APPEALS: Kinds = 1 << 2;
+/// A court of criminal appeals, or Pennsylvania's Commonwealth Court.
+const OTHER_APPEALS: Kinds = 1 << 2;
+/// A state has many, which are not told apart.
 const TRIAL: Kinds = 1 << 3;
 const DISTRICT: Kinds = 1 << 4;
 const BANKRUPTCY: Kinds = 1 << 5;
@@ -29,10 +31,10 @@ const FEDERAL_CIRCUIT: Kinds = 1 << 11;
 const CAPITAL_CIRCUIT: Kinds = 1 << 12;
 
 const CIRCUITS: Kinds = (CAPITAL_CIRCUIT << (ORDINALS.len() + 1)) - FEDERAL_CIRCUIT;
-const OF_A_STATE: Kinds = HIGHEST | APPEALS | CRIMINAL_APPEALS | TRIAL;
+const OF_A_STATE: Kinds = HIGHEST | APPEALS | OTHER_APPEALS | TRIAL;
 
 /// Reporters that are not named for a state, without their series.
-const REPORTERS: [(&str, Option<&str>, Kinds); 13] = [
+const REPORTERS: [(&str, Option<&str>, Kinds); 14] = [
     ("f", None, CIRCUITS | DISTRICT | CLAIMS),
     ("fappx usapplexis", None, CIRCUITS),
     ("usappdc", None, CAPITAL_CIRCUIT),
@@ -45,13 +47,14 @@ const REPORTERS: [(&str, Option<&str>, Kinds); 13] = [
     ("a ne nw p se so sw", None, OF_A_STATE),
     ("ad", Some("newyork"), APPEALS),
     ("misc", Some("newyork"), APPEALS | TRIAL),
+    ("pasuper", Some("pennsylvania"), APPEALS),
     ("coa", Some("colorado"), APPEALS),
 ];
 /// What follows the state in the name of any other.
 const AFTER_STATE: [(&str, Kinds); 5] = [
     (" st sc", HIGHEST),
-    ("app appct ctapp civapp ca commw", APPEALS),
-    ("cr crim", CRIMINAL_APPEALS),
+    ("app appct ctapp civapp ca", APPEALS),
+    ("cr crim commw", OTHER_APPEALS),
     ("super superct supp misc", APPEALS | TRIAL),
     ("s slipop rptr dec", OF_A_STATE),
 ];
@@ -91,7 +94,7 @@ impl Forum {
             return Some(false);
         }
         let is_one = |it: &Self| it.kinds.is_power_of_two() && (it.kinds >= SUPREME || it.state.is_some());
-        (is_one(self) && is_one(other)).then_some(true)
+        (is_one(self) && is_one(other) && self.kinds != TRIAL).then_some(true)
     }
 
     fn new(kinds: Kinds, state: Option<&str>) -> Self {
@@ -165,7 +168,7 @@ impl Forum {
             _ if has("district dist") && !is_appellate && place.is_national => DISTRICT,
             _ if letters.ends_with("districtof") && !has("court") => DISTRICT,
             _ if place.is_national => !OF_A_STATE,
-            _ if is_appellate && has("crim criminal") => CRIMINAL_APPEALS,
+            _ if is_appellate && has("crim criminal") => OTHER_APPEALS,
             _ if is_numbered_part || is_appellate && has("div division term") => APPEALS,
             _ if has("supreme sup") && is_in("newyork") => {
                 if has("dept department") {
@@ -180,7 +183,8 @@ impl Forum {
             _ if is_appellate && (is_in("newyork") || state == Some(CAPITAL)) => HIGHEST,
             _ if has("appeals") && is_in("maryland") && !has("special") => HIGHEST,
             _ if is_appellate => APPEALS,
-            _ if has("super superior commw cmwlth commonwealth") && is_in("pennsylvania") && !has("pleas") => APPEALS,
+            _ if has("super superior") && is_in("pennsylvania") => APPEALS,
+            _ if has("commw cmwlth commonwealth") && is_in("pennsylvania") && !has("pleas") => OTHER_APPEALS,
             _ if has("super superior") && is_in("newjersey") && !has("law ch chancery") => APPEALS | TRIAL,
             _ if state.is_some() && has("court ct super") => TRIAL,
             _ => Kinds::MAX,

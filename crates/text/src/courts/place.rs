@@ -60,8 +60,8 @@ impl Place {
             let circuit = word.parse::<usize>().ok().filter(|_| all.last().is_some_and(|it| it == "ca"));
             if let Some(ordinal) = circuit.and_then(|number| ORDINALS.get(number.checked_sub(1)?)) {
                 all.splice(all.len() - 1.., [*ordinal, "circuit"].map(String::from));
-            } else if let Some(two) =
-                parted.filter(|[_, rest]| rest.len() == 2 && state(word).is_none() && state(rest).is_some())
+            } else if let Some(two) = parted
+                .filter(|[_, rest]| rest.len() == 2 && state(word).is_none() && word != "dca" && state(rest).is_some())
             {
                 all.extend(two.map(String::from));
             } else {

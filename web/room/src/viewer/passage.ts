@@ -48,8 +48,8 @@ export function passage(pages: Parts[], joiner: Joiner, span: Span): Passage | u
     ];
   });
   const [first, last] = [chosen[0], chosen.at(-1)!].map(({ line }) => pageOf(line.at));
-  const labels = new Set(pages.slice(first, last + 1).map((page) => labelOf(page, chosen[0].line)));
   const isSlip = pages.some(({ head }) => head.some(({ text }) => SLIP.test(text)));
+  const labels = new Set(pages.slice(first, last + 1).map((page) => labelOf(page, chosen[0].line, isSlip)));
   const [from, to] = [first, last].map((page) => printedNumber(pages[page]));
   return {
     words: textOf(pieces),
@@ -89,16 +89,18 @@ function linesIn(pages: Parts[], [from, to]: Span): { line: Line; isUnbroken: bo
 }
 
 /** Only a head that has one label says whose a passage is, and where an opinion begins, only if it names that one. */
-function labelOf({ head, body }: Parts, firstLine: Line): string | undefined {
+function labelOf({ head, body }: Parts, firstLine: Line, isSlip: boolean): string | undefined {
   const labels = head.map(({ text }) => labelIn(text));
   const label = labels.find(Boolean);
   const others = [...head.filter((_, at) => labels[at] !== label), ...body.slice(0, 2)];
   if (!label || others.some(({ text }) => text.length < 50 && LIKE_A_LABEL.test(text))) return;
+  // In a slip opinion it has pages of its own.
+  if (label === "Syllabus" && isSlip) return label;
   const textFrom = (at: number) =>
     textOf(body.slice(at, at + 4).flatMap(({ text }) => [{ text: `${text.slice(0, 150)} ` }]));
   // A syllabus ends by naming the opinions that it sums up, as in "HOLT, J., delivered the opinion".
   const mayOpen = (at: number) =>
-    (at === 0 || !/[\p{Ll},;(-]$/u.test(body[at - 1].text.slice(-1)) || body[at].followsBlank) &&
+    (at === 0 || !/[\p{L},;(-]$/u.test(body[at - 1].text.slice(-1)) || body[at].followsBlank) &&
     (label !== "Syllabus" || /^(?:(?:Mr\. |The |Chief )*Justice\b|Per Curiam)/i.test(body[at].text));
   const patterns = label === "Syllabus" ? [OTHER_OPENING] : [OPENING, OTHER_OPENING];
   const openingAt = (at: number) => patterns.map((pattern) => pattern.exec(textFrom(at))?.[0]).find(Boolean);
