@@ -1,6 +1,6 @@
 # What a newcomer found, as a clerk and a caseworker
 
-A review made within the project, by someone who had written none of it. **Findings 2 and 8 are fixed.** The others are open, and are among the known issues.
+A review made within the project, by someone who had written none of it. **All nine findings are fixed,** though [a few short texts in old code pages still pass](../decisions/telling-cases-apart.md#encodings).
 
 Tried through the command, at commit `04229531`, in libraries made by `up`. The documents were read at `9483c8a1`. Every input is invented,
 and is plain text: no PDF, page or API was tried, beyond 103 cases that an earlier review had prepared. Of those, all 93 that are not Word, mail or markup are right. The other 10 are wrong.

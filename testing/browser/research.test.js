@@ -12,8 +12,8 @@ const MEMO = "The duty to repair is settled. 12 F. 3d 7.";
 // Writes do not settle here, so the page sends nothing by the clock.
 const documents = { ...RULINGS, "23-5.pdf": citingPdf(), "memo.txt": MEMO, "exhibit.pdf": lengthened(scannedPdf()) };
 const { library, browser, proxy, enter, retrievalsDuring } = await suite(documents, ["--long-documents", "--settling-ms", "0"]);
-const dated = Object.keys(RULINGS).map((name) => `${name},${name === PDF ? "310 F.3d 41" : ""},${name.match(/_(\d{4})_/)[1]}`);
-writeFileSync(join(library.dir, "details.csv"), ["name,citations,date", ...dated].join("\n"));
+const dated = Object.keys(RULINGS).map((name) => `${name},${name === PDF ? "310 F.3d 41" : ""},${name.match(/_(\d{4})_/)[1]},${name.startsWith("Vance") ? "9th Cir." : ""}`);
+writeFileSync(join(library.dir, "details.csv"), ["name,citations,date,court", ...dated].join("\n"));
 await library.command("put", ...Object.keys(RULINGS).map((name) => join(library.dir, "documents", name)), "--details", join(library.dir, "details.csv"));
 
 const isOpen = (page, title) => sees(page, "#announcer", new RegExp(`^${title}.* is open`));

@@ -75,11 +75,11 @@ export function hyphenatedPdf() {
 export const rulingText = (parties, docket) =>
   Buffer.from(`QUILLMARSH COURT OF APPEALS\n\n${parties}\nNo. ${docket}\n\n${OPINION.join("\n").replace("\xad", "-")}\n\fSo ordered — § 12(b).\n`);
 
-/** A brief of 12 pages. Its seventh cites Reyes as it is listed, Vance by name and year alone, and two cases that are not there. */
+/** A brief of 12 pages. Its seventh cites Reyes as it is listed, Vance by name, court and year alone, and two cases that are not there. */
 export function citingPdf() {
   const cites = [
     "    So we held in Reyes v. Alder Court Housing LLC, 310 F. 3d 41, 44 \\(2021\\). See Vance v.",
-    "Old Mill Housing Association, 12 F. 3d 7 \\(2012\\). But see State v. Pruitt, 3 U. S. 9 \\(1950\\),",
+    "Old Mill Housing Association, 12 F. 3d 7 \\(CA9 2012\\). But see State v. Pruitt, 3 U. S. 9 \\(1950\\),",
     "and Quagga v. Zebra, 1 U. S. 1 \\(1901\\), under 42 U. S. C. 1983.",
   ];
   const content = (_, index) => {
