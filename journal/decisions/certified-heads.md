@@ -33,6 +33,9 @@ The first design had a round of voting in each commit, 34 votes, and servers tha
 
 A share's vote was first asked of its servers in turn, and again only when all had failed. With one replica paused and connections being reset in the other, 2 of 10 direct reads then ran out of time. Each server is now asked again by itself.
 
+A server first looked for the snapshot among its manifests. A purge takes those at once, while the snapshot is still read for 8 s, so seed 2131 had two reads told that a committed snapshot was lost.
+It now votes for whatever it answers from, and calls an older snapshot expired, at which the reader starts afresh.
+
 It was first held back because `a_burst_is_refused_nothing_through_four_relays` then had 8 of 439 reads refused. No certificate is asked for during that burst, but the first reads drew other numbers from the seed.
 We guessed that relays should turn hedges away before first tries, which changed nothing. [The cause was in the reader](../bugs/bug-50-a-burst-was-shed-too-early.md).
 A later change shifted the numbers again, and the test passed by itself in 48 seeds. So we checked the fix with that change switched off: 8 refused without it, and none with it.

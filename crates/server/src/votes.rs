@@ -17,13 +17,10 @@ impl Server {
         self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
         let members = self.members();
         let (roster, inventory) = (&members.roster, self.inventory.lock());
-        // Applying a snapshot has dropped its rivals.
-        let is_applied = inventory.applied().is_some_and(|applied| applied.number >= head.number());
-        let manifest = inventory.manifest(head.id).filter(|_| is_applied).ok_or(Refusal::Missing)?;
+        inventory.check_applied(head.id)?;
         // The tenant may be about to give up whatever comes after what it was told.
         let may_be_given_up = head.signer_is_revoked(roster) || roster.is_declaring_a_loss();
-        let is_untold =
-            inventory.told.is_some_and(|(version, held)| version == roster.version && held < manifest.number);
+        let is_untold = inventory.told.is_some_and(|(version, held)| version == roster.version && held < head.number());
         if may_be_given_up && is_untold && roster.awaits_endorsement() || !members.upholds(&head) {
             return Err(Refusal::Behind);
         }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::Options;
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Certificate, Manifest};
-use lanternfold_protocol::messages::{Call, Certify, Request};
+use lanternfold_protocol::messages::{Call, Certify, GetManifests, GetVote, Request};
+use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -108,5 +109,23 @@ fn reads_go_on_with_six_servers_down_and_two_more_that_withhold_their_votes() {
             let device = library.client(Role::Reader, Options { direct, ..Options::default() });
             assert_eq!(device.get(&load.name(0)).await.unwrap().snapshot, head.number());
         }
+    });
+}
+
+/// The purge takes the manifests away before the servers are asked for their votes.
+#[test]
+fn a_read_whose_snapshot_a_purge_overtakes_is_certified_or_starts_afresh() {
+    tell(1, Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, server) = (&load.library, load.library.nodes().remove(0));
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        let (head, network) = (status(&server).head.unwrap(), library.network_of(Role::Reader).1);
+        let [server, relay] = [server, library.machine("relay-0")].map(|it| Peer::new(it.node(), network.clone()));
+        load.person(Role::Admin).client.admin().purge(load.name(1)).await.unwrap();
+        while server.call(GetManifests { newest: head.id, above: 0 }).await.is_ok() {
+            sleep(SECOND / 10).await;
+        }
+        relay.call(Certify(head)).await.unwrap();
+        sleep(2 * RETENTION).await;
+        assert!(matches!(server.call(GetVote(head)).await, Err(Refusal::Expired(_))));
     });
 }
