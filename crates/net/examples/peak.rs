@@ -192,6 +192,7 @@ impl Relay {
         let queue = Queue::new(Limits {
             round: RELAY_ROUND,
             longest_wait: RELAY_WAIT,
+            always_waiting: Limits::WAITING_AT_A_RELAY,
             first_places: 16,
             most_places: usize::MAX,
         });
@@ -258,6 +259,7 @@ async fn run(scenario: &Scenario, seed: u64) -> String {
         let queue = Queue::new(Limits {
             round: SERVER_ROUND,
             longest_wait: QUEUE_WAIT,
+            always_waiting: 0,
             first_places: 64,
             most_places: LARGEST_BATCH,
         });

@@ -15,7 +15,13 @@ use super::*;
 const TICK: Duration = Duration::from_millis(10);
 
 fn admission() -> Queue<u8> {
-    Queue::new(Limits { round: RELAY_ROUND, longest_wait: RELAY_WAIT, first_places: 64, most_places: usize::MAX })
+    Queue::new(Limits {
+        round: RELAY_ROUND,
+        longest_wait: RELAY_WAIT,
+        always_waiting: Limits::WAITING_AT_A_RELAY,
+        first_places: 64,
+        most_places: usize::MAX,
+    })
 }
 
 fn claim(line: u8, ticket: u32) -> Claim<u8> {
@@ -146,8 +152,13 @@ struct Server {
 }
 
 fn server(turn_ms: u64) -> Arc<Server> {
-    let queue =
-        Queue::new(Limits { round: SERVER_ROUND, longest_wait: QUEUE_WAIT, first_places: 64, most_places: 100 });
+    let queue = Queue::new(Limits {
+        round: SERVER_ROUND,
+        longest_wait: QUEUE_WAIT,
+        always_waiting: 0,
+        first_places: 64,
+        most_places: 100,
+    });
     Arc::new(Server { queue, turn: Duration::from_millis(turn_ms) })
 }
 
