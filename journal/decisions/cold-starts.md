@@ -50,7 +50,12 @@ and the tenant's forewarning with drafts, with its second credential and its che
 
 ## What is left
 
-Servers and register that are restored together fool a new device, as do images of running machines. A device that has seen more is not fooled.
+Servers and register that are restored together are found out if any librarian or relay has run on. A librarian calls the register empty if it is behind what it has signed, or behind a valid head in a relay's status.
+It waits half a second for the relays, once for all servers that ask. Waiting for every relay would let one that is down keep the library from starting.
+
+If every node is restored or restarted, a new device is fooled, as it is by images of running machines. Nothing within the library can help that: each node then holds just what it held after a power cut on the day of the backup,
+when it had to serve. Only the clocks differ, and a long power cut moves those too. We considered refusing to start after a long pause without the tenant's word. That would stop an idle library after each blackout, and still pass a recent backup.
+A device that has seen more is not fooled. The remedy is a register that is not backed up with the servers, such as etcd at several sites.
 
 A waiting server at first gave out manifests, which the tenant used to count a server for its earlier snapshots. So a key whose revocation its disk lacked could read the recent names.
 Now `GetHeld` names the earlier snapshot, which is the server's own word in either case. Refusing people alone would not have been enough, since a relay from the same backup fetches for them.

@@ -73,6 +73,8 @@ pub struct Librarian {
     proving: Proving,
     register: Arc<dyn Register>,
     readings: Rounds<Option<SnapshotId>>,
+    /// The number of the newest snapshot that any relay shows.
+    seen_by_relays: Rounds<u64>,
     stamps: Stamps,
     /// The writes that colleagues have passed on and no commit has yet, by their digests.
     witnessed: Mutex<Recent<Digest, Arc<Witnessed>>>,
@@ -128,6 +130,7 @@ impl Librarian {
             proving: Proving::new(),
             register: register.clone(),
             readings: Rounds::default(),
+            seen_by_relays: Rounds::default(),
             witnessed: Mutex::new(Recent::new(WITNESSED_BYTES)),
             proposals,
             sign_ins: OnceLock::new(),
@@ -221,7 +224,7 @@ impl Service for Librarian {
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(wanted) => GetProof::reply(self.prove(account, wanted).await),
-            Request::ReadRegister(_) => ReadRegister::reply(self.reading().await),
+            Request::ReadRegister(_) => ReadRegister::reply(self.reading_for_a_server().await),
             Request::GetAncestry(wanted) => GetAncestry::reply(self.ancestry(account, wanted).await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
             Request::GetPiece(GetPiece { root, share }) => {

@@ -1,7 +1,11 @@
 //! Reading the register for servers that have started all at once, and cannot tell whether their disks are old copies.
 
-use lanternfold_protocol::Refusal;
+use futures::future::join_all;
 use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::messages::GetStatus;
+use lanternfold_protocol::timing::LARGE_CALL;
+use lanternfold_protocol::{Members, Refusal};
+use tokio::time::timeout;
 
 use crate::Librarian;
 
@@ -16,4 +20,18 @@ impl Librarian {
         let read = async move { register.read().await.map_err(|error| Refusal::Unavailable(error.to_string())) };
         Ok(self.readings.fresh(read).await?.filter(is_sound))
     }
+
+    /// So is one that is behind what a relay has seen. Only servers that have just started wait for the relays.
+    pub(crate) async fn reading_for_a_server(&self) -> Result<Option<SnapshotId>, Refusal> {
+        let members = self.membership.members();
+        let seen = self.seen_by_relays.fresh(async move { Ok(newest_seen_by_relays(&members).await) }).await?;
+        Ok(self.reading().await?.filter(|held| held.number >= seen))
+    }
+}
+
+/// A relay keeps nothing on disk, so one that has run on was not restored with the rest. It cannot invent a head.
+async fn newest_seen_by_relays(members: &Members) -> u64 {
+    let calls = Vec::from_iter(members.relays.iter().map(|relay| timeout(LARGE_CALL, relay.call(GetStatus))));
+    let heads = join_all(calls).await.into_iter().filter_map(|status| status.ok()?.ok()?.head);
+    heads.filter(|head| members.verify(head).is_ok()).map(|head| head.number()).max().unwrap_or(0)
 }

@@ -252,3 +252,26 @@ fn servers_that_wait_give_no_names_to_a_person_nor_to_a_relay_for_one() {
         assert_eq!([gives(&servers[0]).await, gives(&relay).await], [true; 2]);
     });
 }
+
+#[test]
+fn a_relay_that_ran_on_shows_that_servers_and_register_went_back_together() {
+    tell(2, shape(), async |load| {
+        let library = &load.library;
+        let rest = Vec::from_iter(library.nodes().into_iter().filter(|node| node.role != Role::Relay));
+        let copy = || (Vec::from_iter(rest.iter().map(|it| it.drive.files())), library.register.lock().value);
+        let put_back = async |(disks, register): (Vec<_>, _)| {
+            kill(load, &rest);
+            rest.iter().zip(disks).for_each(|(node, files)| node.drive.replace(files));
+            library.register.lock().value = register;
+            start(load, &rest).await;
+        };
+        let older = copy();
+        correct(load).await;
+        sleep(2 * SECOND).await;
+        let newer = copy();
+        put_back(older).await;
+        assert_waits(load, "the register is empty or older").await;
+        put_back(newer).await;
+        assert!(is_served(load).await);
+    });
+}
