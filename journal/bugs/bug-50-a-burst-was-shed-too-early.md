@@ -1,6 +1,8 @@
 # Bug 50: a burst was shed although it would have been served in time
 
-**Partly fixed.** It is gone from the first cases, and not from slower servers or real processes. [An earlier change](../decisions/even-queues.md#the-burst) had removed most of it, but with four relays one seed in about 20 still had one read of 439 refused.
+**Closed in the simulation,** as the last part says. The audit's burst on real processes has not been run since.
+
+[An earlier change](../decisions/even-queues.md#the-burst) had removed most of it, but with four relays one seed in about 20 still had one read of 439 refused.
 
 That read had waited for 3 s at its relay, with 1.4 s left before its deadline. While no more are waiting than can be served in 6 s, a relay now lets them wait for 3.3. Lasting overload is refused as before.
 With that, 32 seeds with four relays refused nothing, the one that had failed among them. Holding second tries back for twice as long changed nothing. Allowing 3.3 s always broke the test that no wait in an overload reaches 4 s.
@@ -25,6 +27,11 @@ Now a hedge that had no turn gets one more try once nothing else is running.
 | --- | --- | --- |
 | Before | 8 of 439 | 149, in 20 seeds |
 | With one more try | 0, and the longest wait was 5.5 s | 30, in 9 seeds |
+| And a relay always lets 16 wait | Not run | 3, in 2 seeds |
+| And 32, as chosen | Not run | 0 |
 
 Holding hedges back as soon as most of a relay's places are over a round old gained little: 26 in 8 seeds against 31 in 10, with an earlier form of the rule. It was dropped.
-In what remains, two of a reader's relays shed at once.
+
+With eight relays there was a second cause: two of a reader's relays shed at once. At the worst of a burst a relay has 4 places and each read takes 3 s, so it cut its queue to 4, though a second later it served three times as quickly.
+A relay now never cuts its queue below 32. We chose that number on these seeds, and then tried 24 new ones, which had nothing refused either. The longest wait in all 48 was 7.0 s.
+The cost is that a small library under lasting overload refuses more of its reads after 3 s, and fewer at once. A read whose hedge gets another try may be refused 3.3 s later than before.
