@@ -11,7 +11,6 @@
 #![warn(missing_docs)]
 
 mod error;
-mod fingerprint;
 mod geometry;
 mod layout;
 mod memory;

@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use lanternfold_scheme::Fingerprint;
 use lanternfold_server::scan::{Scan, Scannable, Scanner, Totals, View};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::fingerprint::Fingerprint;
 use crate::memory::LARGEST_PASS;
 use crate::shard::{Query, Shard};
 use crate::{CardError, Driver};

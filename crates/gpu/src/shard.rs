@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use lanternfold_scheme::{Fingerprint, Fingerprinter, WeightedSum};
 use lanternfold_server::scan::{Scannable, View};
 
-use crate::fingerprint::{Fingerprint, Fingerprinter, weighted_sum};
 use crate::geometry::TILE;
 use crate::layout::{Layout, NO_SLOT};
 use crate::memory::{Memory, NO_STRIPE, Terms};
@@ -66,8 +66,8 @@ impl<P: Scannable> Shard<P> {
             pieces: HashMap::new(),
             free_slots: Vec::new(),
             views: HashMap::new(),
-            fingerprinter: Fingerprinter::new(settings.answer_bytes.div_ceil(TILE)),
-            fingerprints: vec![vec![0; NO_SLOT as usize + 1]; settings.lanes],
+            fingerprinter: Fingerprinter::new(settings.answer_bytes, &mut rand::rng()),
+            fingerprints: vec![vec![Fingerprint::default(); NO_SLOT as usize + 1]; settings.lanes],
             bytes: 0,
         }
     }
@@ -116,7 +116,9 @@ impl<P: Scannable> Shard<P> {
         let (_, stripes) = &self.views[&address(&query.view)];
         let lane = |(coefficients, fingerprints): (&Vec<u8>, &Vec<Fingerprint>)| {
             let by_slot = stripes.iter().map(|&stripe| coefficients.get(stripe as usize).copied().unwrap_or(0));
-            weighted_sum(by_slot.zip(fingerprints.iter().copied()))
+            let mut sum = WeightedSum::default();
+            by_slot.zip(fingerprints).for_each(|(coefficient, &fingerprint)| sum.add(coefficient, fingerprint));
+            sum.total()
         };
         query.coefficients.iter().zip(&self.fingerprints).map(lane).collect()
     }
@@ -159,7 +161,7 @@ impl<P: Scannable> Shard<P> {
 
     fn admit<'a>(&mut self, stripe: usize, piece: &'a Arc<P>) -> Arrival<'a> {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
-            self.fingerprints.iter_mut().for_each(|lane| lane.push(0));
+            self.fingerprints.iter_mut().for_each(|lane| lane.push(Fingerprint::default()));
             self.slots() as u32 - 1
         });
         let width = row(piece.lanes(), self.lanes, 0, self.answer_bytes).len();

@@ -23,6 +23,7 @@ mod tenant;
 mod terminal;
 mod undo;
 mod up;
+mod worker;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -87,10 +88,13 @@ enum Command {
     /// For an operator: set up a server, relay or librarian
     #[command(subcommand)]
     Node(node::Node),
+    /// For an operator: give a server more machines to scan with, or fewer, while it runs
+    #[command(subcommand)]
+    Worker(worker::Worker),
     /// Move a library from the format before to this version's
     #[command(subcommand)]
     Migrate(migrate::Migrate),
-    /// Run one server, relay or librarian
+    /// Run one server, worker, relay or librarian
     Serve(serve::Serve),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
@@ -126,6 +130,7 @@ fn main() -> ExitCode {
         Command::Profile(profile) => profile.run(),
         Command::Tenant(tenant) => tenant.run(),
         Command::Node(node) => node.run(),
+        Command::Worker(worker) => worker.run(),
         Command::Migrate(migrate) => migrate.run(),
         Command::Completions { shell } => completions(shell),
         Command::Manuals { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),

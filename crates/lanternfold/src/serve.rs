@@ -2,7 +2,6 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lanternfold_node::settings::NodeSettings;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -14,7 +13,7 @@ pub struct Serve {
 impl Serve {
     pub fn run(self) -> Result<()> {
         start_logging();
-        lanternfold_node::run(&NodeSettings::load(&self.settings)?)
+        lanternfold_node::serve(&self.settings)
     }
 }
 

@@ -68,7 +68,10 @@ fn remarks(node: &NodeStatus) -> String {
     let missing = (node.missing_pieces > 0).then(|| format!("{} pieces to rebuild", node.missing_pieces));
     // The words are the node's, and a terminal would obey any control characters in them.
     let trouble = node.trouble.as_ref().map(|trouble| trouble.replace(char::is_control, " "));
-    [behind, missing, trouble].into_iter().flatten().collect::<Vec<_>>().join("; ")
+    let workers = node.scan.as_ref().filter(|scan| !scan.workers.is_empty() && scan.spare_workers >= 0);
+    let workers = workers.map(|scan| format!("workers: {} ({} to spare)", scan.counts(), scan.spare_workers));
+    let headroom = node.scan.as_ref().and_then(|scan| scan.headroom_percent).map(|left| format!("{left}% headroom"));
+    [behind, missing, trouble, workers, headroom].into_iter().flatten().collect::<Vec<_>>().join("; ")
 }
 
 pub fn slack(status: &LibraryStatus) -> String {

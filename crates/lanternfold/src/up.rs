@@ -9,7 +9,7 @@ use lanternfold_node::settings::{read_toml, write};
 use lanternfold_node::stop_signal;
 use lanternfold_protocol::catalog::Keeping;
 use lanternfold_testbed::Shape;
-use lanternfold_testbed::local::{Library, Plan, WebPlan, supervise};
+use lanternfold_testbed::local::{Library, Plan, WebPlan, WorkerPlan, supervise};
 
 use crate::session::{default_library, online};
 use crate::terminal::bar;
@@ -54,6 +54,8 @@ pub struct Up {
     certificate_key: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
+    #[command(flatten)]
+    workers: WorkerPlan,
 }
 
 impl Up {
@@ -83,6 +85,7 @@ impl Up {
             distinct_addresses: false,
             web,
             scan: self.scan,
+            workers: self.workers,
         };
         online(run(plan, !self.no_indexer))?
     }
@@ -102,6 +105,7 @@ async fn run(plan: Plan, has_indexer: bool) -> Result<()> {
     if has_indexer {
         crate::index::follow_beside(&library.plan.dir)?;
     }
+    library.nodes.append(&mut library.workers);
     let (nodes, dir) = (&library.nodes, library.plan.dir.display());
     println!(
         "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",

@@ -9,9 +9,11 @@ mod last_resort;
 pub mod monitor;
 pub mod scan;
 pub mod settings;
+pub mod workers;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZero;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +32,7 @@ use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scan;
 use lanternfold_server::{KeySchedule, LocalPiece, Mark, Server};
+use lanternfold_worker::Pool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,11 +42,21 @@ pub use crate::input::BadInput;
 use crate::last_resort::RelayingLibrarian;
 use crate::monitor::{Gauges, Monitor};
 use crate::settings::{NodeKeys, NodeSettings, read_binary};
+use crate::workers::{WorkerList, WorkerSettings};
 
 /// This program's release and commit, such as `0.1.0 (0123456789ab)`.
 pub const BUILD: &str = env!("LANTERNFOLD_BUILD");
 /// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
 pub const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
+
+/// Runs the node or worker that has this folder, or this file of settings.
+pub fn serve(path: &Path) -> Result<()> {
+    let mut files = [path.join(WorkerSettings::FILE), path.into()].into_iter();
+    match files.find(|file| file.ends_with(WorkerSettings::FILE) && file.exists()) {
+        Some(file) => workers::run(&file),
+        None => run(&NodeSettings::load(path)?),
+    }
+}
 
 /// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
 pub fn run(settings: &NodeSettings) -> Result<()> {
@@ -56,25 +69,12 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         role != Role::Server || settings.web.is_none(),
         "pages do not call servers; remove [web] from the settings"
     );
-    allow_many_connections();
-    lanternfold_net::transport::choose_congestion_control(settings.congestion_control.as_deref());
-    if std::env::var_os(TIED_TO_INPUT).is_some() {
-        std::thread::spawn(|| {
-            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(0);
-        });
-    }
-
     let threads = settings.message_threads.unwrap_or(if role == Role::Server {
         message_threads_of_server(cores())
     } else {
         cores()
     });
-    limit_heaps(threads.max(1) + 1);
-    // With one thread there is no work to steal, and the plain scheduler does less for each message.
-    let mut runtime = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-    let runtime = runtime.worker_threads(threads.max(1)).max_blocking_threads(32).enable_all().build()?;
-    let outcome = runtime.block_on(async {
+    run_process(threads, settings.congestion_control.as_deref(), async {
         let stop = stop_signal()?;
         let bind =
             |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
@@ -117,7 +117,24 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
             _ = join(lanternfold_net::transport::serve(listener, &keys.signing, access, stop), front) => Ok(()),
             ended = work => bail!("the node's own work ended: {ended:?}"),
         }
-    });
+    })
+}
+
+/// Sets this process up as a node's, with so many threads for messages, and does `work` on them.
+fn run_process(threads: usize, congestion_control: Option<&str>, work: impl Future<Output = Result<()>>) -> Result<()> {
+    allow_many_connections();
+    lanternfold_net::transport::choose_congestion_control(congestion_control);
+    if std::env::var_os(TIED_TO_INPUT).is_some() {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+    limit_heaps(threads.max(1) + 1);
+    // With one thread there is no work to steal, and the plain scheduler does less for each message.
+    let mut runtime = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let runtime = runtime.worker_threads(threads.max(1)).max_blocking_threads(32).enable_all().build()?;
+    let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
 }
@@ -144,10 +161,7 @@ fn limit_heaps(_: usize) {}
 /// The node's roster, with links to the others in its name.
 pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
     let (signed, roster) = settings.load_roster()?;
-    // A test's node with a loopback address of its own dials from it. From there a real one would reach nobody.
-    let is_own = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_loopback() && *ip != Ipv4Addr::LOCALHOST);
-    let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
-    let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
+    let dialer = dialer(settings, keys, &roster);
     let path = settings.roster.clone();
     let keep = move |roster: &_| lanternfold_disk::replace_for_owner(&path, &encode(roster));
     let given = read_binary(&settings.given_roster()).ok();
@@ -158,6 +172,13 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
         membership.resume(signed)?;
     }
     Ok(membership)
+}
+
+fn dialer(settings: &NodeSettings, keys: &NodeKeys, roster: &Roster) -> Dialer {
+    // A test's node with a loopback address of its own dials from it. From there a real one would reach nobody.
+    let is_own = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_loopback() && *ip != Ipv4Addr::LOCALHOST);
+    let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
+    Dialer::new(keys.signing.clone(), None).with_source(source)
 }
 
 async fn start(
@@ -173,11 +194,16 @@ async fn start(
             let period = settings.sealing_key_seconds.map_or(KEY_PERIOD, |seconds| Duration::from_secs(seconds.get()));
             let schedule = KeySchedule { period: period.min(KEY_PERIOD), ..KeySchedule::default() };
             let disk = open_shard(settings, &membership.given().roster, key.public()).await?;
-            let scan = scan::open(settings, &membership.members().roster.scheme)?;
+            let (roster, list) = (&membership.members().roster, settings.worker_list());
+            let crew = WorkerList::load(&list)?.crew();
+            let own = scan::open(settings, &roster.scheme, !crew.workers.is_empty())?;
+            let scan = Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster)), crew);
             let server = Server::open(key, schedule, membership, disk, scan.clone())
                 .await
                 .with_context(|| format!("cannot use {}", settings.data.display()))?;
-            (server.clone(), tokio::spawn(server.run()), Some(scan))
+            tokio::spawn(workers::follow_list(list, scan.clone()));
+            let work = join(server.clone().run(), scan.clone().run(server.clone()));
+            (server, tokio::spawn(work.map(drop)), Some(scan))
         }
         Role::Librarian => {
             // A register that is merely away is waited for later.

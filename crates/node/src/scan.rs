@@ -1,11 +1,11 @@
-//! Choosing what a server scans with.
+//! Choosing what a server or a worker scans with.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use lanternfold_scheme::Scheme;
 use lanternfold_server::LocalPiece;
-use lanternfold_server::scan::{Scan, Scanner};
+use lanternfold_server::scan::{Scan, Scannable, Scanner};
 use serde::{Deserialize, Serialize};
 
 use crate::cores;
@@ -39,29 +39,37 @@ impl ScanWith {
         let advice = "install the package lanternfold-gpu, or build with `--features gpu`";
         Err(bad_input!("this program cannot scan on a graphics card; {advice}"))
     }
+
+    /// A scan for so many lanes of this width, and for about so many bytes.
+    #[cfg_attr(not(feature = "gpu"), expect(unused_variables))]
+    pub(crate) fn open<P: Scannable>(
+        self,
+        threads: usize,
+        lanes: usize,
+        answer_bytes: usize,
+        shard_bytes: usize,
+    ) -> Result<Arc<dyn Scan<P>>> {
+        self.check_built()?;
+        #[cfg(feature = "gpu")]
+        if self != Self::Processor {
+            use anyhow::Context;
+            use lanternfold_gpu::{CardScan, CardSettings, Driver};
+
+            let driver = if self == Self::Gpu { Driver::Card } else { Driver::Software };
+            let settings = CardSettings { driver, lanes, answer_bytes, shard_bytes, processor_threads: threads };
+            return Ok(Arc::new(CardScan::open(settings).context("cannot scan on a graphics card")?));
+        }
+        Ok(Arc::new(Scanner::new(threads, lanes, answer_bytes)))
+    }
 }
 
 /// The scan that a server's settings ask for.
-pub(crate) fn open(settings: &NodeSettings, scheme: &Scheme) -> Result<Arc<dyn Scan<LocalPiece>>> {
+pub(crate) fn open(settings: &NodeSettings, scheme: &Scheme, has_workers: bool) -> Result<Arc<dyn Scan<LocalPiece>>> {
     let (with, threads) = (settings.scan.unwrap_or_default(), settings.scan_threads.unwrap_or_else(cores).max(1));
-    with.check_built()?;
-    #[cfg(feature = "gpu")]
-    if with != ScanWith::Processor {
-        use anyhow::Context;
-        use lanternfold_gpu::{CardScan, CardSettings, Driver};
-
-        // The archive's volumes lie beside the pieces, and are never scanned.
-        let files = walkdir::WalkDir::new(&settings.data).into_iter().flatten();
-        let files = files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"piece-"));
-        let files = files.filter_map(|file| file.metadata().ok());
-        let scan = CardScan::open(CardSettings {
-            driver: if with == ScanWith::Gpu { Driver::Card } else { Driver::Software },
-            lanes: scheme.lanes,
-            answer_bytes: scheme.answer_bytes(),
-            shard_bytes: files.map(|file| file.len() as usize).sum(),
-            processor_threads: threads,
-        });
-        return Ok(Arc::new(scan.context("cannot scan on a graphics card")?));
-    }
-    Ok(Arc::new(Scanner::new(threads, scheme.lanes, scheme.answer_bytes())))
+    let needs_size = with != ScanWith::Processor && !has_workers;
+    // The archive's volumes lie beside the pieces, and are never scanned.
+    let files = walkdir::WalkDir::new(&settings.data).into_iter().take_while(|_| needs_size).flatten();
+    let files = files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"piece-"));
+    let bytes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len() as usize).sum();
+    with.open(threads, scheme.lanes, scheme.answer_bytes(), bytes)
 }

@@ -109,6 +109,11 @@ impl NodeSettings {
         self.roster.with_added_extension("given")
     }
 
+    /// The file with a server's [workers](crate::workers::WorkerList).
+    pub fn worker_list(&self) -> PathBuf {
+        self.roster.with_file_name("workers.toml")
+    }
+
     /// Reads the node's roster, both as it was signed and opened.
     pub fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
         ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());

@@ -6,6 +6,7 @@
 pub mod doctor;
 pub mod operator;
 pub mod tenant;
+pub mod workers;
 
 /// Too few nodes are up for a command. It is reported as a refused retrieval is.
 fn unavailable(why: impl Into<String>) -> lanternfold_client::Error {

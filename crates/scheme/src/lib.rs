@@ -10,18 +10,22 @@
 #![warn(missing_docs)]
 
 mod bundle;
+mod checking;
 mod code;
 mod correct;
 mod decode;
 mod linear;
 mod locate;
+mod parts;
 mod probe;
 mod query;
 mod settings;
 mod sums;
 
+pub use checking::{FingerprintTable, WeightedSum};
 pub use correct::{Corrected, OfWidth};
 pub use locate::{Fingerprint, Fingerprinter};
+pub use parts::Part;
 pub use probe::Fingerprints;
 pub use query::{Pads, Query, QueryLengthError, Slot};
 pub use settings::{Scheme, Settings, SettingsError};

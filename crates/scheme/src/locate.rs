@@ -19,7 +19,7 @@ const ROW: usize = 64;
 
 /// A linear hash of an answer: the fingerprint of a combination of answers is that combination of their fingerprints.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Fingerprint([u8; BYTES]);
+pub struct Fingerprint(pub(crate) [u8; BYTES]);
 
 /// The random weights behind a set of fingerprints. Whoever wrote the answers must not know them.
 pub struct Fingerprinter {
@@ -43,9 +43,14 @@ impl Fingerprinter {
         Self { of_rows, of_columns }
     }
 
-    /// The fingerprint of an answer, which must have the length that the weights were drawn for.
+    /// The fingerprint of an answer, which counts as padded with zeros to the length that the weights were drawn for.
     pub fn of(&self, answer: &[u8]) -> Fingerprint {
-        let rows = product(&self.of_rows, &answer.chunks(ROW).collect::<Vec<_>>(), ROW);
+        let rows: Vec<&[u8]> = answer.chunks(ROW).collect();
+        if rows.is_empty() {
+            return Fingerprint::default();
+        }
+        let weights: Vec<_> = self.of_rows.chunks(self.of_rows.len() / BYTES).map(|all| &all[..rows.len()]).collect();
+        let rows = product(&weights.concat(), &rows, ROW);
         let terms = |byte: usize| rows[byte * ROW..][..ROW].iter().zip(&self.of_columns[byte * ROW..]);
         Fingerprint(std::array::from_fn(|byte| terms(byte).fold(0, |sum, (&value, &weight)| sum ^ mul(value, weight))))
     }

@@ -30,9 +30,10 @@ impl Scheme {
     pub fn sums(&self, lanes: &[u8], widths: Widths) -> Vec<u8> {
         let Some(widest) = widths.iter().next() else { return Vec::new() };
         assert!(widest <= self.lanes, "no sum is wider than the lanes");
-        let lanes: Vec<&[u8]> = lanes.chunks_exact(self.answer_bytes()).take(widest).collect();
+        let length = lanes.len() / self.lanes;
+        let lanes: Vec<&[u8]> = lanes.chunks_exact(length).take(widest).collect();
         let ones = widths.iter().flat_map(|width| (0..widest).map(move |lane| u8::from(lane < width)));
-        product(&ones.collect::<Vec<_>>(), &lanes, self.answer_bytes())
+        product(&ones.collect::<Vec<_>>(), &lanes, length)
     }
 
     /// The steps that decode from this many servers in the fewest bytes, or `None` if they are too few.

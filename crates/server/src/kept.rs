@@ -1,14 +1,18 @@
 //! The sums of recent answers that have not been sent yet. A relay asks for them when another server is late.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::{Either, ready};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{AnswerId, Sum, Sums};
 use lanternfold_protocol::timing::QUERY_LIFETIME;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_scheme::{Scheme, Widths};
 use tokio::time::Instant;
+
+use crate::scan::FarLanes;
 
 /// Answers may take this many bytes, and a sixteenth of the shard more: larger shards have slower stragglers.
 const LEAST_BYTES: usize = 40 << 20;
@@ -19,9 +23,16 @@ const SPARE_BYTES: usize = 8 << 20;
 /// than its lanes.
 pub struct Unsent {
     scheme: Scheme,
-    mask: Mask,
-    lanes: Vec<u8>,
+    mask: Arc<Mask>,
+    lanes: Lanes,
     given: Widths,
+}
+
+/// Each lane's total.
+pub enum Lanes {
+    /// End to end.
+    Here(Vec<u8>),
+    Far(Arc<dyn FarLanes>),
 }
 
 /// The relay that asked, if one did.
@@ -47,23 +58,29 @@ struct Arrival {
 }
 
 impl Unsent {
-    /// From each lane's sum, end to end.
-    pub fn new(scheme: &Scheme, mask: Mask, lanes: Vec<u8>) -> Self {
-        Self { scheme: *scheme, mask, lanes, given: Widths::default() }
+    pub fn new(scheme: &Scheme, mask: Mask, lanes: Lanes) -> Self {
+        Self { scheme: *scheme, mask: Arc::new(mask), lanes, given: Widths::default() }
     }
 
-    pub fn take(&mut self, widths: Widths) -> Result<Sums, Refusal> {
+    pub fn take(&mut self, widths: Widths) -> Result<impl Future<Output = Result<Sums, Refusal>> + use<>, Refusal> {
         if widths.iter().any(|width| width > self.scheme.lanes || self.given.contains(width)) {
             return Err(Refusal::Missing);
         }
         widths.iter().for_each(|width| self.given.insert(width));
-        let mut sums = BytesMut::from(Bytes::from(self.scheme.sums(&self.lanes, widths)));
-        let mask = |width| {
-            let (mut sum, nonce) = (sums.split_to(self.scheme.answer_bytes()), rand::random());
-            self.mask.apply(width, &nonce, &mut sum);
-            Sum { nonce, masked: sum.freeze() }
+        let sums = match &self.lanes {
+            Lanes::Here(lanes) => Either::Left(ready(Ok(self.scheme.sums(lanes, widths)))),
+            Lanes::Far(lanes) => Either::Right(lanes.clone().sums(widths)),
         };
-        Ok(Sums(widths.iter().map(mask).collect()))
+        let (mask, length) = (self.mask.clone(), self.scheme.answer_bytes());
+        Ok(async move {
+            let mut sums = BytesMut::from(Bytes::from(sums.await?));
+            let masked = |width| {
+                let (mut sum, nonce) = (sums.split_to(length), rand::random());
+                mask.apply(width, &nonce, &mut sum);
+                Sum { nonce, masked: sum.freeze() }
+            };
+            Ok(Sums(widths.iter().map(masked).collect()))
+        })
     }
 }
 
@@ -86,7 +103,11 @@ impl Kept {
         id
     }
 
-    pub fn take(&mut self, id: &AnswerId, widths: Widths) -> Result<Sums, Refusal> {
+    pub fn take(
+        &mut self,
+        id: &AnswerId,
+        widths: Widths,
+    ) -> Result<impl Future<Output = Result<Sums, Refusal>> + use<>, Refusal> {
         self.answers.get_mut(id).ok_or(Refusal::Missing)?.0.take(widths)
     }
 
@@ -109,7 +130,9 @@ impl Kept {
     fn remove(&mut self, id: &AnswerId) {
         let Some((Unsent { lanes, .. }, asker, arrival)) = self.answers.remove(id) else { return };
         self.arrivals.entry(asker).or_default().remove(&arrival);
-        if (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES {
+        if let Lanes::Here(lanes) = lanes
+            && (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES
+        {
             self.spare.push(lanes);
         }
     }
@@ -127,7 +150,7 @@ mod tests {
     fn unsent() -> Unsent {
         let scheme: Scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
         let mask = OpeningKey::generate().public().seal(b"", &vec![0].into()).1.mask(&Default::default());
-        Unsent::new(&scheme, mask, vec![0; scheme.lanes * scheme.answer_bytes()])
+        Unsent::new(&scheme, mask, Lanes::Here(vec![0; scheme.lanes * scheme.answer_bytes()]))
     }
 
     fn widths(widths: &[usize]) -> Widths {
@@ -138,7 +161,7 @@ mod tests {
     async fn each_sum_is_given_once_under_a_mask_of_its_own() {
         let mut kept = Kept::default();
         let id = kept.keep(None, unsent(), MEBIBYTE, 0);
-        let Sums(sums) = kept.take(&id, widths(&[6, 3])).unwrap();
+        let Sums(sums) = kept.take(&id, widths(&[6, 3])).unwrap().await.unwrap();
         assert_ne!(sums[0].masked, sums[1].masked, "both sums are zeros, so these are their masks");
         for refused in [&[3][..], &[7], &[32]] {
             assert_eq!(kept.take(&id, widths(refused)).err(), Some(Refusal::Missing));
@@ -147,10 +170,10 @@ mod tests {
     }
 
     /// A relay can send a query twice, and the second time its mask and its widths are the same.
-    #[test]
-    fn a_sum_that_is_given_again_has_another_nonce() {
-        let nonce = || unsent().take(widths(&[3])).unwrap().0[0].nonce;
-        assert_ne!(nonce(), nonce());
+    #[tokio::test]
+    async fn a_sum_that_is_given_again_has_another_nonce() {
+        let nonce = async || unsent().take(widths(&[3])).unwrap().await.unwrap().0[0].nonce;
+        assert_ne!(nonce().await, nonce().await);
     }
 
     #[tokio::test(start_paused = true)]

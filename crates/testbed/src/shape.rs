@@ -18,12 +18,6 @@ pub struct Shape {
     /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first
     #[arg(long, default_value_t = Roster::USUAL_SETTLING_MS, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=5000))]
     pub settling_ms: u16,
-    /// Split every piece over this many cells of 40 servers
-    #[arg(long, default_value_t = 1, value_name = "S")]
-    slices: usize,
-    /// Run this many cells for each slice
-    #[arg(long, default_value_t = 1, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=64))]
-    pub replicas: u16,
     /// Keep the register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,

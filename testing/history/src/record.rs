@@ -235,6 +235,8 @@ pub enum Node {
     Server(usize),
     Relay(usize),
     Librarian(usize),
+    /// Its loss excuses no refusal of a read.
+    Worker(usize),
 }
 
 /// What the load cost, from time zero until its last operation returned.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options, Profile, Testing};
 use lanternfold_history::SECOND;
@@ -17,10 +18,11 @@ use lanternfold_protocol::trust::{
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
-use lanternfold_server::scan::Scanner;
+use lanternfold_server::scan::{Scan, Scanner};
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_server::{KeySchedule, Server};
 use lanternfold_testbed::generated::{Generated, Sizes};
+use lanternfold_worker::Pool;
 use parking_lot::Mutex;
 
 use crate::disk::Files;
@@ -32,6 +34,7 @@ use crate::register::{Remote, Stored};
 use crate::scan::Timed;
 use crate::shape::Shape;
 use crate::truth::{self, Truth};
+use crate::workers::run_worker;
 use crate::{dice, report};
 
 pub struct Library {
@@ -196,7 +199,10 @@ impl Library {
     pub fn start(self: &Arc<Self>, machine: &Arc<Machine>) {
         if machine.process().is_none() {
             let process = machine.boot();
-            process.spawn(self.clone().run_node(process.clone()));
+            match machine.state.lock().works_for {
+                Some(server) => process.spawn(run_worker(process.clone(), server)),
+                None => process.spawn(self.clone().run_node(process.clone())),
+            };
         }
     }
 
@@ -213,7 +219,8 @@ impl Library {
             keeper.state.lock().roster = Some(roster.clone());
             Ok(())
         };
-        let membership = Membership::new(self.tenant.public(), given, Arc::new(dialer), keep).expect("a valid roster");
+        let membership =
+            Membership::new(self.tenant.public(), given, Arc::new(dialer.clone()), keep).expect("a valid roster");
         membership.belongs_to(key.public());
         membership.resume(roster).expect("a node stores only valid rosters");
         let open = |honest: Arc<dyn Service>| {
@@ -231,13 +238,18 @@ impl Library {
                 let schedule = KeySchedule { period: self.shape.key_period, wall_clock };
                 let scanner = Scanner::new(0, self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
                 let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
+                let crew = Some(machine.state.lock().crew.clone()).filter(|_| self.shape.has_workers);
+                let pool = crew.map(|crew| Pool::new(scan.clone(), &self.shape.scheme, Arc::new(dialer), crew));
+                machine.state.lock().pool = pool.clone();
+                let scan = pool.clone().map_or::<Arc<dyn Scan<_>>, _>(scan, |pool| pool);
                 let server = match Server::open(key, schedule, membership.clone(), disk, scan).await {
                     Ok(server) => server,
                     Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
                 };
                 machine.state.lock().server = Some(server.clone());
                 open(server.clone());
-                server.run().await;
+                let workers = OptionFuture::from(pool.map(|pool| pool.run(server.clone())));
+                tokio::join!(biased; server.run(), workers);
             }
             Role::Relay => {
                 let relay = Relay::new(key.public(), membership.clone(), dice::array());

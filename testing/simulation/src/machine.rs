@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, SystemTime};
 
-use lanternfold_protocol::trust::{Node, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Service};
-use lanternfold_server::Server;
+use lanternfold_server::{LocalPiece, Server};
+use lanternfold_worker::{Crew, Pool, Worker};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -42,6 +43,13 @@ pub struct State {
     /// Behind its conduct.
     pub service: Option<Arc<dyn Service>>,
     pub server: Option<Arc<Server>>,
+    /// A server's list of workers, and the scan that follows it.
+    pub crew: Crew,
+    pub pool: Option<Arc<Pool<LocalPiece>>>,
+    /// For a worker, the key of its server.
+    pub works_for: Option<PublicKey>,
+    pub worker: Option<Arc<Worker>>,
+    pub scans_wrongly: bool,
     pub cannot_store_rosters: bool,
     /// What a librarian is told at its start.
     pub memory_kib: Option<u64>,
@@ -147,6 +155,8 @@ impl Machine {
     }
 
     pub fn kill(&self) {
+        let _pool = self.state.lock().pool.take();
+        let _worker = self.state.lock().worker.take();
         let (process, _access, _service, _server) = {
             let state = &mut *self.state.lock();
             (state.process.take(), state.access.take(), state.service.take(), state.server.take())

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
+use lanternfold_net::transport::{Admitted, Gate};
 use lanternfold_protocol::messages::{Request, Stage};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
-use lanternfold_protocol::{AccessControl, Calls, Health, Link, Network, Outgoing, Refusal};
+use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -130,9 +131,12 @@ impl Line {
             }
         }
         sleep(delay(from, to) + delay(to, from)).await;
-        let (process, access) = (to.process()?, to.state.lock().access.clone()?);
-        let (mut ours, theirs) = End::pair(from, to);
-        process.spawn(serve(access, self.dialer.credential.clone(), theirs));
+        let (process, worker) = (to.process()?, to.state.lock().worker.clone());
+        let ((mut ours, theirs), credential) = (End::pair(from, to), self.dialer.credential.clone());
+        match worker {
+            Some(worker) => process.spawn(serve(worker, credential, theirs)),
+            None => process.spawn(serve(to.state.lock().access.clone()?, credential, theirs)),
+        };
         // The handshake, which a paused process does not answer.
         timeout(LINK_PATIENCE, ours.receive()).await.ok()??;
         self.calls.note_connected();
@@ -163,7 +167,7 @@ impl Line {
 }
 
 /// The called end of a connection.
-async fn serve(access: Arc<AccessControl>, credential: Option<Signed<Credential>>, mut end: End) {
+async fn serve(access: Arc<impl Gate>, credential: Option<Signed<Credential>>, mut end: End) {
     end.send(Frame::Beat);
     let caller = match access.admit(end.there.key.public(), credential) {
         Ok(caller) => caller,

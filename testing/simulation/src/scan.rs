@@ -31,7 +31,9 @@ impl<P: Scannable> Scan<P> for Timed<P> {
             sleep(step).await;
             left -= step.div_duration_f64(turn);
         }
-        self.scanner.answer_into(view, coefficients, buffer).await
+        let mut lanes = self.scanner.answer_into(view, coefficients, buffer).await;
+        lanes[0] ^= u8::from(self.machine.state.lock().scans_wrongly);
+        lanes
     }
 
     fn expected_turn(&self) -> Duration {

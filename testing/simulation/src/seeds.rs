@@ -12,7 +12,7 @@ use tracing_subscriber::fmt::format::Writer;
 use crate::report::{self, Report};
 use crate::run::{at_random, run, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
 use crate::shape::Shape;
-use crate::{attrition, following, hostile, roots, text_index, undoing};
+use crate::{attrition, following, hostile, roots, text_index, undoing, workers};
 
 /// One kind of run.
 struct Family {
@@ -34,8 +34,9 @@ const TEXT_INDEX: Family = Family { name: "text-index", run: text_index::at_rand
 const CHANGING_KEYS: Family = Family { name: "changing-keys", run: with_changing_keys, seeds: 100 };
 const ADMINS: Family = Family { name: "admins", run: undoing::at_random, seeds: 100 };
 const ATTRITION: Family = Family { name: "attrition", run: attrition::at_random, seeds: 60 };
+const WORKERS: Family = Family { name: "workers", run: workers::at_random, seeds: 60 };
 
-const FAMILIES: [Family; 12] = [
+const FAMILIES: [Family; 13] = [
     USUAL,
     MANY_RELAYS,
     HOSTILE,
@@ -48,6 +49,7 @@ const FAMILIES: [Family; 12] = [
     CHANGING_KEYS,
     ADMINS,
     ATTRITION,
+    WORKERS,
 ];
 
 #[test]
@@ -155,6 +157,11 @@ fn seeds_with_admins_keep_the_promises() {
 #[test]
 fn seeds_with_every_disk_lost_in_time_keep_the_promises() {
     ATTRITION.search().reaches(10, &["disks replaced while a commit waited", "heads that surfaced late"]);
+}
+
+#[test]
+fn seeds_with_workers_keep_the_promises() {
+    WORKERS.search().reaches(10, &["faults of workers", "lists of workers changed", "servers left without workers"]);
 }
 
 /// Each seed belongs to one family, and gets a line whether it fails or not. `scripts/seeds` runs this.

@@ -23,6 +23,8 @@ pub struct Shape {
     pub open_readers: bool,
     /// How often its servers change their sealing keys.
     pub key_period: Duration,
+    /// Whether its servers can be given workers.
+    pub has_workers: bool,
 }
 
 impl Shape {
@@ -49,6 +51,7 @@ impl Shape {
             keeping: Keeping::default(),
             open_readers: false,
             key_period: KEY_PERIOD,
+            has_workers: false,
         }
     }
 
@@ -67,6 +70,7 @@ impl Shape {
             keeping: Keeping::default(),
             open_readers: false,
             key_period: KEY_PERIOD,
+            has_workers: false,
         }
     }
 

@@ -10,7 +10,7 @@ use clap::{ArgGroup, Args, Parser};
 use lanternfold_node::scan::ScanWith;
 use lanternfold_scheme::Settings;
 use lanternfold_testbed::generated::Sizes;
-use lanternfold_testbed::local::{EtcdSettings, Plan};
+use lanternfold_testbed::local::{EtcdSettings, Plan, WorkerPlan};
 
 use crate::cluster::Cluster;
 use crate::followers::Follow;
@@ -139,10 +139,8 @@ pub struct Setup {
     lanes: Option<usize>,
     #[arg(long, value_name = "A")]
     axes: Option<usize>,
-    #[arg(long, value_name = "S")]
-    slices: Option<usize>,
-    #[arg(long, value_name = "C")]
-    replicas: Option<usize>,
+    #[command(flatten)]
+    workers: WorkerPlan,
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
     #[arg(long, value_name = "N")]
@@ -212,6 +210,7 @@ impl Setup {
             librarians: self.librarians.unwrap_or(plan.librarians),
             etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
             scan: self.scan,
+            workers: self.workers,
             ..plan
         })
     }

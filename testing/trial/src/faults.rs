@@ -121,17 +121,21 @@ async fn until_ready(node: Node, peer: Arc<Peer>, clock: Clock) -> Fault {
     Fault { kind: FaultKind::Ready, nodes: vec![node], began: now, done: now }
 }
 
-fn process(library: &mut Library, node: Node) -> Result<&mut Process> {
-    let (role, index) = role_and_index(node);
-    library.node(role, index)
+/// The process that runs a node of the history.
+pub fn process(library: &mut Library, node: Node) -> Result<&mut Process> {
+    match role_and_index(node) {
+        (Some(role), index) => library.node(role, index),
+        (None, index) => library.workers.get_mut(index).with_context(|| format!("there is no worker {index}")),
+    }
 }
 
-/// How the library knows a node of the history.
-pub fn role_and_index(node: Node) -> (Role, usize) {
+/// How the library knows a node of the history. A worker has no role there.
+pub fn role_and_index(node: Node) -> (Option<Role>, usize) {
     match node {
-        Node::Server(index) => (Role::Server, index),
-        Node::Relay(index) => (Role::Relay, index),
-        Node::Librarian(index) => (Role::Librarian, index),
+        Node::Server(index) => (Some(Role::Server), index),
+        Node::Relay(index) => (Some(Role::Relay), index),
+        Node::Librarian(index) => (Some(Role::Librarian), index),
+        Node::Worker(index) => (None, index),
     }
 }
 

@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use lanternfold_node as node;
-use lanternfold_node::settings::NodeSettings;
 use lanternfold_trial::arguments::Command;
 use lanternfold_trial::{report, run};
 
@@ -17,7 +16,7 @@ fn main() -> ExitCode {
         Command::Cluster(cluster) => cluster.run().map(|()| true),
         Command::Lines(lines) => lines.run().map(|()| true).map_err(Into::into),
         Command::Message(message) => message.run().map(|()| true),
-        Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
+        Command::Serve { settings } => node::serve(&settings).map(|()| true),
     };
     match kept_promises {
         Ok(true) => ExitCode::SUCCESS,

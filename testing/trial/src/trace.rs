@@ -58,6 +58,8 @@ struct Line {
     relays: Vec<usize>,
     #[serde(default)]
     librarians: Vec<usize>,
+    #[serde(default)]
+    workers: Vec<usize>,
 }
 
 impl Trace {
@@ -80,7 +82,8 @@ impl Trace {
         if let Some(kind) = line.fault {
             let nodes = (line.servers.into_iter().map(Node::Server))
                 .chain(line.relays.into_iter().map(Node::Relay))
-                .chain(line.librarians.into_iter().map(Node::Librarian));
+                .chain(line.librarians.into_iter().map(Node::Librarian))
+                .chain(line.workers.into_iter().map(Node::Worker));
             self.faults.push(PlannedFault::new(at, kind, nodes.collect())?);
         } else {
             let verb = match line.op.as_deref() {
@@ -101,7 +104,7 @@ impl Trace {
 impl PlannedFault {
     fn new(at: Duration, kind: FaultKind, nodes: Vec<Node>) -> anyhow::Result<Self> {
         ensure!(kind != FaultKind::Ready, "`ready` is something that a trial sees, not something it can do");
-        ensure!(!nodes.is_empty(), "a fault needs some `servers`, `relays` or `librarians`");
+        ensure!(!nodes.is_empty(), "a fault needs some `servers`, `workers`, `relays` or `librarians`");
         Ok(Self { at, kind, nodes })
     }
 }
@@ -119,7 +122,8 @@ impl FromStr for PlannedFault {
                 "" | "server" => Node::Server,
                 "relay" => Node::Relay,
                 "librarian" => Node::Librarian,
-                role => bail!("{role:?} is not server, relay or librarian"),
+                "worker" => Node::Worker,
+                role => bail!("{role:?} is not server, worker, relay or librarian"),
             };
             let (first, last) = range.split_once('-').unwrap_or((range, range));
             nodes.extend((first.parse::<u16>()?..=last.parse()?).map(|index| node(index.into())));

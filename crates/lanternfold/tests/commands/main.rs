@@ -15,6 +15,7 @@ mod text;
 mod undoing;
 mod unplanted;
 mod version;
+mod workers;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, SEND_LIMIT, STRAGGLER_LIMIT, STRANGER_LIMIT};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::{AccessControl, Caller, Incompatible, Refusal, Reservation, Versions};
+use lanternfold_protocol::{Incompatible, Refusal, Reservation, Versions};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -25,7 +25,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{Strangers, congestion, tls, version};
+use crate::transport::{Admitted, Gate, Strangers, congestion, tls, version};
 
 const HELLO_BYTES: usize = 4096 + lanternfold_protocol::trust::Charters::MOST_BYTES;
 /// A request up to this long is begun on its connection's own task. A longer one may be work for another thread.
@@ -48,12 +48,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves the callers that `access` admits until `stop`. Then takes no more calls, and returns when those under way are
 /// answered.
-pub async fn serve(
-    listener: TcpListener,
-    key: &SigningKey,
-    access: Arc<AccessControl>,
-    stop: impl Future<Output = ()>,
-) {
+pub async fn serve(listener: TcpListener, key: &SigningKey, access: Arc<impl Gate>, stop: impl Future<Output = ()>) {
     let acceptor = TlsAcceptor::from(tls::server_config(key));
     let stopping = watch::Sender::new(false);
     let accept = async {
@@ -90,12 +85,12 @@ pub async fn serve(
 
 type Stream = Box<TlsStream<Socket<Arc<Session>>>>;
 
-async fn greet(
+async fn greet<G: Gate>(
     stream: TcpStream,
     acceptor: &TlsAcceptor,
-    access: &Arc<AccessControl>,
+    access: &Arc<G>,
     session: Arc<Session>,
-) -> io::Result<(Stream, Caller)> {
+) -> io::Result<(Stream, G::Caller)> {
     let mut stream = Box::new(acceptor.accept(Socket::new(stream, session)?).await?);
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     if version::agreed(stream.get_ref().1).is_none() {
@@ -132,7 +127,7 @@ struct Session {
 type Outgoing = (Frame, Option<Reservation>);
 
 impl Session {
-    async fn run(self: Arc<Self>, stream: Stream, caller: Caller, stopping: watch::Receiver<bool>) {
+    async fn run(self: Arc<Self>, stream: Stream, caller: impl Admitted, stopping: watch::Receiver<bool>) {
         let (mut reader, writer) = tokio::io::split(stream);
         let (replies, outgoing) = mpsc::channel(64);
         let stopped = tokio::try_join!(
@@ -148,7 +143,7 @@ impl Session {
     async fn receive(
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
-        caller: Arc<Caller>,
+        caller: Arc<impl Admitted>,
         replies: mpsc::Sender<Outgoing>,
         mut stopping: watch::Receiver<bool>,
     ) -> io::Result<()> {
@@ -167,7 +162,7 @@ impl Session {
     async fn take_calls(
         self: &Arc<Self>,
         reader: &mut (impl AsyncRead + Unpin),
-        caller: &Arc<Caller>,
+        caller: &Arc<impl Admitted>,
         replies: &mpsc::Sender<Outgoing>,
     ) -> io::Result<Infallible> {
         let limit = caller.request_limit();
@@ -208,13 +203,13 @@ impl Session {
         self: &Arc<Self>,
         call: u64,
         body: Bytes,
-        reservation: Reservation,
-        caller: Arc<Caller>,
+        reservation: Option<Reservation>,
+        caller: Arc<impl Admitted>,
         replies: mpsc::Sender<Outgoing>,
     ) {
         let (session, is_short) = (self.clone(), body.len() <= SHORT_REQUEST_BYTES);
         let mut work = Box::pin(async move {
-            _ = replies.send((Frame::reply(call, caller.call(body).await), Some(reservation))).await;
+            _ = replies.send((Frame::reply(call, caller.call(body).await), reservation)).await;
             session.running.lock().remove(&call);
         });
         // Most calls are answered at once, and then need no task, no second thread and no beat.

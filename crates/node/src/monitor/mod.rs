@@ -15,6 +15,7 @@ use axum::response::{IntoResponse, Response};
 use hyper::StatusCode;
 use hyper::header::CONTENT_TYPE;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::trust::encoding::{FORMAT, decode};
 use lanternfold_protocol::trust::{PublicKey, Role};
 use lanternfold_protocol::vitals::DiskSpace;
@@ -159,7 +160,15 @@ impl Monitor {
             gauge("spare_failures", "Further servers that the library can lose, as seen from here", spare_failures);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }
-        if let Some(Totals { bytes_read, multiply_adds, busy, card_faults, card_bytes }) =
+        if let Some(scan) = &status.scan {
+            gauge("workers", "The workers that a server has listed", scan.workers.len() as i64);
+            gauge("workers_serving", "Those that hold their part and answer", scan.count(WorkerState::Serving) as i64);
+            gauge("workers_spare", "How many more can be lost with no pause", scan.spare_workers.into());
+            if let Some(percent) = scan.headroom_percent {
+                gauge("scan_headroom_percent", "How much of the scan's estimated capacity is unused", percent.into());
+            }
+        }
+        if let Some(Totals { bytes_read, multiply_adds, busy, card_faults, card_bytes, wrong_sums }) =
             self.scan.as_ref().map(|scan| scan.totals())
         {
             gauge("scan_card_bytes", "Memory taken on a graphics card", card_bytes as i64);
@@ -168,6 +177,7 @@ impl Monitor {
             counter("scan_query_bytes", "Bytes scanned, times the queries in their batch", multiply_adds as f64);
             counter("scan_busy_seconds", "Time spent scanning, over all threads", busy.as_secs_f64());
             counter("scan_card_faults", "Times that a graphics card was wrong, lost or full", card_faults as f64);
+            counter("workers_wrong_sums", "Workers' sums that failed their check", wrong_sums as f64);
         }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");

@@ -98,6 +98,8 @@ pub enum Subject {
     CongestionControl,
     SealingKey,
     TextIndex,
+    Workers,
+    Headroom,
 }
 
 /// Everything that is wrong, the worst first.

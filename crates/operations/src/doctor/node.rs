@@ -2,6 +2,7 @@
 
 use lanternfold_client::NodeStatus;
 use lanternfold_protocol::catalog::Archive;
+use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::vitals::DiskSpace;
 
 use crate::doctor::{Seen, Subject, roughly};
@@ -18,6 +19,8 @@ const AMPLE_MIB: u64 = 10 << 10;
 const KEY_SECONDS: u64 = 7300;
 /// An indexer that follows the library takes a minute or two, and far longer only for a large import.
 const UNINDEXED_SECONDS: u64 = 3600;
+/// With 6 servers down, the others need about a fifth more.
+const HEADROOM_PERCENT: u8 = 20;
 
 /// One node, and what it is measured against.
 pub struct Case<'a> {
@@ -83,6 +86,26 @@ pub const RULES: &[Rule] = &[
             // A librarian's word on the archive is a finding about the whole library.
             "ready" => node.trouble.clone().filter(|_| node.archive_percent < Archive::NEARLY_FULL_PERCENT),
             _ => None,
+        },
+    },
+    Rule {
+        subject: Subject::Workers,
+        trouble: "Some of a server's workers are out.",
+        advice: "`lanternfold worker list` shows its operator which. Start one that is down, check the memory of one that \
+                 is wrong, and for one that is full add memory or slices.",
+        check: |case| {
+            let scan = case.node.scan.as_ref()?;
+            let working = scan.count(WorkerState::Serving) + scan.count(WorkerState::Loading);
+            (working < scan.workers.len()).then(|| format!("{}; {} to spare", scan.counts(), scan.spare_workers.max(0)))
+        },
+    },
+    Rule {
+        subject: Subject::Headroom,
+        trouble: "A server's scan is near its capacity.",
+        advice: "If that lasts, its operator adds workers (`lanternfold worker add`). The capacity guide says how many.",
+        check: |case| {
+            let left = case.node.scan.as_ref()?.headroom_percent?;
+            (left < HEADROOM_PERCENT).then(|| format!("{left}% headroom"))
         },
     },
     Rule {

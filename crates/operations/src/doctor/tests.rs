@@ -1,3 +1,4 @@
+use lanternfold_protocol::scanning::{Scanning, WorkerState};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::vitals::{DiskSpace, Vitals};
 
@@ -35,6 +36,11 @@ fn healthy() -> Facts {
         wire: None,
         oldest_key_seconds: 7300,
         unindexed_since_unix_seconds: (role == Role::Librarian).then_some(NOW - 3600),
+        scan: (role == Role::Server).then(|| Scanning {
+            workers: vec![WorkerState::Serving, WorkerState::Loading],
+            headroom_percent: Some(20),
+            ..Scanning::default()
+        }),
         archive_percent: if role == Role::Librarian { 79 } else { 0 },
         vitals: Some(Vitals {
             clock_unix_seconds: NOW,
@@ -134,6 +140,8 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Version 5", |it| it.node(5).roster = Some(2)),
         ("CongestionControl 5", |it| it.vitals(5).lacks_congestion_control = true),
         ("SealingKey 5", |it| it.node(5).oldest_key_seconds += 1),
+        ("Workers 3", |it| it.node(3).scan.as_mut().unwrap().workers[1] = WorkerState::Down),
+        ("Headroom 3", |it| it.node(3).scan.as_mut().unwrap().headroom_percent = Some(19)),
         ("Archive", |it| it.node(42).archive_percent = 80),
         ("!Archive", |it| it.node(43).archive_percent = 100),
         ("TextIndex 42", |it| it.node(42).unindexed_since_unix_seconds = Some(NOW - 3601)),

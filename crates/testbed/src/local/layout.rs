@@ -17,7 +17,7 @@ use lanternfold_node::settings::{
 use lanternfold_node::{BadInput, bad_input};
 use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey, Web};
 
-use super::{DEFAULT_PORT, Plan, Process};
+use super::{DEFAULT_PORT, Plan, Process, WorkerPlan};
 
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
@@ -44,7 +44,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     ensure!(old.is_none() || plan.from.is_none(), bad_input!("{} {why}", dir.display()));
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
+    let unchanged = old.as_ref().filter(|_| plan.workers == WorkerPlan::default());
     plan = Plan {
+        workers: unchanged.map_or(plan.workers, |old| old.workers),
         dir: dir.clone(),
         port,
         long_documents,
@@ -52,6 +54,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
         scan: plan.scan,
         ..old.clone().unwrap_or(plan)
     };
+    plan.workers.check()?;
     check_ports(&plan)?;
 
     create_private_folder(&dir)
@@ -68,6 +71,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     for server in nodes.iter().filter(|node| node.role == Role::Server && plan.scan.is_some()) {
         write_toml(&server.settings, &NodeSettings { scan: plan.scan, ..read_toml(&server.settings)? })?;
     }
+    if plan.workers.each() > 0 || old.is_some_and(|old| old.workers.each() > 0) {
+        super::workers::furnish(&plan, &nodes, &workers(&plan, program))?;
+    }
     create_private_folder(&dir.join("logs"))?;
     write_toml(&dir.join(PLAN), &plan)?;
     if dir.join(UNFINISHED).exists() {
@@ -76,9 +82,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     Ok((plan, claim, nodes))
 }
 
-/// One for each node, then one for each front, then one for the page.
+/// One for each node, then one for each front, then one for each worker, then one for the page.
 pub fn port_count(plan: &Plan) -> usize {
-    plan.scheme.servers + plan.unused_ports + 2 * (plan.relays + plan.librarians) + 1
+    plan.scheme.servers * (1 + plan.workers.each()) + plan.unused_ports + 2 * (plan.relays + plan.librarians) + 1
 }
 
 pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
@@ -87,6 +93,7 @@ pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
         return Err(bad_input!("{count} ports from {first} upward do not exist; choose another --port"));
     }
     let addresses = nodes.iter().flat_map(|node| [Some(node.address), node.front]).flatten();
+    let addresses = addresses.chain(workers(plan, Path::new("")).into_iter().map(|worker| worker.address));
     addresses.chain([plan.page_address()]).try_for_each(|address| match std::net::TcpListener::bind(address) {
         Ok(_) => Ok(()),
         Err(error) => {
@@ -98,12 +105,9 @@ pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
 fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
     let roles = [(Role::Server, plan.scheme.servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
     let node = |(position, (role, index)): (usize, (Role, usize))| {
-        let position = position + if role == Role::Server { 0 } else { plan.unused_ports };
-        let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
-        let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
-        let address = SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)));
+        let address = address(plan, position + if role == Role::Server { 0 } else { plan.unused_ports });
         let mut node = Process::new(role, index, address, &plan.dir, &plan.dir.join("logs"), program);
-        let front = (ip, address.port().wrapping_add((plan.relays + plan.librarians) as u16));
+        let front = (address.ip(), address.port().wrapping_add((plan.relays + plan.librarians) as u16));
         node.front = (role != Role::Server).then(|| front.into());
         node
     };
@@ -113,6 +117,19 @@ fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
         .enumerate()
         .map(node)
         .collect()
+}
+
+pub fn workers(plan: &Plan, program: &Path) -> Vec<Process> {
+    let (each, first) =
+        (plan.workers.each(), plan.scheme.servers + plan.unused_ports + 2 * (plan.relays + plan.librarians));
+    let worker = |index| Process::worker(index, index / each, address(plan, first + index), &plan.dir, program);
+    (0..each * plan.scheme.servers).map(worker).collect()
+}
+
+fn address(plan: &Plan, position: usize) -> SocketAddr {
+    let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
+    let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
+    (ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)).into()
 }
 
 async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {

@@ -3,6 +3,7 @@
 
 mod layout;
 mod processes;
+mod workers;
 
 use std::fs::File;
 use std::io;
@@ -16,11 +17,14 @@ use lanternfold_client::{Client, Options};
 pub use lanternfold_librarian::register::EtcdSettings;
 use lanternfold_node::scan::ScanWith;
 use lanternfold_protocol::catalog::Keeping;
+use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::trust::{Profile, Role, SignIn};
 use lanternfold_scheme::Scheme;
 pub use processes::{Process, Signal, list, supervise};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+
+pub use workers::WorkerPlan;
 
 use crate::generated::{Generated, Sizes};
 
@@ -30,7 +34,7 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// With enough servers ready, how long the others are waited for.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What to start. For a folder that already holds a library, only `dir`, `port`, `web`, `scan` and turning on `long_documents` count.
+/// What to start. For a folder that already holds a library, only `dir`, `port`, `web`, `scan`, `workers` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The folder for every node's keys, data and log, and for the profiles.
@@ -68,6 +72,9 @@ pub struct Plan {
     /// What every server scans with from now on. By default each keeps its setting.
     #[serde(skip)]
     pub scan: Option<ScanWith>,
+    /// The workers of each server. By default as before.
+    #[serde(default)]
+    pub workers: WorkerPlan,
 }
 
 /// How pages get in. By default over plain HTTP, and only with a credential.
@@ -85,6 +92,8 @@ pub struct Library {
     pub plan: Plan,
     /// Servers, then relays, then librarians.
     pub nodes: Vec<Process>,
+    /// Server after server.
+    pub workers: Vec<Process>,
     _claim: File,
 }
 
@@ -112,6 +121,7 @@ impl Plan {
             etcd: None,
             web: WebPlan::default(),
             scan: None,
+            workers: WorkerPlan::default(),
         }
     }
 
@@ -155,11 +165,12 @@ impl Library {
         prepare: impl Fn(&mut Process),
     ) -> Result<Self> {
         let (plan, claim, mut nodes) = layout::lay_out(plan, program, progress).await?;
-        for node in &mut nodes {
+        let mut workers = layout::workers(&plan, program);
+        for node in workers.iter_mut().chain(&mut nodes) {
             prepare(node);
             node.start()?;
         }
-        let mut library = Self { plan, nodes, _claim: claim };
+        let mut library = Self { plan, nodes, workers, _claim: claim };
         library.list_nodes()?;
         library.until_ready().await?;
         Ok(library)
@@ -185,11 +196,12 @@ impl Library {
 
     /// Writes `nodes.json`.
     pub fn list_nodes(&self) -> Result<()> {
-        list(&self.nodes, &self.plan.dir)
+        list(self.nodes.iter().chain(&self.workers), &self.plan.dir)
     }
 
     /// Stops the nodes cleanly, and kills those that take too long.
     pub async fn stop(mut self) {
+        self.nodes.append(&mut self.workers);
         processes::stop_cleanly(&mut self.nodes).await;
     }
 
@@ -198,14 +210,17 @@ impl Library {
         let (started, mut serving_since) = (Instant::now(), None);
         loop {
             let status = client.status().await?;
-            if let Some(node) = self.nodes.iter_mut().find_map(|node| (!node.is_running()).then_some(node)) {
-                bail!("{} {} did not start: {}", node.role, node.index, node.last_words());
+            let mut processes = self.nodes.iter_mut().chain(&mut self.workers);
+            if let Some(node) = processes.find_map(|node| (!node.is_running()).then_some(node)) {
+                bail!("{} {} did not start: {}", node.title, node.index, node.last_words());
             }
             if status.spare_failures >= 0 {
                 serving_since.get_or_insert_with(Instant::now);
             }
+            let scans = status.nodes.iter().filter_map(|node| node.scan.as_ref());
             // Waiting would not bring a provider or a certificate.
             if status.nodes.iter().all(|node| matches!(node.state, "ready" | "no-pages"))
+                && scans.map(|scan| scan.count(WorkerState::Serving)).sum::<usize>() >= self.workers.len()
                 || serving_since.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE)
             {
                 return Ok(());

@@ -20,8 +20,15 @@ use crate::data_folder;
 /// One node of a local library, as `nodes.json` lists it. Dropping it kills the process.
 #[derive(Debug, Serialize)]
 pub struct Process {
-    /// Whether it is a server, a relay or a librarian.
+    /// Whether it is a server, a relay or a librarian. A worker is part of a server.
+    #[serde(skip)]
     pub role: Role,
+    /// That role in a word, or `worker`.
+    #[serde(rename = "role")]
+    pub title: String,
+    /// For a worker, the index of its server.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub share: Option<usize>,
     /// Among the nodes of its role.
     pub index: usize,
     /// Of its latest start.
@@ -52,6 +59,8 @@ impl Process {
         let settings = dir.join("nodes").join(&name).join(NodeSettings::FILE);
         Self {
             role,
+            title: role.to_string(),
+            share: None,
             index,
             pid: 0,
             address,
@@ -76,7 +85,7 @@ impl Process {
 
     /// Runs it. Fails if it is running already.
     pub fn start(&mut self) -> Result<()> {
-        ensure!(!self.is_running(), "{} {} is already running", self.role, self.index);
+        ensure!(!self.is_running(), "{} {} is already running", self.title, self.index);
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).envs(self.environment.iter().cloned()).env(TIED_TO_INPUT, "1");
@@ -121,8 +130,8 @@ impl Drop for Process {
 }
 
 /// Writes `nodes.json` into `dir`.
-pub fn list(nodes: &[Process], dir: &Path) -> Result<()> {
-    write(&dir.join("nodes.json"), &serde_json::to_vec_pretty(nodes)?)
+pub fn list<'a>(nodes: impl IntoIterator<Item = &'a Process>, dir: &Path) -> Result<()> {
+    write(&dir.join("nodes.json"), &serde_json::to_vec_pretty(&Vec::from_iter(nodes))?)
 }
 
 /// Reports nodes that end, and leaves them so, since a test may have meant it. At `stop`, stops the others.
@@ -131,7 +140,7 @@ pub async fn supervise(nodes: &mut [Process], mut stop: impl Future<Output = ()>
     while timeout(Duration::from_millis(100), &mut stop).await.is_err() {
         for (node, was_running) in nodes.iter_mut().zip(&mut running) {
             if std::mem::replace(was_running, node.is_running()) && !*was_running {
-                eprintln!("{} {} has ended; its log is {}", node.role, node.index, node.log.display());
+                eprintln!("{} {} has ended; its log is {}", node.title, node.index, node.log.display());
             }
         }
     }

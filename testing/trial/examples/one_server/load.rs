@@ -53,7 +53,11 @@ pub async fn offer(stage: &Arc<Stage>, rate: f64, seconds: f64) -> Result<Value>
     }
 
     let [bytes, products, processor] = [0, 1, 2].map(|at| after[at] - before[at]);
-    let in_time = outcomes.iter().filter(|(_, answered)| answered.is_some_and(|at| at < start + length)).count();
+    let within = |time: std::ops::Range<Instant>| {
+        outcomes.iter().filter(|(_, answered)| answered.is_some_and(|at| time.contains(&at))).count()
+    };
+    // At first the scan is still filling its batch.
+    let (in_time, once_full) = (within(start..start + length), within(start + length / 3..start + length));
     let tens = outcomes.chunk_by(|(one, _), (next, _)| (*one - start).as_secs() / 10 == (*next - start).as_secs() / 10);
     let scheme = stage.relay.roster.scheme;
     Ok(json!({
@@ -63,6 +67,7 @@ pub async fn offer(stage: &Arc<Stage>, rate: f64, seconds: f64) -> Result<Value>
         "offered": outcomes.len(),
         "refused": outcomes.iter().filter(|(_, answered)| answered.is_none()).count(),
         "answered_per_s": (in_time as f64 / seconds).round(),
+        "steady_per_s": (once_full as f64 / seconds * 1.5).round(),
         "commits": commits,
         "p50_ms": wait_ms(&outcomes, 0.5),
         "p99_ms": wait_ms(&outcomes, 0.99),
@@ -71,6 +76,8 @@ pub async fn offer(stage: &Arc<Stage>, rate: f64, seconds: f64) -> Result<Value>
         "worst_10s_p99_ms": tens.map(|ten| wait_ms(ten, 0.99)).fold(0.0, f64::max),
         "mean_batch": (products / bytes * 10.0).round() / 10.0,
         "server_cores": (processor / seconds * 100.0).round() / 100.0,
+        "server_peak_mib": server.peak_mib()?,
+        "headroom_percent": server.metric("scan_headroom_percent").await.ok(),
         "card_bytes": server.metric("scan_card_bytes").await?,
         "card_faults": server.metric("scan_card_faults_total").await?,
     }))

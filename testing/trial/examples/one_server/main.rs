@@ -8,6 +8,7 @@
 mod load;
 mod shard;
 mod stage;
+mod workers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ pub struct Arguments {
     /// Commits a second, each of which replaces a stripe
     #[arg(long, default_value_t = 10.0)]
     writes: f64,
+    #[command(flatten)]
+    workers: workers::Workers,
     /// Such as 600x180: queries a second, and for how many seconds
     #[arg(required = true, value_name = "RATExSECONDS", value_parser = step)]
     steps: Vec<(f64, f64)>,
@@ -54,6 +57,8 @@ async fn main() -> Result<()> {
             failure = stage.keep_writing(arguments.writes) => failure.map(|never| match never {})?,
         };
         println!("{figures}");
+        let mut workers = stage.workers.lock().unwrap();
+        (0..arguments.workers.lose).for_each(|_| drop(workers.pop()));
     }
     Ok(())
 }

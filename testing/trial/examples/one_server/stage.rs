@@ -15,12 +15,14 @@ use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, Histor
 use lanternfold_protocol::messages::{
     Call, GetHoldings, GetStatus, Holdings, Publish, Request, Stage as StageCommit, State, Status,
 };
+use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Members, Membership, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use lanternfold_testbed::enlist;
+use lanternfold_testbed::local::Process;
 use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -36,6 +38,7 @@ pub struct Stage {
     pub sealing_key: SealingKey,
     pub summariser: Summariser,
     pub server: ServerProcess,
+    pub workers: Mutex<Vec<Process>>,
     librarian: Arc<Members>,
     librarian_key: SigningKey,
     newest: Mutex<Arc<Snapshot>>,
@@ -90,6 +93,7 @@ impl Stage {
         write_toml(&folder.path().join(NodeSettings::FILE), &settings)?;
         write_toml(&folder.path().join(&settings.keys), &keys[0])?;
         write(&folder.path().join(&settings.roster), &encode(&roster))?;
+        let workers = arguments.workers.start(folder.path(), &arguments.program)?;
         let mut command = Command::new("taskset");
         command.args(["--cpu-list", arguments.cores.as_deref().unwrap_or("0-1023")]);
         let child = command.arg(&arguments.program).arg("serve").arg(folder.path()).spawn()?;
@@ -100,12 +104,15 @@ impl Stage {
             sealing_key: SealingKey::NONE,
             summariser,
             server: ServerProcess { child, monitor },
+            workers: Mutex::new(workers),
             librarian: membership(librarian)?.members(),
             librarian_key: librarian.signing.clone(),
             newest: Mutex::new(Arc::new(genesis)),
             _folder: folder,
         };
-        while !stage.relay.servers[0].call(GetStatus).await.is_ok_and(|status| status.state == State::Ready) {
+        let serving = |status: Status| status.scan.map_or(0, |scan| scan.count(WorkerState::Serving));
+        let is_ready = |status: Status| status.state == State::Ready && serving(status) == arguments.workers.workers;
+        while !stage.relay.servers[0].call(GetStatus).await.is_ok_and(is_ready) {
             ensure!(stage.server.child.try_wait()?.is_none(), "the server did not start");
             sleep(Duration::from_millis(50)).await;
         }
@@ -185,6 +192,13 @@ impl ServerProcess {
         let fields = stat.rsplit_once(") ").context("a process's statistics")?.1.split(' ');
         let ticks: f64 = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<_, _>>()?;
         Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
+    }
+
+    /// The most memory that it has had.
+    pub fn peak_mib(&self) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id()))?;
+        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+        Ok(kib.context("a process's status")?.parse::<u64>()? >> 10)
     }
 
     pub async fn metric(&self, name: &str) -> Result<f64> {

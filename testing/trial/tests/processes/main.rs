@@ -4,6 +4,7 @@ mod cluster;
 mod outages;
 mod planted;
 mod sharing;
+mod workers;
 
 use std::fs::File;
 use std::io::BufReader;

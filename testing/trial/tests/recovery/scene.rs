@@ -10,7 +10,7 @@ use lanternfold_scheme::Settings;
 use lanternfold_testbed::local::{Library, Process};
 use lanternfold_trial::clock::Clock;
 use lanternfold_trial::cpu::Meter;
-use lanternfold_trial::faults::{Saboteur, role_and_index};
+use lanternfold_trial::faults::{Saboteur, process, role_and_index};
 use lanternfold_trial::load::Clients;
 use lanternfold_trial::report::judge;
 use lanternfold_trial::run::{GENESIS, describe, first_contents};
@@ -142,7 +142,9 @@ impl Scene {
         until(&format!("{nodes:?} were {state}"), async || {
             let status = self.status().await;
             let in_state = status.nodes.iter().filter(|node| node.state == state);
-            in_state.filter(|found| nodes.iter().any(|&node| role_and_index(node) == (found.role, found.index))).count()
+            in_state
+                .filter(|found| nodes.iter().any(|&node| role_and_index(node) == (Some(found.role), found.index)))
+                .count()
                 == nodes.len()
         })
         .await;
@@ -159,8 +161,7 @@ impl Scene {
     }
 
     pub fn process(&mut self, node: Node) -> &mut Process {
-        let (role, index) = role_and_index(node);
-        self.library.node(role, index).unwrap()
+        process(&mut self.library, node).unwrap()
     }
 
     pub fn data(&mut self, node: Node) -> PathBuf {

@@ -1,0 +1,50 @@
+//! The shard as workers are given it, and its moves between memory and disk as they come and go.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold_protocol::catalog::Piece;
+use lanternfold_protocol::offload;
+use lanternfold_protocol::trust::Digest;
+
+use crate::Server;
+use crate::scan::{Resident, Shard};
+
+impl Server {
+    /// A piece of the shard, from memory or else from the disk.
+    pub(crate) async fn piece_of_shard(&self, root: Digest) -> Option<Piece> {
+        {
+            let inventory = self.inventory.lock();
+            if !inventory.is_on_disk_alone(&root) {
+                return inventory.piece(&root);
+            }
+        }
+        let piece = self.store.read_piece(root, self.share).await;
+        if piece.is_none() {
+            self.change(|inventory| inventory.lose(&root));
+        }
+        piece
+    }
+}
+
+#[async_trait::async_trait]
+impl Shard for Server {
+    async fn read(&self, root: Digest) -> Option<Bytes> {
+        Some(self.piece_of_shard(root).await?.data)
+    }
+
+    fn leave_on_disk(&self) {
+        let block_length = self.scheme.for_blocks().map_or(0, |narrow| narrow.lanes * narrow.answer_bytes());
+        self.change(|inventory| inventory.leave_on_disk(block_length));
+    }
+
+    async fn bring_to_memory(&self) {
+        let roots = self.inventory.lock().keep_in_memory();
+        let bring = async |root| {
+            if let Some(piece) = self.piece_of_shard(root).await {
+                let (label, bytes) = offload(move || (piece.label, Resident::new(&piece.data))).await;
+                self.inventory.lock().hold_saved(label, bytes);
+            }
+        };
+        futures::stream::iter(roots).for_each_concurrent(4, bring).await;
+    }
+}

@@ -1,0 +1,200 @@
+//! Keeping one worker up with its server, an update at a time. No commit waits for this, and no other worker does.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold_protocol::timing::{CHORE_PAUSE, RETRY_PAUSE, WATCH_PAUSE};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::{Link, Refusal, offload};
+use lanternfold_server::scan::Shard;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::editions::{Edition, Sketch};
+use super::machine::{Holding, Machine};
+use super::{Piece, Pool};
+use crate::messages::{Changes, LEASE, NewView, Order, Update};
+
+/// For each holding. A commit's pieces wait for the update that is under way, so that must be short.
+const PIECES_IN_AN_UPDATE: usize = 32;
+const READ_AT_ONCE: usize = 4;
+/// A longer update has a connection of its own, so that queries do not wait behind it.
+const SHORT_UPDATE_BYTES: usize = 1 << 20;
+
+/// The pieces that were read last. Workers that load together go through them in one order, so each is read once.
+#[derive(Default)]
+pub struct Recent(VecDeque<(Digest, Instant, Arc<OnceCell<Bytes>>)>);
+
+/// How far one holding has been sent.
+struct Feed {
+    editions: BTreeSet<u64>,
+    /// The pieces that were lacking when that was last worked out, which takes a walk over the shard.
+    backlog: VecDeque<Weak<Sketch>>,
+    swept_at: Instant,
+}
+
+impl<P: Piece> Pool<P> {
+    /// Returns once the worker has left the list, and nothing is using it.
+    pub(super) async fn feed(self: &Arc<Self>, machine: Arc<Machine>, shard: &dyn Shard) {
+        let bulk = self.network.link(&machine.node);
+        while let Err(why) = self.session(&machine, &*bulk, shard).await {
+            tracing::debug!(worker = machine.node.address, %why, "beginning afresh");
+            self.end_holdings_of(&machine);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Fails when the worker can no longer be taken to have what it was sent.
+    async fn session(self: &Arc<Self>, machine: &Machine, bulk: &dyn Link, shard: &dyn Shard) -> Result<(), Refusal> {
+        let (session, mut step, mut due) = (rand::random(), 0, Instant::now());
+        let mut feeds: BTreeMap<u64, Feed> = BTreeMap::new();
+        loop {
+            let stirred = self.stirred.notified();
+            machine.state.lock().holdings.retain(|holding| holding.strong_count() > 0);
+            let (held, before) = (machine.state.lock().holdings.clone(), feeds.len());
+            let mut holdings = Vec::new();
+            for holding in held.iter().filter_map(Weak::upgrade) {
+                holdings.push(self.changes(&holding, feeds.entry(holding.id).or_insert_with(Feed::new), shard).await);
+            }
+            feeds.retain(|&id, _| holdings.iter().any(|changes| changes.holding == id));
+            if self.dismiss(machine, before + feeds.len() > 0) {
+                return Ok(());
+            }
+            if holdings.iter().all(Changes::is_empty) && feeds.len() == before && Instant::now() < due {
+                _ = timeout_at(due, stirred).await;
+                continue;
+            }
+
+            let update = Bytes::from(encode(&Order::Update(Update { session, step, holdings })));
+            let link = if update.len() > SHORT_UPDATE_BYTES { bulk } else { &*machine.link };
+            let began = Instant::now();
+            while let Err(why) = self.send(machine, link, update.clone()).await {
+                if self.dismiss(machine, false) {
+                    return Ok(());
+                } else if why == Refusal::Missing || began.elapsed() > LEASE {
+                    return Err(why);
+                } else if why != Refusal::Broken {
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+            // The next is sent even if it is empty, to learn how the worker is doing.
+            (step, due) = (step + 1, Instant::now() + WATCH_PAUSE);
+            for holding in held.iter().filter_map(Weak::upgrade) {
+                let sent = &feeds[&holding.id].editions;
+                *holding.editions.lock() = (!sent.is_empty()).then(|| sent.clone());
+            }
+            self.fed.notify_waiters();
+        }
+    }
+
+    async fn send(&self, machine: &Machine, link: &dyn Link, update: Bytes) -> Result<(), Refusal> {
+        let report = link.call(update).await.and_then(|reply| Ok(decode(&reply)?));
+        self.note(machine, report.clone());
+        report.map(drop)
+    }
+
+    /// What to send next, which from now on counts as sent.
+    async fn changes(self: &Arc<Self>, holding: &Arc<Holding>, feed: &mut Feed, shard: &dyn Shard) -> Changes {
+        let wanted = self.editions.lock().wanted();
+        let is_dropped = |id: &u64| wanted.iter().all(|edition| edition.id != *id);
+        let mut changes = Changes {
+            holding: holding.id,
+            lanes: self.lanes,
+            width: holding.part.width(self.width),
+            bytes: wanted.first().map_or(0, |newest| newest.bytes / usize::from(holding.part.slices)),
+            dropped_views: feed.editions.extract_if(.., is_dropped).collect(),
+            ..Changes::default()
+        };
+        if feed.swept_at.elapsed() > CHORE_PAUSE {
+            let mut pieces = holding.pieces.lock();
+            let dropped = pieces.extract_if(|_, (sketch, _)| sketch.strong_count() == 0);
+            (changes.dropped_pieces, feed.swept_at) = (dropped.map(|(root, _)| root).collect(), Instant::now());
+        }
+        for edition in &wanted {
+            if feed.editions.contains(&edition.id) {
+                continue;
+            }
+            let base = wanted.iter().find(|other| feed.editions.contains(&other.id)).map(|base| &**base);
+            if feed.backlog.is_empty() {
+                feed.backlog = holding.lacking(edition, base);
+            }
+            let count = feed.backlog.len().min(PIECES_IN_AN_UPDATE - changes.pieces.len());
+            let sketches = feed.backlog.drain(..count).filter_map(|sketch| sketch.upgrade());
+            let cuts: Vec<_> = sketches.map(|sketch| self.clone().cut(holding.clone(), sketch, shard)).collect();
+            let cuts: Vec<_> = futures::stream::iter(cuts).buffered(READ_AT_ONCE).collect().await;
+            changes.pieces.extend(cuts.into_iter().flatten());
+            if !feed.backlog.is_empty() {
+                break;
+            }
+            if holding.lacking(edition, base).is_empty() {
+                feed.editions.insert(edition.id);
+                changes.views.push(new_view(edition, base));
+            }
+        }
+        changes
+    }
+
+    /// A holding's part of a piece, unless that cannot be read.
+    async fn cut(
+        self: Arc<Self>,
+        holding: Arc<Holding>,
+        sketch: Arc<Sketch>,
+        shard: &dyn Shard,
+    ) -> Option<(Digest, Bytes)> {
+        let recent = self.recent.lock().entry(sketch.root);
+        let lanes = recent.get_or_try_init(async || shard.read(sketch.root).await.ok_or(())).await.ok()?.clone();
+        let cut = move || {
+            let part = holding.part.of(&lanes, lanes.len() / self.lanes);
+            sketch.fingerprints.get_or_init(|| self.fingerprints(&lanes, self.lanes));
+            let fingerprints = self.fingerprints(&part, self.lanes);
+            holding.pieces.lock().insert(sketch.root, (Arc::downgrade(&sketch), fingerprints));
+            (sketch.root, part.into())
+        };
+        Some(offload(cut).await)
+    }
+}
+
+impl Holding {
+    /// The pieces of `edition` that it has not been sent, given that it has all those of `base`.
+    fn lacking(&self, edition: &Edition, base: Option<&Edition>) -> VecDeque<Weak<Sketch>> {
+        let pieces = self.pieces.lock();
+        let lacks =
+            |new: &&Arc<Sketch>| pieces.get(&new.root).is_none_or(|(sent, _)| sent.as_ptr() != Arc::as_ptr(new));
+        edition.differences(base).into_iter().filter_map(|(_, new)| new).filter(lacks).map(Arc::downgrade).collect()
+    }
+}
+
+fn new_view(edition: &Edition, base: Option<&Edition>) -> NewView {
+    let differences = edition.differences(base).into_iter();
+    NewView {
+        id: edition.id,
+        base: base.map(|base| base.id),
+        stripes: edition.view.stripes(),
+        differences: differences.map(|(stripe, sketch)| (stripe, sketch.map(|sketch| sketch.root))).collect(),
+    }
+}
+
+impl Feed {
+    fn new() -> Self {
+        Self { editions: BTreeSet::new(), backlog: VecDeque::new(), swept_at: Instant::now() }
+    }
+}
+
+impl Recent {
+    fn entry(&mut self, root: Digest) -> Arc<OnceCell<Bytes>> {
+        if let Some((.., lanes)) = self.0.iter().rfind(|(other, ..)| *other == root) {
+            return lanes.clone();
+        }
+        if self.0.len() == 4 * PIECES_IN_AN_UPDATE {
+            self.0.pop_front();
+        }
+        self.0.push_back_mut((root, Instant::now(), Arc::default())).2.clone()
+    }
+
+    pub fn expire(&mut self) {
+        self.0.retain(|(_, read_at, _)| read_at.elapsed() < CHORE_PAUSE);
+    }
+}
