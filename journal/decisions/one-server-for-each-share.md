@@ -19,7 +19,7 @@ traced about 50 of our bugs to cells and their rosters. Four were still open, an
 | **Delete them** | See below | All of a share's answers pass through one process. A library moves to new machines six servers at a time |
 
 **The order.** The plan was to compare workers with cells first, and to delete afterwards. We deleted first, because this change touches 300 files and crossed all
-other work. So the comparison is made against the tag, and the deletion did not rest on it.
+other work. So the deletion was written before the comparison was known. That was made against a commit with cells, and ended before this was merged.
 
 ## What went
 
@@ -49,7 +49,10 @@ A library that `up` made leaves the dropped servers' ports unused, so that its r
 
 ## What it gained by itself
 
-GAINS
+The Rust is 3,639 lines shorter, 1,543 of them in the crates' sources. There are three messages fewer, and one of those carried secret keys. There are 88 tests fewer.
+We did not time the product for this change, since a library of one cell does the same work as before.
+
+The simulation draws its libraries differently now, so all 2,330 seeds were new runs. One failed: seed 86 of the admins' family.
 
 ## The tests
 

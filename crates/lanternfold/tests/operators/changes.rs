@@ -102,7 +102,7 @@ fn a_roster_that_would_stop_writes_or_leave_stale_servers_attesting_reaches_no_n
     shell.prints("lanternfold tenant revoke ada", "Roster 3 is in force on 42 of 42 nodes");
     shell.prints("lanternfold tenant sign", "+ server of share 5");
     shell.run("swap() { for share; do stop server-$share; done; start_heirs $@; }");
-    shell.run("finish() { lanternfold tenant publish $1; for node in heir-*; do lanternfold node wait $node; done; }");
+    shell.run("finish() { lanternfold tenant publish $@; for node in heir-*; do lanternfold node wait $node; done; }");
     shell.run("swap {0..5}; finish; sign_heirs {6..11}; swap {6..11}; finish; sign_heirs {12..16}; swap {12..16}");
     shell.refuses("tenant publish", 4, "17 servers cannot be told");
     shell.run("cmp server-39/roster tenant/published/roster-5");
