@@ -19,9 +19,9 @@ enum Event {
 use Event::*;
 
 /// What follows the last event, when 38 of 40 servers are asked for one sum each and are expected to take 100 ms.
-fn after(events: &[Event]) -> String {
+fn after(events: &[Event], round_trip: Duration) -> String {
     let scheme: Scheme = Settings::default().try_into().unwrap();
-    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), margin: 1.2 };
+    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), round_trip };
     let (started, mut health, mut sent) = (Instant::now(), [Health::default(); 40], [None; 40]);
     let (mut hedge, mut now, mut next) = (Hedge::new(scheme, plan, 0..40, started), started, Next::Decode);
     for event in [At(0)].iter().chain(events) {
@@ -102,6 +102,13 @@ fn the_table_of_cases() {
         ),
     ];
     for (what, events, expected) in cases {
-        assert_eq!(after(events), *expected, "{what}");
+        assert_eq!(after(events, Duration::ZERO), *expected, "{what}");
     }
+}
+
+#[test]
+fn a_straggler_is_waited_for_as_long_as_further_sums_would_take() {
+    let far = |at| after(&[At(100), Reply(0..34), At(at)], Duration::from_millis(40));
+    assert_eq!(far(129), "0 queries, 0 sums, wait for 168");
+    assert_eq!(far(169), "0 queries, 34 sums, wait for a reply");
 }
