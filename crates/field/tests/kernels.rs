@@ -137,6 +137,13 @@ fn kernels_agree_on_a_scan_a_fold_and_an_encoding() {
 }
 
 #[test]
+fn kernels_agree_across_slabs_and_bands() {
+    (1150..1160).chain([1280, 1440, 1441]).for_each(|inputs| check(&vec![700; inputs], 21, 700));
+    let ragged: Vec<usize> = (0..1500).map(|input| if input % 200 == 7 { input } else { 4700 }).collect();
+    check(&ragged, 250, 4700);
+}
+
+#[test]
 fn kernels_agree_when_a_batch_outgrows_the_cache() {
     for width in [1151, 1152, 1153, 2305, 3457] {
         check(&[width; 97], 256, width);

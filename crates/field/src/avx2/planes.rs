@@ -24,7 +24,6 @@ pub struct Avx2;
 impl Steps for Avx2 {
     const BLOCK: usize = 4 * FOURS;
     const MATRIX_BYTES: usize = size_of::<Tables>();
-    const CACHE_BYTES: usize = 480 << 10;
     const FEWEST_OUTPUTS: usize = 20;
 
     /// Tables are linear in the coefficients, so only those of the stored planes are looked up.

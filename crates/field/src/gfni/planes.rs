@@ -27,7 +27,6 @@ pub struct Gfni;
 impl Steps for Gfni {
     const BLOCK: usize = 8 * EIGHTS;
     const MATRIX_BYTES: usize = size_of::<Matrices>();
-    const CACHE_BYTES: usize = 880 << 10;
     const FEWEST_OUTPUTS: usize = 16;
 
     /// A matrix is one plane of 8 x 8 coefficients, so they are cut just as the inputs are.

@@ -8,15 +8,16 @@
 //! 2. Each plane is multiplied by its matrices, and added to that plane's sums.
 //! 3. The sums are weighed and turned back into bytes, once for all inputs.
 //!
-//! This file decides the order of the work. A *band* is as many columns as have room for their sums in the L2 cache.
-//! It is walked down in *blocks* of inputs, and each block across in *tiles*. The [`Steps`] differ by instruction set.
+//! The [`Steps`] differ by instruction set, and are taken in one [`Order`].
 
 pub mod identity;
+mod order;
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
 use identity::{PLANES, TOUR};
+use order::Order;
 
 use crate::coefficients::Coefficients;
 use crate::kernel::Mode;
@@ -34,8 +35,6 @@ pub trait Steps {
     const BLOCK: usize;
     /// The size of one group's matrices for a block, in one plane. A multiple of 8.
     const MATRIX_BYTES: usize;
-    /// How much of the L2 cache a band may fill, on a processor that has these instructions and no better.
-    const CACHE_BYTES: usize;
     /// With fewer outputs, the plain product is quicker.
     const FEWEST_OUTPUTS: usize;
 
@@ -72,38 +71,44 @@ pub unsafe fn product<S: Steps>(coefficients: &Coefficients, inputs: &[&[u8]], o
 
     let (width, groups) = (outputs[0].len(), outputs.len().div_ceil(GROUP));
     let (matrix_bytes, sums_a_tile) = (PLANES * groups * S::MATRIX_BYTES, PLANES * groups * TILE);
-    let tiles = (S::CACHE_BYTES.saturating_sub(matrix_bytes) / (sums_a_tile + S::BLOCK * TILE)).max(2);
-    let band = width.div_ceil(width.div_ceil(tiles * TILE)).next_multiple_of(TILE);
+    let order = Order::new(inputs.len(), width, S::BLOCK, sums_a_tile);
+    let Order { band, slab, strip, .. } = order;
+    // A single slab finishes each strip before the next, which can then have the same room.
+    let unfinished = if slab >= inputs.len() { strip } else { band };
     ROOM.with_borrow_mut(|room| {
-        room.resize(room.len().max(63 + matrix_bytes + band / TILE * sums_a_tile), 0);
+        room.resize(room.len().max(63 + slab / S::BLOCK * matrix_bytes + unfinished / TILE * sums_a_tile), 0);
         let line = room.as_ptr().addr().wrapping_neg() % 64;
-        let (matrices, sums) = room[line..].split_at_mut(matrix_bytes);
-        for start in (0..width).step_by(band) {
-            let columns = start..width.next_multiple_of(TILE).min(start + band);
-            let sums = &mut sums[..columns.len() / TILE * sums_a_tile];
-            for (first, rows) in (0..).step_by(S::BLOCK).zip(inputs.chunks(S::BLOCK)) {
-                let shortest = rows.iter().map(|row| row.len()).min().filter(|_| rows.len() == S::BLOCK).unwrap_or(0);
-                prefetch_coefficients(coefficients, outputs.len(), first..first + rows.len());
+        let (matrices, sums) = room[line..].split_at_mut(slab / S::BLOCK * matrix_bytes);
+        let mut runs = order.runs().peekable();
+        while let Some((block, columns)) = runs.next() {
+            let matrices = &mut matrices[block.start % slab / S::BLOCK * matrix_bytes..][..matrix_bytes];
+            if columns.start % band == 0 {
+                prefetch_coefficients(coefficients, outputs.len(), block.clone());
                 // SAFETY: the caller vouches for the instructions.
-                unsafe { S::prepare(coefficients, outputs.len(), first..first + rows.len(), matrices) };
-                for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
-                    if first == 0 {
-                        sums.fill(0);
+                unsafe { S::prepare(coefficients, outputs.len(), block.clone(), matrices) };
+            }
+            let (rows, last) = (&inputs[block.clone()], block.end == inputs.len());
+            let shortest = rows.iter().map(|row| row.len()).min().filter(|_| rows.len() == S::BLOCK).unwrap_or(0);
+            let tile = |at| Tile { rows, at, whole: at + TILE <= shortest };
+            let sums = sums[columns.start % band % unfinished / TILE * sums_a_tile..].chunks_exact_mut(sums_a_tile);
+            for (at, sums) in columns.clone().step_by(TILE).zip(sums) {
+                if block.start == 0 {
+                    sums.fill(0);
+                }
+                let ahead = match runs.peek().filter(|_| at + TILE == columns.end) {
+                    Some((block, columns)) => Tile { rows: &inputs[block.clone()], at: columns.start, whole: false },
+                    None => tile(at + TILE),
+                };
+                if last {
+                    for output in outputs.iter() {
+                        [0, 64, TILE - 1].into_iter().for_each(|line| prefetch(output, at + line));
                     }
-                    let tile = Tile { rows, at, whole: at + TILE <= shortest };
-                    let ahead = upcoming(inputs, first..first + S::BLOCK, columns.clone(), at + TILE);
-                    let last = first + S::BLOCK >= inputs.len();
-                    if last {
-                        outputs.iter().for_each(|output| {
-                            [0, 64, TILE - 1].into_iter().for_each(|line| prefetch(output, at + line))
-                        });
-                    }
+                }
+                // SAFETY: as above.
+                unsafe { S::add_tile(tile(at), ahead, matrices, sums) };
+                if last {
                     // SAFETY: as above.
-                    unsafe { S::add_tile(tile, ahead, matrices, sums) };
-                    if last {
-                        // SAFETY: as above.
-                        unsafe { S::drain(sums, outputs, at, mode) };
-                    }
+                    unsafe { S::drain(sums, outputs, at, mode) };
                 }
             }
         }
