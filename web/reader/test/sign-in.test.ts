@@ -13,7 +13,7 @@ import { Library } from "./support/library.ts";
 
 const { TestProvider } = await import(new URL("../../../testing/browser/support/provider.js", import.meta.url).href);
 const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
-const library = await Library.start(["--sign-in", provider.writeSettings(dir)]);
+const library = await Library.start(["--sign-in", provider.writeSettings(dir), "--librarians", "3"]);
 const roles = { rolesClaim: "roles", readers: ["caseworker"], writers: ["clerk"] };
 const config = {
   ...(await loadProfile(join(library.home, "reader.toml"))).config,

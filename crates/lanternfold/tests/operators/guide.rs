@@ -27,6 +27,7 @@ const GUIDE: &str = concat!(
 );
 pub const DISASTERS: &str = include_str!("../../../../docs/disasters.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
+const LIBRARIANS: &str = include_str!("../../../../docs/librarians.md");
 const UNDOING: &str = include_str!("../../../../docs/undoing.md");
 const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
 const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
@@ -90,7 +91,7 @@ impl Shell {
     }
 
     pub fn commands(title: &str) -> String {
-        [GUIDE, DISASTERS]
+        [GUIDE, DISASTERS, LIBRARIANS]
             .into_iter()
             .flat_map(sections)
             .find(|section| section.0 == title)
@@ -170,6 +171,16 @@ fn the_guide_works_from_an_empty_folder() {
     assert_eq!(shell.run("jobs -r"), "");
     assert_eq!(shell.run("grep -rlE '^(signing|secret_key) =' . | xargs stat -c %a | sort -u"), "600\n");
     shell.run("lanternfold completions bash >completions && source completions && complete -p lanternfold");
+}
+
+#[test]
+fn the_guide_sets_up_three_librarians_of_which_two_must_sign() {
+    let mut shell = Shell::with_library();
+    shell.prints(&Shell::commands("Add two librarians"), "+ two librarians sign each commit");
+    shell.run("stop librarian-1; echo Granted. >order; lanternfold --profile clerk.toml put order");
+    shell.prints("lanternfold --profile ada.toml get order", "Granted.");
+    shell.run("stop librarian-2");
+    shell.refuses("--profile clerk.toml put order", 4, "two librarians must sign");
 }
 
 #[test]
