@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold_export::Export;
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
-use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft};
+use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine};
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::passphrase;
@@ -203,7 +203,8 @@ impl TenantArgs {
             Action::ReplaceRoot { recovery, stolen, abandon_writes, new_recovery, count } => {
                 let theft = stolen.then_some(Theft { abandon_writes });
                 let plan = new_recovery.map(|folder| count.in_folder(folder));
-                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), theft, passphrase::new);
+                let here = std::sync::Arc::new(ThisMachine);
+                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), theft, passphrase::new, here);
                 let (tenant, replaced) = online(replacing)??;
                 report(&replaced);
                 plan.inspect(advise_on_recovery_keys);

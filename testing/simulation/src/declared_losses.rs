@@ -6,14 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_client::{Error, Mismatch};
 use lanternfold_librarian::{RecoveryError, recover_register};
-use lanternfold_net::gather::newest_held;
 use lanternfold_protocol::Membership;
 use lanternfold_protocol::messages::State;
-use lanternfold_protocol::trust::{Role, Roster, Signed};
+use lanternfold_protocol::trust::{Role, Signed};
 use tokio::time::{Instant, sleep};
 
 use crate::dice;
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{status, tell};
 use crate::library::Library;
 use crate::load::Load;
@@ -21,25 +20,12 @@ use crate::network::Dialer;
 use crate::register::Remote;
 use crate::run::run;
 use crate::shape::Shape;
+use crate::tenant::declare_loss;
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn shape() -> Shape {
     Shape { librarians: 1, ..Shape::small() }
-}
-
-fn tenant(library: &Arc<Library>) -> Arc<Membership> {
-    let (roster, network) = (Signed::new(&*library.roster(), &library.root()), library.network_of(Role::Admin).1);
-    Membership::new(library.key(), roster, network, |_| Ok(())).unwrap()
-}
-
-/// As `tenant declare-loss` does it.
-pub async fn declare_loss(library: &Arc<Library>) {
-    let version = library.roster().version;
-    let first = Roster::clone(&library.roster()).declaring_a_loss(version + 1);
-    publish(library, first.clone()).await;
-    let held = newest_held(&tenant(library).members()).await.expect("enough servers are up");
-    publish(library, first.endorsing(library.endorse(held), version + 2)).await;
 }
 
 /// What `recover-register` does, with a librarian's key. Returns the snapshot that the register then holds.

@@ -9,15 +9,16 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Node, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Health, Link, Network, Refusal};
 use tokio::time::{Instant, sleep};
 
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::regressions::holds;
-use crate::roots::replace_root;
 use crate::shape::Shape;
+use crate::tenant;
+use crate::tenant::replace_root;
 
 fn one_librarian() -> Shape {
     Shape { librarians: 1, ..Shape::small() }
@@ -26,10 +27,9 @@ fn one_librarian() -> Shape {
 /// The newest head is then one that the first roster cannot verify.
 async fn replace_the_librarian(load: &Load) {
     let library = &load.library;
-    let mut roster = Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) };
-    roster.librarians.push(library.add_machine("librarian-1".into(), Role::Librarian).node());
+    let second = library.add_machine("librarian-1".into(), Role::Librarian).node();
     inject(library, &library.machine("librarian-0"), MachineFault::Kill);
-    publish(library, roster).await;
+    tenant::change(library, |roster| roster.librarians.push(second)).await;
     sleep(Duration::from_secs(3)).await;
     let outcome = load.write(&load.person(Role::Writer), load.name(0), true).await;
     assert!(matches!(outcome, Outcome::Acknowledged { .. }), "{outcome:?}");
@@ -117,7 +117,7 @@ fn a_roster_that_does_not_come_in_time_is_no_failure_of_verification() {
 fn a_roster_that_takes_a_second_to_arrive_is_fetched() {
     holds(one_librarian(), async |load| {
         let library = &load.library;
-        publish(library, Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) }).await;
+        tenant::rename(library).await;
         let read = device(load, Role::Reader, rosters_take::<1000>).get(&load.name(0)).await;
         assert!(read.is_ok(), "the roster never came");
     });
@@ -128,7 +128,7 @@ fn servers_whose_roster_is_refused_fail_verification_also_from_far_away() {
     holds(one_librarian(), async |load| {
         let library = &load.library;
         let (mut profile, network) = library.network_of(Role::Reader);
-        profile.roster = Signed::new(&library.appoint_a_new_root(), &library.root());
+        profile.roster = tenant::roster_of_another_root(library).await;
         sleep(Duration::from_secs(1)).await;
         replace_root(library, false).await;
         replace_the_librarian(load).await;

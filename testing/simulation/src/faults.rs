@@ -4,17 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_protocol::Peer;
-use lanternfold_protocol::messages::OfferRoster;
-use lanternfold_protocol::timing::LINK_PATIENCE;
-use lanternfold_protocol::trust::{Node, Role, Roster};
+use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{self, Files};
 use crate::library::Library;
 use crate::machine::{Machine, Step};
 use crate::outages::{is_sound, observe};
-use crate::{dice, register, report};
+use crate::{dice, register, report, tenant};
 
 const PEOPLE: [Role; 4] = [Role::Reader, Role::Writer, Role::Admin, Role::Indexer];
 const EVERYONE: [Role; 7] =
@@ -73,33 +70,6 @@ pub fn restore(library: &Arc<Library>, machine: &Arc<Machine>) {
     machine.drive.ail(None);
     machine.set_paused(false);
     library.start(machine);
-    observe(library);
-}
-
-/// Publishes a roster in the order that the tenant's command does, and like its operator repeats a step that falls
-/// short. Nodes that are out miss it, and must learn it from the others.
-pub async fn publish(library: &Arc<Library>, roster: Roster) {
-    tracing::info!("Roster {}", roster.version);
-    let (old, scheme) = (library.roster(), roster.scheme);
-    let signed = library.issue(roster);
-    library.outages.lock().outgoing_roster = Some(old.clone());
-    observe(library);
-    let (new, network) = (library.roster(), library.network_of(Role::Admin).1);
-    let offer = async |node: &Node| {
-        let peer = Peer::new(node.clone(), network.clone());
-        timeout(LINK_PATIENCE, peer.call(OfferRoster(signed.clone()))).await.is_ok_and(|reply| reply.is_ok())
-    };
-    let tell = async |nodes: Vec<&Node>, may_miss: usize| {
-        while join_all(nodes.iter().copied().map(offer)).await.into_iter().filter(|told| !told).count() > may_miss {
-            sleep(Duration::from_millis(500)).await;
-        }
-    };
-    // Those who leave must stop attesting before a librarian stops waiting for them.
-    let leaving = old.servers.iter().filter(|node| new.share_of(&node.key).is_none());
-    tell(leaving.collect(), scheme.pin_quorum() - scheme.colluders - 1).await;
-    tell(new.servers.iter().collect(), scheme.silent).await;
-    tell(new.relays.iter().chain(&new.librarians).collect(), usize::MAX).await;
-    library.outages.lock().outgoing_roster = None;
     observe(library);
 }
 
@@ -319,13 +289,10 @@ impl Faults {
     /// Replaces a server.
     async fn roster(&self) {
         let library = &self.library;
-        let mut roster = Roster::clone(&library.roster());
-        roster.version += 1;
         report::count("servers replaced");
         let share = dice::pick(&self.fragile);
-        let new = library.add_machine(format!("server-{share}-v{}", roster.version), Role::Server).node();
-        let gone = std::mem::replace(&mut roster.servers[share], new);
-        publish(library, roster).await;
+        let (gone, version) = (library.roster().servers[share].clone(), library.roster().version + 1);
+        tenant::replace_server(library, share, &format!("server-{share}-v{version}")).await;
         // The one that left may well be forgotten and left running.
         sleep(dice::millis(3000..=6000)).await;
         if dice::one_in(2) {

@@ -14,16 +14,17 @@ use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{PARKING_LIFETIME, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Node, Role, Roster};
+use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, Person};
 use crate::readers::{Reply, tapped_with};
 use crate::regressions::holds;
 use crate::shape::Shape;
+use crate::tenant;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -255,7 +256,7 @@ fn queries_are_prepared_anew_when_the_library_outgrows_them_or_its_roster_change
         join_all((8..100).map(|index| load.write(&writer, load.name(index), true))).await;
         sleep(2 * SECOND).await;
         let after_growing = reader.count("Prepare");
-        publish(library, Roster { version: 2, ..Roster::clone(&library.roster()) }).await;
+        tenant::rename(library).await;
         sleep(5 * SECOND).await;
         assert!(after_growing > 1 && reader.count("Prepare") == after_growing + 1);
         reader.assert_one_round_trip(load).await;
@@ -279,7 +280,7 @@ fn a_relay_that_hides_a_new_roster_gets_no_aim_once_the_last_pin_is_old() {
                 _ => reply,
             })
             .await;
-            publish(&load.library, Roster { version: 2, ..Roster::clone(&load.library.roster()) }).await;
+            tenant::rename(&load.library).await;
             sleep(PIN_LIFETIME).await;
             _ = reader.person.client.get(&load.name(0)).await;
             assert_eq!(reader.count("Retrieve") + reader.count("Ask"), 0);

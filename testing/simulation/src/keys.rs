@@ -10,13 +10,13 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{KEY_PERIOD, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey};
+use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, SealingKey};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::following::Reader;
 use crate::library::Library;
 use crate::load::{Load, Person};
@@ -24,7 +24,7 @@ use crate::machine::{Machine, WallClock};
 use crate::readers::tapped_with;
 use crate::regressions::holds;
 use crate::shape::Shape;
-use crate::{dice, report};
+use crate::{dice, report, tenant};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -324,9 +324,7 @@ fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
         assert_reads(load, &reader).await;
         assert!(*was_used.lock());
 
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.servers[3] = library.add_machine("heir".into(), Role::Server).node();
-        publish(library, roster).await;
+        tenant::replace_server(library, 3, "heir").await;
         sleep(3 * SECOND).await;
         assert_reads(load, &reader).await;
         assert!(!*was_used.lock());

@@ -12,7 +12,7 @@ use lanternfold_server::store::File;
 use tokio::time::sleep;
 
 use crate::attacks::real_code;
-use crate::declared_losses::{declare_loss, recover};
+use crate::declared_losses::recover;
 use crate::disk::Files;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
@@ -20,6 +20,7 @@ use crate::machine::{Machine, Step};
 use crate::run::run;
 use crate::shape::Shape;
 use crate::spoilers::network_of_node;
+use crate::tenant::declare_loss;
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -14,7 +14,7 @@ use lanternfold_client::{Class, Client, Options};
 use lanternfold_protocol::messages::{GetStatus, Request, State};
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Digest, Node, Role};
+use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Health, Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use parking_lot::Mutex;
@@ -25,8 +25,8 @@ use crate::attacks::holds_once;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::regressions::holds;
-use crate::roots::replace_root;
 use crate::shape::Shape;
+use crate::tenant::replace_root;
 
 const SECOND: Duration = Duration::from_secs(1);
 const PACKET: usize = 1400;
@@ -126,7 +126,7 @@ fn no_second_try_begins_while_the_first_is_filling_a_slow_line() {
 
 /// The roster then has over 600 KB.
 async fn replace_the_root_of_many_credentials(load: &Load) {
-    load.library.issued.lock().extend((0..19_000u32).map(|number| Digest::of(&number.to_le_bytes())));
+    crate::tenant::have_issued(&load.library, 19_000);
     replace_root(&load.library, false).await;
     sleep(3 * SECOND).await;
 }

@@ -1,6 +1,6 @@
 //! The library's machines, and what its tenant and operators do with them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,12 +9,10 @@ use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options, Profile, Testing};
 use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
-use lanternfold_protocol::catalog::{Head, Manifest, Piece};
-use lanternfold_protocol::messages::{Held, Request};
+use lanternfold_protocol::catalog::{Manifest, Piece};
+use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{
-    Charter, Charters, Credential, Digest, Node, PublicKey, Recovery, Role, Roster, Share, Signed, SigningKey,
-};
+use lanternfold_protocol::trust::{Credential, Node, PublicKey, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
@@ -33,6 +31,7 @@ use crate::outages::Outages;
 use crate::register::{Remote, Stored};
 use crate::scan::Timed;
 use crate::shape::Shape;
+use crate::tenant::Office;
 use crate::truth::{self, Truth};
 use crate::workers::run_worker;
 use crate::{dice, report};
@@ -48,10 +47,7 @@ pub struct Library {
     pub rosters: Mutex<Vec<Arc<Roster>>>,
     /// The library's own key. It is the first root key, and the only recovery key.
     tenant: SigningKey,
-    /// The later root keys.
-    roots: Mutex<Vec<SigningKey>>,
-    /// The digests of the credentials that the tenant has issued.
-    pub issued: Mutex<BTreeSet<Digest>>,
+    pub office: Office,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
 }
 
@@ -67,8 +63,7 @@ impl Library {
             outages: Mutex::default(),
             lies: Arc::default(),
             rosters: Mutex::default(),
-            roots: Mutex::default(),
-            issued: Mutex::default(),
+            office: Office::default(),
             tenant: SigningKey::from_seed(dice::array()),
             machines: Mutex::default(),
         });
@@ -122,14 +117,18 @@ impl Library {
         machine
     }
 
-    /// Signs a roster and starts its new nodes. The others have yet to hear of it.
+    /// Signs a roster and starts its new nodes. It is for stories that hand it to some nodes themselves, and the [tenant](crate::tenant) knows nothing of it.
     pub fn issue(self: &Arc<Self>, roster: Roster) -> Signed<Roster> {
         let signed = Signed::new(&roster, &self.root());
-        self.rosters.lock().push(Arc::new(roster));
-        for machine in self.nodes().iter().filter(|machine| machine.state.lock().roster.is_none()) {
-            self.give(machine, &signed);
-        }
+        self.rosters.lock().push(Arc::new(roster.clone()));
+        self.start_new_nodes(&roster, &signed);
         signed
+    }
+
+    /// Starts those of a roster's nodes that have none yet.
+    pub fn start_new_nodes(self: &Arc<Self>, roster: &Roster, signed: &Signed<Roster>) {
+        let machines = roster.nodes().map(|(_, node)| self.machine(&node.address));
+        machines.filter(|machine| machine.state.lock().roster.is_none()).for_each(|it| self.give(&it, signed));
     }
 
     /// Sets a new node up with a roster, and starts it.
@@ -145,27 +144,8 @@ impl Library {
 
     /// The root key in force.
     pub fn root(&self) -> SigningKey {
-        self.roots.lock().last().unwrap_or(&self.tenant).clone()
-    }
-
-    /// Returns the new key's first roster, which must be issued at once.
-    pub fn appoint_a_new_root(&self) -> Roster {
-        let (old, library, root) = (self.roster(), self.tenant.public(), SigningKey::from_seed(dice::array()));
-        let then = |charters: &Charters, root, after| {
-            let charter = Charter { root, after, recovery: Recovery { keys: vec![library], threshold: 1 } };
-            charters.then(&library, charter, std::slice::from_ref(&self.tenant)).expect("the recovery key signs")
-        };
-        let charters =
-            if old.charters.last().is_some() { old.charters.clone() } else { then(&old.charters, library, 0) };
-        let charters = then(&charters, root.public(), old.version);
-        self.roots.lock().push(root);
-        let (version, kept_credentials) = (charters.era() * Charters::VERSIONS + 1, self.issued.lock().clone());
-        Roster { charters, version, kept_credentials, ..Roster::clone(&old) }
-    }
-
-    /// Signs a head as the tenant does when it revokes a librarian.
-    pub fn endorse(&self, held: Held) -> Head {
-        Head::sign_for(&self.tenant.public(), held.id, held.committed_under, &self.root())
+        let root = self.rosters.lock().last().map(|roster| roster.charters.root(&self.key()));
+        self.office.roots.lock().iter().find(|key| Some(key.public()) == root).unwrap_or(&self.tenant).clone()
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -222,7 +202,9 @@ impl Library {
         let membership =
             Membership::new(self.tenant.public(), given, Arc::new(dialer.clone()), keep).expect("a valid roster");
         membership.belongs_to(key.public());
-        membership.resume(roster).expect("a node stores only valid rosters");
+        if !roster.unchecked().is_ok_and(|roster| roster.is_draft) {
+            membership.resume(roster).expect("a node stores only valid rosters");
+        }
         let open = |honest: Arc<dyn Service>| {
             machine.state.lock().service = Some(honest.clone());
             let service = Arc::new(Fronted { machine: machine.clone(), honest });
@@ -278,9 +260,12 @@ impl Library {
     }
 
     pub fn network_at_rate(self: &Arc<Self>, role: Role, retrievals_per_second: u32) -> (Profile, Arc<dyn Network>) {
-        let name = format!("{role}-{}", self.machines.lock().len());
-        self.add_machine(name.clone(), role);
-        self.enrol(name, role, retrievals_per_second)
+        self.enrol(self.machine_for(role).name.clone(), role, retrievals_per_second)
+    }
+
+    pub fn machine_for(&self, person: Role) -> Arc<Machine> {
+        let name = format!("{person}-{}", self.machines.lock().len());
+        self.add_machine(name, person)
     }
 
     /// Starts a person's machine with a new credential for its key.
@@ -296,10 +281,10 @@ impl Library {
             holder: name,
             key: machine.key.public(),
             role,
-            expires_unix_seconds: u64::MAX,
+            expires_unix_seconds: i64::MAX as u64,
             retrievals_per_second,
         };
-        self.issued.lock().insert(credential.digest());
+        self.office.unrecorded.lock().push(credential.clone());
         let profile = Profile {
             library: self.tenant.public(),
             secret_key: machine.key.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternfold_client::{Client, Doubt, Error, Options};
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::messages::{GetLacking, Lacking, Pin, State};
-use lanternfold_protocol::trust::{Profile, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Profile, Role, Signed};
 use lanternfold_server::store::File;
 use tokio::time::sleep;
 
@@ -17,6 +17,7 @@ use crate::machine::{Machine, Step};
 use crate::register;
 use crate::run::run;
 use crate::shape::Shape;
+use crate::tenant;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// More than devices could once see past (bug 493).
@@ -466,8 +467,7 @@ async fn go_back_to_before_a_roster(load: &Load) {
     let (library, first) = (&load.library, &load.library.servers());
     let copy = |server: &Machine| (server.drive.files(), server.state.lock().roster.clone());
     let copies: Vec<_> = first.iter().map(|server| copy(server)).collect();
-    let roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-    crate::faults::publish(library, roster).await;
+    tenant::rename(library).await;
     sleep(10 * SECOND).await;
     cut_all_power(load).await;
     for (server, (files, roster)) in first.iter().zip(copies) {

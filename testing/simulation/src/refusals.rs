@@ -14,16 +14,17 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{
     Attestation, Attested, Call, Fold, GetManifests, Page, Pin, PinRound, Request, Retrieve,
 };
+use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Role, Roster};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::faults::{MachineFault, inject, publish};
+use crate::faults::{MachineFault, inject};
 use crate::load::Load;
 use crate::readers::{Reply, tapped};
 use crate::regressions::holds;
 use crate::shape::Shape;
+use crate::tenant;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -297,7 +298,7 @@ fn a_removed_relay_loses_the_readers_who_know_no_other() {
         holds(with_relays(1), async |load| {
             let (library, reader) = (&load.library, Reader::new(load, "relay-0", conduct));
             let relays = vec![library.add_machine("successor".into(), Role::Relay).node()];
-            publish(library, Roster { version: 2, relays, ..Roster::clone(&library.roster()) }).await;
+            tenant::change(library, |roster| roster.relays = relays).await;
             sleep(2 * SECOND).await;
             reader.gets_within(load, 2 * SECOND).await;
             reader.calls.lock().clear();

@@ -9,19 +9,19 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Publish, Request, State};
-use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::real_code;
 use crate::disk::{Ailment, Files};
 use crate::ending::heal;
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
 use crate::run::run;
 use crate::shape::Shape;
-use crate::{dice, register};
+use crate::{dice, register, tenant};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -227,9 +227,7 @@ fn a_reset_connection_does_not_keep_a_newcomer_on_an_old_roster() {
 /// Two more are paused, so the old roster no longer lists enough that answer.
 async fn replace_a_server_and_reset_connections(load: &Load) {
     let library = &load.library;
-    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-    roster.servers[0] = library.add_machine("successor".into(), Role::Server).node();
-    publish(library, roster).await;
+    tenant::replace_server(library, 0, "successor").await;
     sleep(3 * SECOND).await;
     let servers = library.servers();
     [&servers[1], &servers[2]].into_iter().for_each(|server| inject(library, server, MachineFault::Pause));
@@ -371,9 +369,7 @@ fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
         let (library, relay) = (&load.library, load.library.machine("relay-0"));
         inject(library, &relay, MachineFault::CutFrom(&[Role::Admin, Role::Server]));
         inject(library, &library.machine("server-0"), MachineFault::CutFrom(&[Role::Admin, Role::Server]));
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.servers[0] = library.add_machine("successor".into(), Role::Server).node();
-        publish(library, roster).await;
+        tenant::replace_server(library, 0, "successor").await;
         sleep(3 * SECOND).await;
         let (mut profile, network) = library.network_of(Role::Reader);
         profile.roster = library.machine("successor").state.lock().roster.clone().unwrap();
@@ -393,10 +389,8 @@ fn a_reader_whose_servers_were_replaced_learns_so_although_too_few_are_left_to_p
     holds(Shape { scheme: settings.try_into().unwrap(), ..Shape::small() }, async |load| {
         let (library, reader) = (&load.library, load.person(Role::Reader));
         for share in 0..2 {
-            let (mut roster, old) = (Roster::clone(&library.roster()), library.servers()[share].clone());
-            roster.version += 1;
-            roster.servers[share] = library.add_machine(format!("successor-{share}"), Role::Server).node();
-            publish(library, roster).await;
+            let old = library.servers()[share].clone();
+            tenant::replace_server(library, share, &format!("successor-{share}")).await;
             sleep(5 * SECOND).await;
             inject(library, &old, MachineFault::PowerLoss);
         }
@@ -449,8 +443,8 @@ fn a_server_that_was_away_is_not_ready_before_it_has_the_roster_of_its_peers() {
         let (library, servers) = (&load.library, load.library.servers());
         for silent in &servers[1..] {
             inject(library, &servers[0], MachineFault::PowerLoss);
-            let version = library.roster().version + 1;
-            publish(library, Roster { version, ..Roster::clone(&library.roster()) }).await;
+            tenant::rename(library).await;
+            let version = library.roster().version;
             inject(library, silent, MachineFault::Pause);
             restore(library, &servers[0]);
             let status = loop {
@@ -561,12 +555,10 @@ fn known_bug_547_a_server_that_is_cut_off_soon_stops_calling_itself_ready() {
 #[test]
 fn a_server_that_was_replaced_while_it_was_cut_off_does_not_call_itself_ready() {
     crate::attacks::holds_once(Shape::small(), async |load| {
-        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let library = &load.library;
         let server = &library.servers()[0];
         inject(library, server, MachineFault::Cut);
-        roster.version += 1;
-        roster.servers[0] = library.add_machine("successor".into(), Role::Server).node();
-        publish(library, roster).await;
+        tenant::replace_server(library, 0, "successor").await;
         sleep(5 * SECOND).await;
         restore(library, server);
         sleep(30 * SECOND).await;
@@ -595,12 +587,10 @@ fn of_40_servers_those_cut_off_together_are_not_ready_and_the_rest_stay_so() {
 #[test]
 fn status_through_a_relay_learns_of_a_roster_that_replaced_the_first_server() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
-        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let library = &load.library;
         let monitor = load.person(Role::Reader).client;
         assert_eq!(monitor.status().await.unwrap().roster, 1);
-        roster.version += 1;
-        roster.servers[0] = library.add_machine("server-0-v2".into(), Role::Server).node();
-        publish(library, roster).await;
+        tenant::replace_server(library, 0, "server-0-v2").await;
         sleep(10 * SECOND).await;
         assert_eq!(monitor.status().await.unwrap().roster, 2);
     });

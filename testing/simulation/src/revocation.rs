@@ -8,7 +8,6 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
-use lanternfold_net::gather::newest_held;
 use lanternfold_protocol::catalog::{Change, Commit, Head, Manifest, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::decode;
@@ -18,14 +17,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::Ailment;
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{status, surface, tell};
 use crate::load::Load;
 use crate::machine::{Machine, Step};
 use crate::regressions::holds;
 use crate::run::run;
 use crate::shape::Shape;
-use crate::{dice, long};
+use crate::{dice, long, tenant};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -35,19 +34,7 @@ async fn revoke_the_first_librarian(load: &Load) {
 }
 
 async fn revoke_the_first_librarian_around(load: &Load, pause: impl Future<Output = ()>) {
-    let library = &load.library;
-    let mut roster = Roster::clone(&library.roster());
-    roster.version += 1;
-    roster.revoked.insert(roster.librarians[0].key);
-    publish(library, roster.clone()).await;
-
-    let tenant = library.client(Role::Admin, Options { direct: true, ..Options::default() });
-    tenant.status().await.unwrap();
-    assert_eq!(tenant.members().roster.version, roster.version);
-    let held = newest_held(&tenant.members()).await.expect("all servers are up");
-    pause.await;
-    let version = roster.version + 1;
-    publish(library, roster.endorsing(library.endorse(held), version)).await;
+    tenant::revoke_around(&load.library, load.library.roster().librarians[0].key, pause).await
 }
 
 #[test]
@@ -78,9 +65,7 @@ fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwh
             let (thief, key) = library.client_and_key(Role::Writer, Options { direct: true, ..Options::default() });
             let (honest, seen) = (load.person(Role::Writer), thief.refresh().await.unwrap());
             inject(library, &librarian, MachineFault::Kill);
-            let mut roster = Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) };
-            roster.revoked.insert(key);
-            publish(library, roster).await;
+            tenant::revoke(library, key).await;
             inject(library, silent, MachineFault::Pause);
             restore(library, &librarian);
 
@@ -350,7 +335,7 @@ fn storing_an_older_roster_undoes_no_revocation_that_could_not_be_stored() {
 fn servers_store_a_change_of_root_key_by_themselves_once_there_is_room() {
     tell(2, Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, servers) = (&load.library, &load.library.servers());
-        let signed = library.issue(library.appoint_a_new_root());
+        let signed = Signed::new(&tenant::appoint_a_new_root(library, false).await, &library.root());
         servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = true);
         for server in servers {
             let admin = Peer::new(server.node(), library.network_of(Role::Admin).1);
@@ -433,7 +418,17 @@ fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be
         }
         let retire = async {
             sleep(SECOND).await;
-            publish(library, with_two_heirs(load)).await;
+            // By hand, since `publish` would wait for the third server. That may have died just after it had looked.
+            let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+            let leaving = library.servers().into_iter().take(2);
+            name_two_heirs(load, &mut roster);
+            let (signed, admin) = (library.issue(roster), library.network_of(Role::Admin).1);
+            for nodes in [leaving.collect(), library.servers(), library.machines_of(&library.roster().librarians)] {
+                let offer = async |at: usize| {
+                    Peer::new(nodes[at].node(), admin.clone()).call(OfferRoster(signed.clone())).await
+                };
+                futures::future::join_all((0..nodes.len()).map(offer)).await;
+            }
             late.put(load.name(1), vec![8]).await
         };
         let (_, receipt) = tokio::join!(biased; early.put(load.name(0), vec![7]), retire);
@@ -447,7 +442,7 @@ fn a_retired_server_takes_no_later_snapshot_from_those_that_replaced_it() {
     let story = async |load: &Load| {
         sleep(SECOND).await;
         let (library, servers, first) = (&load.library, load.library.servers(), load.library.roster());
-        publish(library, with_two_heirs(load)).await;
+        tenant::change(library, |roster| name_two_heirs(load, roster)).await;
         sleep(5 * SECOND).await;
         load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
         // Under the third roster it would rightly stage a commit on them, and publish it.
@@ -472,11 +467,8 @@ fn a_retired_server_takes_no_later_snapshot_from_those_that_replaced_it() {
     assert!(violations.is_empty(), "{violations:#?}");
 }
 
-/// The second roster, which replaces the first two servers.
-fn with_two_heirs(load: &Load) -> Roster {
-    let mut roster = Roster { version: 2, ..Roster::clone(&load.library.roster()) };
+fn name_two_heirs(load: &Load, roster: &mut Roster) {
     for share in 0..2 {
         roster.servers[share] = load.library.add_machine(format!("heir-{share}"), Role::Server).node();
     }
-    roster
 }

@@ -13,10 +13,12 @@ mod key_file;
 mod new_root;
 mod publish;
 mod succession;
+mod surroundings;
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub use credentials::{Grant, Record, Terms};
@@ -30,6 +32,7 @@ use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Charter, Charters, Digest, PublicKey, Roster, Signed, SigningKey};
 pub use new_root::{Replaced, Theft};
 pub use publish::Published;
+pub use surroundings::{Surroundings, ThisMachine};
 
 use self::description::Description;
 use self::key_file::KeyFile;
@@ -56,6 +59,7 @@ pub struct Tenant {
     key: Option<SigningKey>,
     /// See [`Self::accepting_losses`].
     accepts_losses: bool,
+    surroundings: Arc<dyn Surroundings>,
     /// Two commands at once could sign two rosters of one version.
     _turn: File,
 }
@@ -95,7 +99,15 @@ impl Tenant {
         );
         let _turn = take_turn(dir)?;
         let (library, charters) = read_toml::<KeyFile>(&dir.join(KEYS))?.public();
-        Ok(Self { dir: dir.into(), library, charters, key: None, accepts_losses: false, _turn })
+        Ok(Self {
+            dir: dir.into(),
+            library,
+            charters,
+            key: None,
+            accepts_losses: false,
+            surroundings: Arc::new(ThisMachine),
+            _turn,
+        })
     }
 
     /// Decrypts the root key.
@@ -107,6 +119,11 @@ impl Tenant {
     /// Lets gone servers be replaced even if the rest cannot rebuild all that the library held.
     pub fn accepting_losses(self, accepts_losses: bool) -> Self {
         Self { accepts_losses, ..self }
+    }
+
+    /// Has it reach the nodes in another way than [`ThisMachine`]'s.
+    pub fn within(self, surroundings: Arc<dyn Surroundings>) -> Self {
+        Self { surroundings, ..self }
     }
 
     /// The key that names the library.
@@ -121,7 +138,14 @@ impl Tenant {
     /// Signs the roster that the description and its cards now add up to. Returns it, and how it differs from the one
     /// in force. The first comes with the genesis, and is in force from the start.
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
-        let (published, described) = (self.published()?, self.described()?);
+        // This refuses a folder of another format, whose description may not be readable.
+        self.published()?;
+        self.sign_as(self.described()?)
+    }
+
+    /// As [`Self::sign`], for the nodes and settings of `described`.
+    pub fn sign_as(&self, described: Roster) -> Result<(Roster, Vec<String>)> {
+        let published = self.published()?;
         let Some((_, in_force)) = published.last() else {
             self.require_new()?;
             let genesis = Genesis::new(&self.library, self.key(), Vec::new(), Vec::new());

@@ -17,7 +17,7 @@ use lanternfold_protocol::{Network, Peer, Refusal};
 use super::credentials::Record;
 use super::key_file::{KeyFile, PENDING, RecoveryKey, RecoveryPlan};
 use super::publish::{ask, ask_strangers};
-use super::{KEYS, PUBLISHED, Tenant, departures, succession};
+use super::{KEYS, PUBLISHED, Surroundings, Tenant, departures, succession};
 
 /// At 32 bytes each, these leave a roster short enough for a node to take from the tenant.
 const MOST_KEPT: usize = 20_000;
@@ -67,7 +67,12 @@ impl Tenant {
 
     /// Opens a folder with a new root key, which the `recovery` keys appoint. The old one need not be there. Nothing new
     /// is written yet. Also returns the new recovery keys, if the `plan` asks for some.
-    fn with_new_root(dir: &Path, recovery: &[PathBuf], plan: Option<&RecoveryPlan>) -> Result<(Self, Vec<SigningKey>)> {
+    fn with_new_root(
+        dir: &Path,
+        recovery: &[PathBuf],
+        plan: Option<&RecoveryPlan>,
+        surroundings: Arc<dyn Surroundings>,
+    ) -> Result<(Self, Vec<SigningKey>)> {
         let files = recovery.iter().map(|file| RecoveryKey::load(file)).collect::<Result<Vec<_>>>()?;
         let Some(library) = files.first().map(|file| file.library) else { bail!(bad_input!("name the keys")) };
         require!(
@@ -81,6 +86,7 @@ impl Tenant {
             charters: Charters::default(),
             key: None,
             accepts_losses: false,
+            surroundings,
             _turn: super::take_turn(dir)?,
         };
         let last_published = tenant.last_published()?.1;
@@ -111,7 +117,7 @@ impl Tenant {
 
         let generated = plan.map_or(Ok((last.recovery.clone(), Vec::new())), RecoveryPlan::generate);
         let (next, new_keys) = generated.map_err(|it| bad_input!("{it}{advice}"))?;
-        let root = SigningKey::generate();
+        let root = tenant.surroundings.new_key();
         tenant.charters = then(&old, Charter { root: root.public(), after, recovery: next })?;
         tenant.key = Some(root);
         Ok((tenant, new_keys))
@@ -124,8 +130,9 @@ impl Tenant {
         new_recovery: Option<&RecoveryPlan>,
         theft: Option<Theft>,
         passphrase: impl FnOnce() -> Result<String>,
+        surroundings: Arc<dyn Surroundings>,
     ) -> Result<(Self, Replaced)> {
-        let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
+        let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery, surroundings)?;
         let mut old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
         let Unknown { later, is_left_behind, is_unheard, is_held, strangers, signers } =

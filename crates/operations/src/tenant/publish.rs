@@ -11,15 +11,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use lanternfold_net::gather::newest_held;
-use lanternfold_net::transport::Dialer;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{
-    Charters, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
-};
+use lanternfold_protocol::trust::{Charters, Credential, Node, PublicKey, Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -46,20 +43,24 @@ impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it replaces. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
-        let network = self.dialer();
-        let published = self.publish_through(network.clone(), gone).await?;
+        let published = self.publish_one(gone).await?;
         if !self.in_force()?.1.awaits_endorsement() {
             return Ok(published);
         }
-        self.endorse(network.clone()).await?;
-        self.publish_through(network, gone).await
+        self.endorse().await?;
+        self.publish_one(gone).await
+    }
+
+    /// The same, but it stops at the first of two rosters.
+    pub async fn publish_one(&self, gone: bool) -> Result<Published> {
+        self.publish_through(self.dialer(), gone).await
     }
 
     /// Signs the second roster of a revocation, a change of root key or a loss. The servers have the first by now, so no
     /// write that it shuts out can be acknowledged beyond the snapshot that it endorses.
-    async fn endorse(&self, network: Arc<dyn Network>) -> Result<()> {
+    pub async fn endorse(&self) -> Result<()> {
         let (signed, roster) = self.in_force()?;
-        let members = Membership::new(self.library(), signed, network, |_| Ok(()))?.members();
+        let members = Membership::new(self.library(), signed, self.dialer(), |_| Ok(()))?.members();
         let held = newest_held(&members).await.ok_or_else(|| {
             let meanwhile = match roster.is_declaring_a_loss() {
                 true => "writes are stopped, but nothing is given up yet",
@@ -184,16 +185,15 @@ impl Tenant {
 
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
     pub(super) fn dialer(&self) -> Arc<dyn Network> {
-        let key = SigningKey::generate();
-        let credential = Credential {
+        let credential = |key| Credential {
             charters: self.charters.clone(),
             holder: "the tenant".into(),
-            key: key.public(),
+            key,
             role: Role::Admin,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
         };
-        Arc::new(Dialer::new(key, Some(Signed::new(&credential, self.key()))))
+        self.surroundings.dial(&|key| Signed::new(&credential(key), self.key()))
     }
 }
 

@@ -2,6 +2,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{Call, Request, State};
 use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};
 use parking_lot::Mutex;

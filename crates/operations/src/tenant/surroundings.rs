@@ -1,0 +1,31 @@
+//! All that the tenant's commands need beyond their folder, so that they run unchanged in the simulation.
+
+use std::sync::Arc;
+
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::Network;
+use lanternfold_protocol::trust::{Credential, PublicKey, Signed, SigningKey};
+
+/// Where the tenant's commands get chance and connections from.
+pub trait Surroundings: Send + Sync {
+    /// A root key that nobody has had.
+    fn new_key(&self) -> SigningKey;
+
+    /// A way to the nodes, under a key that serves for this alone, with the credential that `vouch_for` gives it.
+    fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network>;
+}
+
+/// The system's randomness, and TLS over TCP.
+pub struct ThisMachine;
+
+impl Surroundings for ThisMachine {
+    fn new_key(&self) -> SigningKey {
+        SigningKey::generate()
+    }
+
+    fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network> {
+        let key = SigningKey::generate();
+        let credential = vouch_for(key.public());
+        Arc::new(Dialer::new(key, Some(credential)))
+    }
+}
