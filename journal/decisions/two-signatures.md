@@ -42,7 +42,18 @@ So nothing compares two manifests, and a change of layout needs no change to the
 
 ## What it costs
 
-It has yet to be measured.
+`bench/two-signatures` ran libraries with two librarians, of which one signs, and with three, alternately and three times each. The whole library had 4 cores of a busy machine, on loopback with its disks in memory, in the tests' optimised build.
+Every time includes the second that a command waits to settle.
+
+| | One signature | Two signatures | All librarians' processor time |
+| --- | --- | --- | --- |
+| One upload of 200 KB | 1,073 to 1,078 ms | 1,086 to 1,091 ms | 60 to 70 ms, and then 104 to 108 |
+| An import of 2,000 files of 8 KB | 3.9 to 4.5 s | 4.8 to 5.5 s | 4.5 to 5.0 s, and then 10.0 to 11.8 |
+| An import of 200 files of 200 KB | 2.1 to 2.3 s | 2.3 to 2.4 s | 0.40 to 0.46 s, and then 0.94 to 1.11 |
+
+All three librarians check and compress each write, and two code it. Here they shared their cores, which on machines of their own they would not.
+Loopback hides the round trips, which were counted and not timed: one more from the writer, two more between librarians, and three more to the servers (the clearance, the second librarian's fetch of the parent, and the pledges).
+With any number of librarians a proof now also takes a round of votes, and a write has its credential and a signature. That is in both columns, and was not measured by itself.
 
 ## What is left
 
