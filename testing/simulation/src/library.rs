@@ -284,7 +284,7 @@ impl Library {
             expires_unix_seconds: i64::MAX as u64,
             retrievals_per_second,
         };
-        self.office.unrecorded.lock().push(credential.clone());
+        crate::tenant::note_issued(self, credential.clone());
         let profile = Profile {
             library: self.tenant.public(),
             secret_key: machine.key.clone(),

@@ -28,7 +28,9 @@ pub struct Office {
     /// The folder's own lock would stop the simulation's one thread.
     turn: tokio::sync::Mutex<()>,
     /// Credentials that the folder has yet to record.
-    pub unrecorded: Mutex<Vec<Credential>>,
+    unrecorded: Mutex<Vec<Credential>>,
+    /// Whether `replace-root` has the folder, and has yet to read which credentials to keep.
+    is_appointing: Mutex<bool>,
     /// Every root key that a command has made.
     pub roots: Mutex<Vec<SigningKey>>,
 }
@@ -144,7 +146,9 @@ async fn with_a_new_root(library: &Arc<Library>, is_stolen: bool, command: impl 
         let (recovery, surroundings) = ([dir.join("recovery.toml")], Arc::new(Simulated(library.clone())));
         Tenant::replace_root(dir, &recovery, None, theft, || Ok("passphrase".into()), surroundings).await
     };
+    *library.office.is_appointing.lock() = true;
     let (tenant, _) = repeat(replace).await;
+    *library.office.is_appointing.lock() = false;
     note_published(library);
     command(&tenant).await;
     note_the_end(library);
@@ -180,11 +184,28 @@ fn folder(library: &Library) -> &Path {
 }
 
 fn open(library: &Arc<Library>) -> Tenant {
-    let tenant = Tenant::open(folder(library)).and_then(|it| it.unlock(|| Ok("passphrase".into()))).unwrap();
+    open_and_record(library, folder(library)).within(Arc::new(Simulated(library.clone())))
+}
+
+fn open_and_record(library: &Library, dir: &Path) -> Tenant {
+    let tenant = Tenant::open(dir).and_then(|it| it.unlock(|| Ok("passphrase".into()))).unwrap();
     for Credential { holder, key, role, retrievals_per_second, .. } in library.office.unrecorded.lock().drain(..) {
         tenant.issue(key, Terms { holder, role, lifetime: Duration::MAX, retrievals_per_second }).unwrap();
     }
-    tenant.within(Arc::new(Simulated(library.clone())))
+    tenant
+}
+
+/// A real `issue` would wait for `replace-root`. Stories cannot, so theirs counts as having come just before it.
+pub fn note_issued(library: &Library, credential: Credential) {
+    library.office.unrecorded.lock().push(credential);
+    if *library.office.is_appointing.lock() {
+        let (dir, copy) = (folder(library), first_folder(library));
+        ["tenant.toml", "issued.toml"]
+            .iter()
+            .for_each(|file| _ = std::fs::copy(dir.join(file), copy.path().join(file)));
+        open_and_record(library, copy.path());
+        std::fs::copy(copy.path().join("issued.toml"), dir.join("issued.toml")).unwrap();
+    }
 }
 
 /// The checkers go by a roster from the moment that the folder has it as published.
