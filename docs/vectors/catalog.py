@@ -23,7 +23,10 @@ class Row:
     details: str
 
     def entry(self):
-        return uint(self.slot, self.length, self.is_text)
+        return uint(self.slot, len(self.stored), self.length, self.is_text)
+
+    def record(self, name):
+        return (2**31 + len(self.stored)).to_bytes(4, "big") + sha256(name.encode()) + self.stored
 
 
 def part_name(name, part):
@@ -52,22 +55,21 @@ def climb(scheme, seat, padded):
 
 class Stripe:
     def __init__(self, scheme, number, rows, attempt):
-        own = {row.slot % scheme.seats: (name, row) for name, row in rows.items() if row.slot // scheme.seats == number}
-        self.has_blocks = any(name.startswith("\x02") for name, _ in own.values())
-        self.width = scheme.block_width if self.has_blocks else scheme.width(max(len(row.stored) for _, row in own.values()))
-        bodies = {seat: sha256(name.encode()) + le32(len(row.stored)) + row.stored for seat, (name, row) in own.items()}
-        leaves = {seat: sha256(body.ljust(scheme.padded_bytes - 32 * scheme.levels, b"\0")) for seat, body in bodies.items()}
-        tree = [[leaves.get(seat, bytes(32)) for seat in range(1 << scheme.levels)]]
+        own = [(name, row) for name, row in rows.items() if row.slot // scheme.seats == number]
+        self.has_blocks = any(name.startswith("\x02") for name, _ in own)
+        # With gaps, such as deletions leave.
+        records = [[row.record(name) for name, row in own if row.slot % scheme.seats == seat] for seat in range(scheme.seats)]
+        bodies = [bytes(5).join(seat) for seat in records]
+        self.width = scheme.block_width if self.has_blocks else scheme.width(max(map(len, bodies)))
+        leaves = [sha256(body.ljust(scheme.padded_bytes - 32 * scheme.levels, b"\0")) for body in bodies]
+        tree = [leaves + [bytes(32)] * ((1 << scheme.levels) - scheme.seats)]
         while len(tree[-1]) > 1:
             tree.append([sha256(b"".join(pair)) for pair in cut(tree[-1], 2)])
         self.digest = tree.pop()[0]
 
-        self.taken = {
-            seat: b"".join(level[seat >> height ^ 1] for height, level in enumerate(tree)) + body
-            for seat, body in sorted(bodies.items())
-        }
-        seats = [self.taken.get(seat, b"").ljust(self.width * scheme.lanes, b"\0") for seat in range(scheme.seats)]
-        self.pieces = [scheme.piece(seats, self.width, share) for share in range(scheme.servers)]
+        self.seats = [b"".join(level[seat >> height ^ 1] for height, level in enumerate(tree)) + body for seat, body in enumerate(bodies)]
+        seats = [seat.ljust(self.width * scheme.lanes, b"\0") for seat in self.seats]
+        self.pieces = [scheme.piece(seats, share) for share in range(scheme.servers)]
         self.label = attempt + uint(number) + listed(blake3(b"".join(piece)) for piece in self.pieces)
 
     def encode(self):
@@ -144,8 +146,11 @@ class Library:
         return FORMAT + len(self.manifests).to_bytes(8, "little") + self.id()[-32:] + le32(*counts)
 
     def index(self):
-        keys = {row.slot: sha256(name.encode())[:8] for name, row in self.rows.items()}
-        keys = [bytes([keys[slot][0] | 1]) + keys[slot][1:] if slot in keys else bytes(8) for slot in range(max(keys) + 1)]
+        keys = []
+        for slot in range(max(row.slot for row in self.rows.values()) + 1):
+            own = (int.from_bytes(sha256(name.encode())[:8], "little") | 1 for name, row in self.rows.items() if row.slot == slot)
+            *others, last = sorted(own, reverse=True) or [0]
+            keys += [word.to_bytes(8, "little") for word in [*(key - 1 for key in others), last]]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
         return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index
 
@@ -177,7 +182,8 @@ class Library:
         summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
         summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
         summary += listed([]) + listed([])  # And no history.
-        self.sections = [self.index(), self.listing(), summary, planes([row.slot for _, row in self.sorted_rows()])]
+        slots = planes([row.slot for _, row in self.sorted_rows()]) + planes([len(row.stored) for _, row in self.sorted_rows()])
+        self.sections = [self.index(), self.listing(), summary, slots]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
         self.changed = []
 

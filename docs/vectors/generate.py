@@ -28,9 +28,9 @@ def fill(scheme):
     library.put(LAFLER, chosen(LAFLER, full), 2, scheme.seats - 1, details)
     library.put(REPLACED, b"A first draft.", 0, 0, "Marsh v. Lindqvist\t1998")
     library.put(DELETED, b"Filed in error.", 0, 1)
-    library.put("empty", b"", 0, 2)
+    library.put("empty", b"", 0, 1)
     library.put(LONG, chosen(LONG, 2 * full + 100), 1, 1, "Transcript")
-    library.put(LONG + ".txt", b"The text of the transcript.", 3, 3, is_text=True)
+    library.put(LONG + ".txt", b"The text of the transcript.", 3, 1, is_text=True)
     library.put("neighbour", chosen("neighbour", 300), 2, 0)
     library.found()
     library.commit(1, [])
@@ -184,9 +184,9 @@ class World:
             lanes = scheme.unfold(steps, b"".join(run.ljust(scheme.answer_bytes, b"\0") for run in own), slot)
             if row:
                 stripe = covered[slot // scheme.seats]
-                padded = scheme.assemble(lanes, stripe.width)
+                padded = scheme.collect(lanes)
                 assert climb(scheme, slot % scheme.seats, padded) == stripe.digest
-                assert padded[scheme.binding_bytes :].startswith(row.stored)
+                assert row.record(names[position]) in padded
             else:
                 assert not any(lanes)
 
@@ -278,7 +278,7 @@ class World:
                 for name, document in sorted(library.documents.items())
             ],
             "stripes": [
-                {"width": one.width, "digest": one.digest, "seats": one.taken, "label": one.label}
+                {"width": one.width, "digest": one.digest, "seats": one.seats, "label": one.label}
                 for one in library.stripes
             ],
             "retrievals": [

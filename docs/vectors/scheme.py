@@ -86,18 +86,17 @@ class Scheme:
     def beta(self, seat, lane):
         return (seat + lane) % self.seats
 
-    def width(self, stored_bytes):
-        step = round_up(ceiling(self.answer_bytes, 16), 256)
-        return min(round_up(ceiling(self.binding_bytes + stored_bytes, self.lanes), step), self.answer_bytes)
+    def width(self, record_bytes):
+        return min(round_up(ceiling(32 * self.levels + record_bytes, self.lanes), 256), self.answer_bytes)
 
     def side(self, stripes):
         return stripes if self.axes == 1 else isqrt(stripes - 1) + 1
 
-    def piece(self, seats, width, share):
+    def piece(self, seats, share):
         """One share's lanes of a stripe, from the bytes of each of its seats."""
 
         def lane_of(lane):
-            runs = [cut(seat, width)[lane] for seat in seats]
+            runs = [b"".join(cut(seat, 64)[lane :: self.lanes]) for seat in seats]
             return interpolate([self.beta(seat, lane) for seat in range(self.seats)], runs, self.alpha(share))
 
         return [lane_of(lane) for lane in range(self.lanes)]
@@ -171,6 +170,5 @@ class Scheme:
         ]
         return b"".join(solve(matrix, cut(fold, self.answer_bytes)))
 
-    def assemble(self, lanes, width):
-        runs = cut(lanes, self.answer_bytes)
-        return b"".join([run[:width] for run in runs] + [run[width:] for run in runs])
+    def collect(self, lanes):
+        return b"".join(b"".join(hands) for hands in zip(*(cut(lane, 64) for lane in cut(lanes, self.answer_bytes))))

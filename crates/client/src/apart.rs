@@ -129,7 +129,7 @@ impl Apart {
 
     fn post(&self, Order { part, head, index, scheme, limits, secrets, .. }: Order) -> Vec<u8> {
         let is_held = secrets.span() == Span::Documents && self.posted_index.lock().replace(head.id) == Some(head.id);
-        let copy = || index.at(&scheme, head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
+        let copy = || index.at(head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
         let index = (!is_held).then(|| copy().into());
         encode(&PostedOrder { part, head, index, scheme, limits, secrets: secrets.into_bytes().into() })
     }

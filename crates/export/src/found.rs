@@ -11,8 +11,8 @@ use indicatif::ProgressBar;
 use lanternfold_node::bad_input;
 use lanternfold_node::genesis::{Founders, code_stripe};
 use lanternfold_protocol::catalog::{
-    self, Archive, Catalog, Coded, CommitAttempt, Details, Entry, Item, KeptVersion, Limits, LogEnd, LogEntry, LogPage,
-    Loss, MAX_STRIPES, Name, NameTag, Packed, Person, Seated, Shelf, Splice,
+    self, Archive, Bulk, Catalog, Coded, CommitAttempt, Details, Entry, Filling, Item, KeptVersion, Limits, LogEnd,
+    LogEntry, LogPage, Loss, MAX_STRIPES, Name, NameTag, Packed, Person, Seated, Shelf, Splice,
 };
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, Roster};
@@ -26,6 +26,7 @@ use crate::{Document, Export, LogItem, Saved, Version, Write};
 const BATCH_BYTES: usize = 128 << 20;
 
 /// One part of a document, under its name in the catalog.
+#[derive(Clone)]
 struct Occupant {
     name: Name,
     entry: Entry,
@@ -61,33 +62,31 @@ impl Export {
 impl Founding<'_> {
     fn documents(&self) -> Result<Catalog> {
         let (mut documents, mut stripes) = (BTreeMap::new(), Vec::new());
-        let mut waiting = BTreeMap::<usize, Vec<Occupant>>::new();
-        // Each is hashed with its padding, so even an empty one is some work.
-        let batches = runs(&self.export.documents, BATCH_BYTES, |it| it.saved.bytes.max(BATCH_BYTES >> 14));
+        let mut waiting = Vec::new();
+        // Each is a file to open, so even an empty one is some work.
+        let batches = runs(&self.export.documents, BATCH_BYTES, |it| it.saved.bytes.max(BATCH_BYTES >> 16));
         for (at, batch) in batches.iter().enumerate() {
             let packed: Vec<_> = batch.par_iter().map(|document| self.occupants(document)).collect::<Result<_>>()?;
-            for occupant in packed.into_iter().flatten() {
-                waiting.entry(self.scheme.stripe_width(occupant.seated.bytes.len())).or_default().push(occupant);
-            }
-            // A stripe seats only documents of its own width, and waits until it is full or there are no more.
-            let (mut rows, fewest) = (Vec::new(), if at + 1 == batches.len() { 1 } else { self.scheme.seats });
-            for (&width, occupants) in &mut waiting {
-                while occupants.len() >= fewest {
-                    let row = occupants.split_off(occupants.len().saturating_sub(self.scheme.seats));
-                    rows.push((stripes.len() + rows.len(), width as u32, row));
-                }
-            }
+            waiting.extend(packed.into_iter().flatten());
+            let bulks = Vec::from_iter(waiting.iter().map(|one| Bulk::of(&one.name, one.seated.bytes.len())));
+            let mut rows = Vec::from_iter((stripes.len()..).zip(Filling::pack(&self.scheme, &bulks)));
+            // The last stripe is not full, so its documents wait for the next batch.
+            let left = rows.pop_if(|_| at + 1 < batches.len()).map_or(Vec::new(), |(_, (_, seats))| seats.concat());
             ensure!(stripes.len() + rows.len() <= MAX_STRIPES as usize, bad_input!("the export is too large"));
-            let code = |(number, width, row): &(usize, u32, Vec<Occupant>)| {
-                let seats: Vec<_> = (0..self.scheme.seats).map(|seat| Some(row.get(seat)?.seated.clone())).collect();
-                code_stripe(&self.scheme, *number, *width, &seats, &|pieces| self.founders.keep(pieces))
+            let code = |(number, (width, seats)): &(usize, (u32, Vec<Vec<usize>>))| {
+                let seats = seats.iter().map(|seat| seat.iter().map(|&nth| waiting[nth].seated.clone()).collect());
+                code_stripe(&self.scheme, *number, *width, &Vec::from_iter(seats), &|pieces| self.founders.keep(pieces))
             };
             stripes.extend(rows.par_iter().map(code).collect::<Result<Vec<_>>>()?);
-            for (number, _, row) in rows {
-                for (seat, Occupant { name, entry, details, .. }) in row.into_iter().enumerate() {
-                    documents.insert(name, (Entry { slot: self.scheme.slot(number, seat), ..entry }, details));
+            for (number, (_, seats)) in rows {
+                for (seat, occupants) in seats.iter().enumerate() {
+                    for Occupant { name, entry, details, .. } in occupants.iter().map(|&nth| &waiting[nth]) {
+                        let entry = Entry { slot: self.scheme.slot(number, seat), ..*entry };
+                        documents.insert(name.clone(), (entry, details.clone()));
+                    }
                 }
             }
+            waiting = left.into_iter().map(|nth| waiting[nth].clone()).collect();
             self.progress.inc(batch.len() as u64);
         }
         Ok(Catalog::founding(documents, stripes))
@@ -96,10 +95,11 @@ impl Founding<'_> {
     fn occupants(&self, document: &Document) -> Result<Vec<Occupant>> {
         let (name, is_text) = (self.names.get(&document.name), document.is_text());
         let (packed, details) = (self.pack(&document.name, &document.saved, is_text)?, document.described.details()?);
-        let occupant = |(number, slot)| {
+        let occupant = |(number, bytes): (usize, Bytes)| {
             let (length, details) = if number == 0 { (packed.length(), details.clone()) } else { Default::default() };
-            let (name, entry) = (name.part(number), Entry { slot: Slot(0), length, is_text });
-            Occupant { seated: Seated::new(&self.scheme, name.key(), slot), name, entry, details }
+            let (name, entry) =
+                (name.part(number), Entry { slot: Slot(0), stored: bytes.len() as u32, length, is_text });
+            Occupant { seated: Seated { name: name.key(), bytes }, name, entry, details }
         };
         Ok(packed.slots().enumerate().map(occupant).collect())
     }

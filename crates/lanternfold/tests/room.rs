@@ -47,7 +47,7 @@ impl Library for Recorder {
         let document = |(name, bytes): (_, &[u8])| {
             (
                 Name::new(name).unwrap(),
-                (Entry { slot: Slot(0), length: bytes.len() as u32, is_text: false }, Details::default()),
+                (Entry { slot: Slot(0), stored: 0, length: bytes.len() as u32, is_text: false }, Details::default()),
             )
         };
         let usual = || Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into();
@@ -394,7 +394,8 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
     let visit = Visit::start(true, 0).await;
     let first = visit.library.listing().unwrap();
     for (name, commits) in [("forged.txt", 3), ("other.txt", 3), ("genuine.txt", 1)] {
-        let (mut listing, entry) = (Listing::clone(&first), Entry { slot: Slot(0), length: 1, is_text: false });
+        let (mut listing, entry) =
+            (Listing::clone(&first), Entry { slot: Slot(0), stored: 0, length: 1, is_text: false });
         for number in 1..=commits {
             let (names, parent) = (vec![(Name::new(name).unwrap(), Some(entry))], listing.id().manifest);
             listing.apply(&Manifest::new(Commit { number, parent, names, ..Commit::default() })).unwrap();

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_net::gather::quorum::of_cell;
-use lanternfold_protocol::catalog::{Head, Manifest, Piece};
+use lanternfold_protocol::catalog::{Difference, Head, Manifest, Patch, Piece};
 use lanternfold_protocol::messages::{Call, Publish, Stage};
 use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
+use lanternfold_scheme::Scheme;
 use tokio::time::timeout;
 
 use crate::Librarian;
@@ -21,17 +22,47 @@ pub struct Undelivered {
     pub snapshot: u64,
 }
 
+/// The pieces of one stripe or volume, by share.
+pub struct Parcel {
+    pieces: Vec<Piece>,
+    /// What is sent at first.
+    patches: Vec<Patch>,
+}
+
+impl Parcel {
+    pub fn new(scheme: &Scheme, pieces: Vec<Piece>, difference: Option<Difference>) -> Self {
+        // A server that lacks the base is sent both, so a patch must save enough.
+        match difference.filter(|difference| 8 * difference.changed() <= 7 * difference.width as usize) {
+            Some(it) => Self { patches: pieces.iter().map(|piece| Patch::new(scheme, piece, &it)).collect(), pieces },
+            None => pieces.into(),
+        }
+    }
+
+    /// Of all that is sent at first.
+    pub fn bytes(&self) -> usize {
+        self.patches.iter().map(Patch::bytes).sum()
+    }
+}
+
+impl From<Vec<Piece>> for Parcel {
+    fn from(pieces: Vec<Piece>) -> Self {
+        Self { patches: pieces.iter().cloned().map(Patch::from).collect(), pieces }
+    }
+}
+
 /// Returns once a write quorum has the manifest and its pieces on disk. `coded` has those of each stripe
-/// and volume, by share.
+/// and volume.
 pub async fn stage(
     librarian: &Arc<Librarian>,
     members: &Members,
     manifest: &Manifest,
-    coded: &[Vec<Piece>],
+    coded: &[Parcel],
 ) -> Result<(), Refusal> {
     let send = |peer: Arc<Peer>, share: usize| {
-        let pieces: Vec<_> = coded.iter().filter_map(|pieces| pieces.get(share).cloned()).collect();
-        let stage = Stage { manifest: manifest.bytes().clone(), pieces: pieces.clone() };
+        let pieces: Vec<_> = coded.iter().filter_map(|parcel| parcel.pieces.get(share).cloned()).collect();
+        let patches = coded.iter().filter_map(|parcel| parcel.patches.get(share).cloned()).collect();
+        let staging =
+            stage_one(peer.clone(), Stage { manifest: manifest.bytes().clone(), pieces: patches }, pieces.clone());
         let (server, snapshot) = (peer.node.key, manifest.number);
         let librarian = librarian.clone();
         let keep = move || {
@@ -44,12 +75,24 @@ pub async fn stage(
             // A server that is gone may return long before the call fails.
             if peer.health().is_doubtful() {
                 keep();
-                return call(peer, stage, STAGING_CALL_LIMIT).await;
+                return staging.await;
             }
-            call(peer, stage, STAGING_CALL_LIMIT).await.inspect_err(|_| keep())
+            staging.await.inspect_err(|_| keep())
         }
     };
     to_a_quorum(members, STAGING_CALL_LIMIT, STRAGGLER_LIMIT, send).await
+}
+
+/// Patches only ever save us the sending: a server that cannot use them is sent the `whole` pieces after all.
+async fn stage_one(peer: Arc<Peer>, stage: Stage, whole: Vec<Piece>) -> Result<(), Refusal> {
+    let (manifest, has_patches) = (stage.manifest.clone(), stage.pieces.iter().any(|patch| patch.base().is_some()));
+    match call(peer.clone(), stage, STAGING_CALL_LIMIT).await {
+        Err(Refusal::Missing | Refusal::Malformed) if has_patches => {
+            call(peer, Stage { manifest, pieces: whole.into_iter().map(Patch::from).collect() }, STAGING_CALL_LIMIT)
+                .await
+        }
+        outcome => outcome,
+    }
 }
 
 /// Returns once a write quorum has `head` on disk and applied.

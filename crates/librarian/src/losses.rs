@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
     Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume, read_stripe,
 };
-use lanternfold_protocol::catalog::{Catalog, GenerationId, Name, Person, Seated, TextIndex};
+use lanternfold_protocol::catalog::{Catalog, GenerationId, Name, Person, Seats, TextIndex};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -32,7 +32,7 @@ pub struct Losses {
     /// Stripes that the servers have lost and we have not, since we wrote them.
     remembered: BTreeSet<usize>,
     /// Stripes that were coded wrongly, and whose documents could be read all the same.
-    mended: BTreeMap<usize, Vec<Option<Seated>>>,
+    mended: BTreeMap<usize, Seats>,
     /// Stripes that are left for a later commit.
     waiting: BTreeSet<usize>,
     /// The documents and blocks in `stripes`.
@@ -166,7 +166,7 @@ impl Losses {
             }
         }
         // These lose the parts of documents that went, but cannot be coded anew before their own turn. See `sweep`.
-        plan.rows.retain(|number, _| !self.waiting.contains(number));
+        plan.leave_alone(&self.waiting);
         deeds.remains = self.volumes;
         !(plan.rows.is_empty() && deeds.remains.is_empty())
     }

@@ -1,24 +1,31 @@
 //! Which document has which seat, and the plan of one commit's changes. No I/O.
 //!
-//! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
+//! Documents lie side by side in their seats, and a stripe is no wider than they need, so that servers store and scan
+//! little padding. A plan follows from the catalog and the writes alone.
 
 mod losses;
+mod space;
+mod tidying;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Details, EarlierDetails, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated, TextIndex,
-    Upload,
+    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated,
+    TextIndex, Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
+
+use self::space::{Sketch, Space};
 
 /// A catalog that can also be asked who is in a slot.
 pub struct Seating {
     pub scheme: Scheme,
     pub catalog: Catalog,
-    /// For each stripe, the taken seats.
-    names: Vec<BTreeMap<usize, Name>>,
+    /// For each stripe, who is in it.
+    names: Vec<BTreeMap<Name, Place>>,
+    space: Space,
     /// What the readers' index holds of each name.
     keys: BTreeSet<u64>,
     /// By stripe, the names that have left the catalog and whose bytes are still in it, as when it had to wait for its turn
@@ -26,11 +33,20 @@ pub struct Seating {
     abandoned: BTreeMap<usize, BTreeSet<Name>>,
 }
 
+/// What an entry says of a document's room in its stripe.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Place {
+    seat: u32,
+    stored: u32,
+}
+
 /// A commit in the making.
 pub struct SeatingPlan<'a> {
     seating: &'a Seating,
     /// The stripes to write anew.
     pub rows: BTreeMap<usize, Row>,
+    /// How full those same stripes will be.
+    sketch: Sketch<'a>,
     pub names: BTreeMap<Name, Option<Entry>>,
     /// The names that it puts, by their keys in the index.
     keys: BTreeMap<u64, Name>,
@@ -61,12 +77,8 @@ pub struct Put {
     is_alone: bool,
 }
 
-/// A stripe as it will be after the commit.
-#[derive(Default)]
-pub struct Row {
-    pub width: usize,
-    pub seats: BTreeMap<usize, Occupant>,
-}
+/// Who will be in a stripe after the commit, and in which seat.
+pub type Row = BTreeMap<Name, (usize, Occupant)>;
 
 #[derive(Clone)]
 pub struct Occupant {
@@ -77,14 +89,34 @@ pub struct Occupant {
     pub document: Option<Seated>,
 }
 
+impl Place {
+    fn bulk(self, name: &Name) -> Bulk {
+        Bulk::of(name, self.stored as usize)
+    }
+}
+
+impl Occupant {
+    /// One that has no seat yet.
+    fn new(name: Name, bytes: Bytes, length: u32, is_text: bool) -> Self {
+        let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, is_text };
+        Self { document: Some(Seated { name: name.key(), bytes }), name, entry }
+    }
+
+    pub fn key(&self) -> NameKey {
+        self.name.key()
+    }
+
+    fn bulk(&self) -> Bulk {
+        Bulk::of(&self.name, self.entry.stored as usize)
+    }
+}
+
 impl Put {
     /// `upload` must have been checked against the library's limits.
-    pub fn new(scheme: &Scheme, name: &Name, upload: &Upload) -> Self {
+    pub fn new(name: &Name, upload: &Upload) -> Self {
         let occupants = |name: &Name, packed: &Packed, is_text| -> Vec<_> {
             let occupant = |(number, bytes)| {
-                let (name, length) = (name.part(number), if number == 0 { packed.length() } else { 0 });
-                let document = Some(Seated::new(scheme, name.key(), bytes));
-                Occupant { name, entry: Entry { slot: Slot(0), length, is_text }, document }
+                Occupant::new(name.part(number), bytes, if number == 0 { packed.length() } else { 0 }, is_text)
             };
             packed.slots().enumerate().map(occupant).collect()
         };
@@ -100,20 +132,33 @@ impl Seating {
         for (name, entry) in catalog.iter() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
             if let (Some(seats), Ok(name)) = (names.get_mut(stripe), Name::stored(name)) {
-                seats.insert(seat, name);
+                seats.insert(name, Place { seat: seat as u32, stored: entry.stored });
             }
         }
         let keys = catalog.iter().map(|(name, _)| NameKey::of(name).short()).collect();
-        Self { scheme, catalog, names, keys, abandoned: BTreeMap::new() }
+        let mut seating = Self { scheme, catalog, names, space: Space::new(scheme), keys, abandoned: BTreeMap::new() };
+        seating.measure(0..seating.names.len());
+        seating
+    }
+
+    /// Brings `space` up to date, after these stripes have changed.
+    fn measure(&mut self, stripes: impl Iterator<Item = usize>) {
+        self.space.resize(self.names.len());
+        for stripe in stripes.filter(|&stripe| stripe < self.names.len()) {
+            let seated = self.names[stripe].iter().map(|(name, place)| (place.seat as usize, place.bulk(name)));
+            self.space.set(stripe, width_of(&self.scheme, &self.catalog, stripe), seated);
+        }
     }
 
     /// The manifest may be a thief's, which stays when the key is revoked. So this goes by the catalog alone, and a name
-    /// that lies outside the library, or in another's seat, is one that has no seat.
+    /// that lies outside the library is one that has no seat.
     pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         let vacated: Vec<_> = manifest.names.iter().filter_map(|(name, _)| Some((name, self.seat_of(name)?))).collect();
         self.catalog.apply(manifest)?;
-        for (name, (stripe, seat)) in vacated {
-            self.names[stripe].remove(&seat);
+        let mut changed = BTreeSet::from_iter(manifest.stripes.iter().map(|&(stripe, _)| stripe as usize));
+        for (name, (stripe, _)) in vacated {
+            self.names[stripe].remove(name);
+            changed.insert(stripe);
             if self.catalog.get(name).is_none() {
                 self.abandoned.entry(stripe).or_default().insert(name.whole());
             }
@@ -128,26 +173,29 @@ impl Seating {
             };
             let (stripe, seat) = self.scheme.stripe_and_seat(entry.slot);
             if let Some(seats) = self.names.get_mut(stripe) {
-                seats.insert(seat, name.clone());
+                seats.insert(name.clone(), Place { seat: seat as u32, stored: entry.stored });
+                changed.insert(stripe);
             }
             self.keys.insert(name.key().short());
         }
+        self.measure(changed.into_iter());
         Ok(())
     }
 
     fn seat_of(&self, name: &Name) -> Option<(usize, usize)> {
         let (stripe, seat) = self.scheme.stripe_and_seat(self.catalog.get(name)?.slot);
-        (self.names.get(stripe)?.get(&seat) == Some(name)).then_some((stripe, seat))
+        self.names.get(stripe)?.contains_key(name).then_some((stripe, seat))
     }
 
     pub fn documents(&self) -> usize {
-        self.names.iter().map(BTreeMap::len).sum()
+        self.keys.len()
     }
 
     pub fn plan(&self) -> SeatingPlan<'_> {
         SeatingPlan {
             seating: self,
             rows: BTreeMap::new(),
+            sketch: Sketch { space: &self.space, changed: BTreeMap::new(), avoided: BTreeSet::new() },
             names: BTreeMap::new(),
             keys: BTreeMap::new(),
             described: BTreeMap::new(),
@@ -156,26 +204,18 @@ impl Seating {
     }
 
     fn row(&self, stripe: usize) -> Row {
-        let occupant = |(&seat, name): (&usize, &Name)| {
+        let occupant = |(name, place): (&Name, &Place)| {
             let entry = self.catalog.get(name).expect("a seated name is in the catalog");
-            (seat, Occupant { name: name.clone(), entry, document: None })
+            (name.clone(), (place.seat as usize, Occupant { name: name.clone(), entry, document: None }))
         };
-        Row { width: self.width(stripe), seats: self.names.get(stripe).into_iter().flatten().map(occupant).collect() }
-    }
-
-    /// A thief may have named any, and coding the stripe anew takes memory in proportion.
-    fn width(&self, stripe: usize) -> usize {
-        let stripe = self.catalog.stripes().get(stripe).and_then(Option::as_ref);
-        stripe.map_or(0, |stripe| self.scheme.answer_bytes().min(stripe.width as usize))
+        self.names.get(stripe).into_iter().flatten().map(occupant).collect()
     }
 }
 
-/// A stripe as the plan so far leaves it.
-#[derive(Clone, Copy)]
-struct Occupancy {
-    stripe: usize,
-    width: usize,
-    taken: usize,
+/// A thief may have named any, and coding the stripe anew takes memory in proportion.
+fn width_of(scheme: &Scheme, catalog: &Catalog, stripe: usize) -> usize {
+    let named = catalog.stripes()[stripe].as_ref().map_or(0, |stripe| stripe.width as usize);
+    named.next_multiple_of(Scheme::DEALT_BYTES).min(scheme.answer_bytes())
 }
 
 /// What [`crate::text_index`] needs.
@@ -200,11 +240,8 @@ impl<'a> SeatingPlan<'a> {
     }
 
     /// `name` must be [new](Self::is_new).
-    pub fn put_block(&mut self, name: Name, block: Seated) {
-        let width = self.seating.scheme.for_blocks().expect("a block was checked against the scheme").answer_bytes();
-        self.keys.insert(name.key().short(), name.clone());
-        let entry = Entry { slot: Slot(0), length: 0, is_text: false };
-        self.seat(Occupant { name, entry, document: Some(block) }, width, None);
+    pub fn put_block(&mut self, name: Name, block: Bytes) {
+        self.seat(Occupant::new(name, block, 0, false));
     }
 }
 
@@ -221,12 +258,7 @@ impl SeatingPlan<'_> {
             self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
-            for occupant in parts.into_iter().chain(text) {
-                let width =
-                    self.seating.scheme.stripe_width(occupant.document.as_ref().map_or(0, |new| new.bytes.len()));
-                self.keys.insert(occupant.name.key().short(), occupant.name.clone());
-                self.seat(occupant, width, None);
-            }
+            parts.into_iter().chain(text).for_each(|occupant| self.seat(occupant));
         }
         old_parts > 0
     }
@@ -245,24 +277,20 @@ impl SeatingPlan<'_> {
     /// Whether an edit needs no stripe but those that the plan writes anyway. A restored version is taken to be of the
     /// same size as what it replaces.
     pub fn has_stripes_for(&self, name: &Name, edit: &Edit) -> bool {
-        let scheme = self.seating.scheme;
-        let mut free = BTreeMap::<usize, usize>::new();
-        for row in self.rows.values() {
-            *free.entry(row.width).or_default() += scheme.seats.saturating_sub(row.seats.len());
+        let (mut sketch, old) = (self.sketch.clone(), self.standing(name));
+        for occupant in old.iter().flat_map(Put::occupants) {
+            let (stripe, seat) = self.seat_of(&occupant.name).expect("what stands has a seat");
+            sketch.filling(stripe).remove(seat, occupant.bulk());
         }
-        let old = (0..MAX_PARTS).map_while(|number| self.seat_of(&name.part(number)));
-        for (stripe, _) in old.chain(name.of_text().and_then(|text| self.seat_of(&text))) {
-            let Some(row) = self.rows.get(&stripe) else { return false };
-            *free.entry(row.width).or_default() += 1;
+        if let Edit::Put(put) = edit {
+            put.occupants().for_each(|new| _ = sketch.seat(new.bulk()));
         }
-        match edit {
-            Edit::Put(put) => put.parts.iter().chain(&put.text).all(|new| {
-                let width = scheme.stripe_width(new.document.as_ref().map_or(0, |document| document.bytes.len()));
-                free.get_mut(&width).filter(|seats| **seats > 0).map(|seats| *seats -= 1).is_some()
-            }),
-            Edit::Restore(Some(_)) => free.values().any(|&seats| seats > 0),
-            _ => true,
-        }
+        sketch.changed.len() == self.sketch.changed.len() && (old.is_some() || !matches!(edit, Edit::Restore(Some(_))))
+    }
+
+    /// Gives nothing new a seat in these stripes, and does not tidy them.
+    pub fn avoid(&mut self, stripes: &[u32]) {
+        self.sketch.avoided.extend(stripes.iter().map(|&stripe| stripe as usize));
     }
 
     /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.
@@ -294,8 +322,10 @@ impl SeatingPlan<'_> {
         if self.entry(name).is_none() {
             return false;
         }
-        if let Some((stripe, seat)) = self.seat_of(name) {
-            self.row(stripe).seats.remove(&seat);
+        if let Some((stripe, _)) = self.seat_of(name)
+            && let Some((seat, occupant)) = self.row(stripe).remove(name)
+        {
+            self.sketch.filling(stripe).remove(seat, occupant.bulk());
         }
         self.names.insert(name.clone(), None);
         true
@@ -327,75 +357,40 @@ impl SeatingPlan<'_> {
         seats.map(|(stripe, seat)| self.seating.scheme.slot(stripe, seat)).collect()
     }
 
-    /// Empties one stripe into others, if deletions have left many seats of some width free. Returns whether it did.
-    pub fn tidy(&mut self) -> bool {
-        let seats = self.seating.scheme.seats;
-        let mut by_width: BTreeMap<usize, Vec<Occupancy>> = BTreeMap::new();
-        self.occupancies()
-            .filter(|occupancy| occupancy.taken > 0)
-            .for_each(|occupancy| by_width.entry(occupancy.width).or_default().push(occupancy));
-        let is_sparse = |occupancies: &&Vec<Occupancy>| {
-            let free: usize = occupancies.iter().map(|occupancy| seats - occupancy.taken).sum();
-            free >= seats + seats / 2 && free * 6 > occupancies.len() * seats
-        };
-        // Of equally empty ones the last, so that the library can shorten.
-        let emptiest = by_width
-            .values()
-            .find(is_sparse)
-            .and_then(|occupancies| occupancies.iter().rev().min_by_key(|occupancy| occupancy.taken));
-        let Some(&Occupancy { stripe, width, .. }) = emptiest else { return false };
-        for occupant in std::mem::take(&mut self.row(stripe).seats).into_values() {
-            self.seat(occupant, width, Some(stripe));
-        }
-        true
-    }
-
     pub fn stripe_count(&self) -> usize {
-        self.occupancies().filter(|occupancy| occupancy.taken > 0).last().map_or(0, |occupancy| occupancy.stripe + 1)
+        self.sketch.stripe_count()
     }
 
     pub fn block_stripe_count(&self) -> usize {
-        let width = self.seating.scheme.for_blocks().map(|narrow| narrow.answer_bytes());
-        self.occupancies().filter(|occupancy| occupancy.taken > 0 && Some(occupancy.width) == width).count()
+        self.sketch.block_stripe_count()
     }
 
-    /// Every stripe touched costs a rewrite, so those already in the plan come first, and then the one with most room.
-    fn seat(&mut self, occupant: Occupant, width: usize, not_in: Option<usize>) {
-        let scheme = self.seating.scheme;
-        let fits = |occupancy: &Occupancy| {
-            occupancy.width == width && occupancy.taken < scheme.seats && Some(occupancy.stripe) != not_in
-        };
-        let mut planned =
-            self.rows.iter().map(|(&stripe, row)| Occupancy { stripe, width: row.width, taken: row.seats.len() });
-        let stripe = planned
-            .find(fits)
-            .or_else(|| {
-                self.occupancies()
-                    .filter(|occupancy| occupancy.taken > 0 && fits(occupancy))
-                    .min_by_key(|occupancy| occupancy.taken)
-            })
-            .or_else(|| self.occupancies().find(|occupancy| occupancy.taken == 0))
-            .map_or_else(|| self.occupancies().count(), |occupancy| occupancy.stripe);
-        let row = self.row(stripe);
-        let seat = (0..).find(|seat| !row.seats.contains_key(seat)).expect("the stripe has a free seat");
-        let (name, entry) = (occupant.name.clone(), Entry { slot: scheme.slot(stripe, seat), ..occupant.entry });
-        row.width = width;
-        row.seats.insert(seat, occupant);
-        self.names.insert(name, Some(entry));
+    /// As the plan so far leaves it.
+    pub fn width(&self, stripe: usize) -> usize {
+        self.sketch.width(stripe)
+    }
+
+    /// Gives a new one a seat.
+    fn seat(&mut self, occupant: Occupant) {
+        self.keys.insert(occupant.key().short(), occupant.name.clone());
+        let place = self.sketch.seat(occupant.bulk());
+        self.put_at(place, occupant);
+    }
+
+    /// The sketch must have counted it there.
+    fn put_at(&mut self, (stripe, seat): (usize, usize), occupant: Occupant) {
+        let entry = Entry { slot: self.seating.scheme.slot(stripe, seat), ..occupant.entry };
+        self.names.insert(occupant.name.clone(), Some(entry));
+        self.row(stripe).insert(occupant.name.clone(), (seat, occupant));
     }
 
     fn row(&mut self, stripe: usize) -> &mut Row {
+        self.sketch.filling(stripe);
         self.rows.entry(stripe).or_insert_with(|| self.seating.row(stripe))
-    }
-
-    fn occupancies(&self) -> impl Iterator<Item = Occupancy> {
-        let count = self.seating.names.len().max(self.rows.last_key_value().map_or(0, |(last, _)| last + 1));
-        (0..count).map(|stripe| match self.rows.get(&stripe) {
-            Some(row) => Occupancy { stripe, width: row.width, taken: row.seats.len() },
-            None => Occupancy { stripe, width: self.seating.width(stripe), taken: self.seating.names[stripe].len() },
-        })
     }
 }
 
+#[cfg(test)]
+mod density;
 #[cfg(test)]
 mod tests;

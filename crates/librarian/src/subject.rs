@@ -35,7 +35,7 @@ impl Subject {
                     upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
                 }
                 let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-                Edit::Put(Put::new(&roster.scheme, &name, &upload))
+                Edit::Put(Put::new(&name, &upload))
             }
         };
         Ok(Self::Document { by, name, edit, seen })

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Generation, GenerationId, Seated, TextIndex};
+use lanternfold_protocol::catalog::{Generation, GenerationId, TextIndex};
 use lanternfold_protocol::messages::IndexChange;
 use lanternfold_protocol::queries::Span;
 use lanternfold_scheme::Scheme;
@@ -18,9 +19,9 @@ use crate::seating::SeatingPlan;
 /// that crashes again and again.
 const MOST_WAITING: usize = 4;
 
-/// An [`IndexChange`] that has been checked, with its blocks hashed.
+/// An [`IndexChange`] that has been checked.
 pub enum IndexWrite {
-    Store { generation: GenerationId, first: u32, blocks: Vec<Seated> },
+    Store { generation: GenerationId, first: u32, blocks: Vec<Bytes> },
     Switch(TextIndex),
 }
 
@@ -32,8 +33,7 @@ impl IndexWrite {
                 Span::Blocks.narrowed(scheme)?;
                 require(blocks.iter().all(|block| block.len() <= scheme.block_bytes()), "a block is too long")?;
                 require(first.checked_add(blocks.len() as u32).is_some(), "a block's number is too high")?;
-                let seated = |(block, number)| Seated::new(scheme, generation.block(number).key(), block);
-                Ok(Self::Store { generation, first, blocks: blocks.into_iter().zip(first..).map(seated).collect() })
+                Ok(Self::Store { generation, first, blocks })
             }
             IndexChange::Switch { replaces, header, generations } => {
                 require(header.len() <= TextIndex::MOST_HEADER_BYTES, "the index's header is too long")?;

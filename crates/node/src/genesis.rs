@@ -13,7 +13,7 @@ use futures::future::join_all;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Manifest, Name, Piece, Seated, Stripe,
+    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Manifest, Name, Piece, Seated, Seats, Stripe,
 };
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
@@ -83,17 +83,10 @@ impl Genesis {
 pub type Sink<'a> = dyn Fn(&[Piece]) -> Result<()> + Sync + 'a;
 
 /// Codes one of a new library's stripes, and hands `sink` its pieces.
-pub fn code_stripe(
-    scheme: &Scheme,
-    number: usize,
-    width: u32,
-    seats: &[Option<Seated>],
-    sink: &Sink,
-) -> Result<Stripe> {
-    let (digest, seats) = Seated::lay_out(scheme, width, seats);
-    let pieces = Piece::encode(scheme, CommitAttempt::default(), number as u32, width, &seats);
-    sink(&pieces)?;
-    Ok(Stripe { width, digest, root: pieces[0].label.root() })
+pub fn code_stripe(scheme: &Scheme, number: usize, width: u32, seats: &[Vec<Seated>], sink: &Sink) -> Result<Stripe> {
+    let seats = Seats::lay_out(scheme, width, seats, &Seats::default());
+    let (stripe, pieces) = seats.encode(scheme, CommitAttempt::default(), number as u32);
+    sink(&pieces).map(|()| stripe)
 }
 
 /// The nodes of one machine that are to begin a library.

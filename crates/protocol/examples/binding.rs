@@ -5,7 +5,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use lanternfold_protocol::catalog::{NameKey, Seated};
+use lanternfold_protocol::catalog::{NameKey, Seated, Seats};
 use lanternfold_protocol::trust::{Digest, SigningKey, Statement};
 use lanternfold_scheme::Scheme;
 
@@ -33,7 +33,7 @@ fn main() {
     let (padded, width) = (vec![7; scheme.padded_bytes()], scheme.answer_bytes() as u32);
     let leaf = || Digest::of(black_box(&padded));
     let all_hashes = |own: Digest| Digest::of(&own.0.repeat(scheme.seats));
-    let path = |own: Digest| (0..scheme.path_levels()).fold(own, |node, _| Digest::of(&node.0.repeat(2)));
+    let path = |own: Digest| (0..scheme.path_bytes() / 32).fold(own, |node, _| Digest::of(&node.0.repeat(2)));
     let signature = key.sign(&Version(1, leaf()));
     println!("verify, a hash in the catalog: {:.1?}", median(leaf));
     println!("verify, the stripe's hashes: {:.1?}", median(|| all_hashes(leaf())));
@@ -42,11 +42,10 @@ fn main() {
     println!("write, a signature: {:.1?}", median(|| key.sign(&Version(1, leaf()))));
 
     let document = bytes::Bytes::from(vec![7; scheme.slot_bytes]);
-    let seated = || (0..scheme.seats).map(|_| Some(Seated::new(&scheme, NameKey::of("a"), document.clone())));
-    let stripe: Vec<_> = seated().collect();
-    println!("write, hashing a stripe that was read back: {:.1?}", median(|| seated().collect::<Vec<_>>()));
-    println!("write, laying a stripe out with its paths: {:.1?}", median(|| Seated::lay_out(&scheme, width, &stripe)));
-    let (_, seats) = Seated::lay_out(&scheme, width, &stripe);
-    let code = || lanternfold_protocol::catalog::Piece::encode(&scheme, Default::default(), 0, width, &seats);
+    let documents = vec![vec![Seated { name: NameKey::of("a"), bytes: document }]; scheme.seats];
+    let lay_out = || Seats::lay_out(&scheme, width, &documents, &Seats::default());
+    println!("write, hashing a stripe and laying it out with its paths: {:.1?}", median(lay_out));
+    let seats = lay_out();
+    let code = || seats.encode(&scheme, Default::default(), 0);
     println!("write, coding and labelling it, in any design: {:.1?}", median(code));
 }

@@ -7,10 +7,10 @@ use lanternfold_scheme::Scheme;
 fn main() -> std::io::Result<()> {
     let files = std::env::args_os().skip(1).map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
     let scheme = Scheme::default();
-    // Servers scan a part up to the width of its stripe.
+    // Servers scan a part with the rest of its record.
     let scanned = |bytes: usize| {
         let parts = bytes.div_ceil(scheme.slot_bytes).max(1);
-        parts * scheme.stripe_width(bytes.div_ceil(parts)) * scheme.lanes
+        bytes + parts * (Scheme::RECORD_BYTES + Scheme::HEADER_BYTES)
     };
     let plain: usize = files.iter().map(Vec::len).sum();
     let plain_scanned: usize = files.iter().map(|file| scanned(file.len())).sum();

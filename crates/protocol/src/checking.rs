@@ -81,6 +81,9 @@ pub struct Choices {
     /// The roots of what the servers have lost, and the librarians still have in memory.
     #[serde(deserialize_with = "at_most::<{ Lacking::MOST }, _, _>")]
     pub remembered: Vec<Digest>,
+    /// Stripes that could not be read back, and so take nothing new.
+    #[serde(deserialize_with = "at_most::<{ Lacking::MOST }, _, _>")]
+    pub avoided: Vec<u32>,
     /// The new checkpoint that it names, if any.
     pub naming: Option<Naming>,
 }

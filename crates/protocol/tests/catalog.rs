@@ -16,7 +16,7 @@ fn name(text: &str) -> Name {
 }
 
 fn entry(number: u32) -> Entry {
-    Entry { slot: Slot(number), length: number / 2, is_text: number.is_multiple_of(3) }
+    Entry { slot: Slot(number), stored: number ^ 5, length: number / 2, is_text: number.is_multiple_of(3) }
 }
 
 fn stripe(number: u32) -> Stripe {
@@ -122,7 +122,7 @@ proptest! {
 fn a_serial_is_kept_through_a_move_and_a_checkpoint_and_is_never_given_again() {
     let mut catalog = empty();
     let mut commit = |changes: &[(&str, Option<(u32, u32)>)]| {
-        let entry = |(slot, length)| Entry { slot: Slot(slot), length, is_text: false };
+        let entry = |(slot, length)| Entry { slot: Slot(slot), stored: 0, length, is_text: false };
         let names = changes.iter().map(|(text, new)| (name(text), new.map(entry))).collect();
         catalog.apply(&after(&catalog, Commit { names, ..Commit::default() })).unwrap();
         // What has been given must be remembered by a device that starts here too.
@@ -281,7 +281,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01 00",                               // stripes, and how many of them hold blocks
-        "02 01 61 01 02 01 00",                // two names: "a" with its slot and length, not a text,
+        "02 01 61 01 02 07 01 00",             // two names: "a" with its slot and lengths, not a text,
         "01 62 00",                            // and "b" deleted
         "01 06 782061 09 09 37",               // the details of "a"
         "01 09",                               // one slot vacated
@@ -320,7 +320,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged
         "00 01", &Digest::of(&bytes(&["00", &id])).to_string(),  // no tile of the history, and one leaf
     ]));
-    assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
+    assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00", "07 00 00 00"]));
 }
 
 #[test]

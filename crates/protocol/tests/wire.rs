@@ -104,8 +104,8 @@ fn a_request_that_the_role_may_not_send_is_refused_unread() {
 #[test]
 fn a_list_of_a_million_empty_items_is_refused() {
     assert!(decode::<Page>(&encode(&vec![Bytes::new(); 1_000_000])).is_err());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*5").into()).is_ok());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*5000000").into()).is_err());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*6").into()).is_ok());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*6000000").into()).is_err());
 }
 
 #[test]

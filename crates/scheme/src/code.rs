@@ -48,15 +48,15 @@ impl Scheme {
         documents
     }
 
-    /// Reorders the lanes that were [unfolded](Self::unfold), so that the document of `length` bytes comes first and
-    /// every other decoded byte follows it. If nothing went wrong those are zeros. The work is the same for any length.
-    pub fn assemble(&self, lanes: &[u8], length: usize) -> Vec<u8> {
-        let used = self.part_bytes(length).min(self.answer_bytes());
-        let parts = || lanes.chunks_exact(self.answer_bytes());
-        let mut padded = Vec::with_capacity(self.padded_bytes());
-        parts().for_each(|part| padded.extend_from_slice(&part[..used]));
-        parts().for_each(|part| padded.extend_from_slice(&part[used..]));
-        padded
+    /// Deals a seat's bytes out to the lanes in turn, and returns those end to end. So bytes that are near each other lie
+    /// in nearby columns, and stay there when the stripe's width changes.
+    pub fn deal(&self, seat: &[u8]) -> Vec<u8> {
+        transposed(seat, self.lanes)
+    }
+
+    /// The inverse of [`Self::deal`], for lanes that were [unfolded](Self::unfold) or [extracted](Self::extract).
+    pub fn collect(&self, lanes: &[u8]) -> Vec<u8> {
+        transposed(lanes, lanes.len() / self.lanes / Self::DEALT_BYTES)
     }
 
     fn part<'a>(&self, document: &'a [u8], lane: usize) -> &'a [u8] {
@@ -68,4 +68,12 @@ impl Scheme {
         assert_eq!(known.len(), self.seats, "a stripe is determined by as many pieces as it has seats");
         known.iter().map(|&(share, piece)| (self.alpha(share), piece)).unzip()
     }
+}
+
+/// Takes `bytes` for a table with so many hands in each line, and returns it column by column.
+fn transposed(bytes: &[u8], in_a_line: usize) -> Vec<u8> {
+    let hands = bytes.as_chunks::<{ Scheme::DEALT_BYTES }>().0;
+    let mut columns = Vec::with_capacity(hands.len());
+    (0..in_a_line).for_each(|first| columns.extend(hands.iter().skip(first).step_by(in_a_line).copied()));
+    columns.into_flattened()
 }

@@ -10,7 +10,7 @@ use crate::Widths;
 pub struct Settings {
     /// Servers, one for each share (n).
     pub servers: usize,
-    /// Documents in a stripe (k).
+    /// Seats in a stripe (k).
     pub seats: usize,
     /// Servers that may pool their views and learn nothing (T).
     pub colluders: usize,
@@ -82,8 +82,10 @@ impl std::ops::Deref for Scheme {
 }
 
 impl Scheme {
-    /// Stripes come in this many widths, so that short documents do not cost a scan of their padding.
-    const WIDTHS: usize = 16;
+    /// What a document's record has before the document: a length, and the hash of its name.
+    pub const RECORD_BYTES: usize = 4 + 32;
+    /// A seat's bytes are [dealt](Self::deal) to the lanes so many at a time. Every width is a multiple of it.
+    pub const DEALT_BYTES: usize = 64;
     /// A seat has this much room beyond the largest document, for saying how the document is stored.
     pub const HEADER_BYTES: usize = 8;
     /// The blocks of a search index are so narrow that this many fit side by side in an answer.
@@ -137,14 +139,14 @@ impl Scheme {
         self.binding_bytes() + Self::HEADER_BYTES + self.slot_bytes
     }
 
-    /// What each seat spends on binding its document to a snapshot: a path of hashes, the name's hash and a length.
+    /// What a seat spends on binding one document to a snapshot: a path of hashes, a length and the name's hash.
     pub fn binding_bytes(&self) -> usize {
-        32 * self.path_levels() + 32 + 4
+        self.path_bytes() + Self::RECORD_BYTES
     }
 
-    /// The height of a binary tree over a stripe's seats.
-    pub fn path_levels(&self) -> usize {
-        self.seats.next_power_of_two().ilog2() as usize
+    /// A hash for each level of a binary tree over a stripe's seats.
+    pub fn path_bytes(&self) -> usize {
+        32 * self.seats.next_power_of_two().ilog2() as usize
     }
 
     /// The bytes in each seat of a stripe of this width.
@@ -157,10 +159,14 @@ impl Scheme {
         self.answer_bytes() * self.lanes
     }
 
-    /// The bytes in each lane of a stripe that seats documents of this length. The rest would be zeros.
-    pub fn stripe_width(&self, document_bytes: usize) -> usize {
-        let step = self.answer_bytes().div_ceil(Self::WIDTHS).next_multiple_of(256);
-        self.part_bytes(self.binding_bytes() + document_bytes).next_multiple_of(step).min(self.answer_bytes())
+    /// The most bytes of records that a seat is given, in a stripe of this width.
+    pub fn room(&self, width: usize) -> usize {
+        self.capacity(width as u32).min(self.seat_bytes()).saturating_sub(self.path_bytes())
+    }
+
+    /// The bytes in each lane of a stripe whose fullest seat has so many bytes of records. The rest would be zeros.
+    pub fn width_for(&self, record_bytes: usize) -> usize {
+        self.part_bytes(self.path_bytes() + record_bytes).next_multiple_of(256).min(self.answer_bytes())
     }
 
     /// The same code with slots the size of a search index's blocks, unless those would be empty. Its `answer_bytes` is
@@ -179,7 +185,7 @@ impl Scheme {
 
     /// A document is cut evenly, into one part for each lane.
     pub(crate) fn part_bytes(&self, document_bytes: usize) -> usize {
-        document_bytes.div_ceil(self.lanes).next_multiple_of(64)
+        document_bytes.div_ceil(self.lanes).next_multiple_of(Self::DEALT_BYTES)
     }
 
     /// The dimension of the polynomial that hides the wanted pieces in the answers.

@@ -2,6 +2,7 @@
 
 mod cases;
 mod coding;
+mod texts;
 
 use std::fmt;
 use std::str::FromStr;
@@ -37,6 +38,19 @@ pub enum Sizes {
     Mixed,
     /// Every document fills its slot: the worst case.
     Full,
+    /// Texts as long as published opinions, with a median of 8 KB, which compress threefold. None is longer than a slot.
+    Texts,
+}
+
+impl Sizes {
+    /// One document's length, from two uniform draws.
+    pub fn length(self, slot_bytes: usize, draws: [u32; 2]) -> usize {
+        match self {
+            Self::Mixed => draws[1] as usize % (slot_bytes + 1),
+            Self::Full => slot_bytes,
+            Self::Texts => texts::length(draws).min(slot_bytes),
+        }
+    }
 }
 
 impl Generated {
@@ -58,11 +72,8 @@ impl Generated {
 
     /// Its length in bytes.
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
-        let [.., a, b, c, d] = self.secret(index).0;
-        match self.sizes {
-            Sizes::Mixed => u32::from_le_bytes([a, b, c, d]) as usize % (scheme.slot_bytes + 1),
-            Sizes::Full => scheme.slot_bytes,
-        }
+        let secret = self.secret(index).0;
+        self.sizes.length(scheme.slot_bytes, [6, 7].map(|at| u32::from_le_bytes(secret.as_chunks().0[at])))
     }
 
     /// Its bytes.
@@ -71,7 +82,7 @@ impl Generated {
         let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);
         key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
             .expect("AES-CTR takes any length");
-        bytes
+        if self.sizes == Sizes::Texts { texts::text(&bytes) } else { bytes }
     }
 
     fn secret(&self, index: usize) -> Digest {
@@ -107,6 +118,7 @@ impl fmt::Display for Sizes {
         f.pad(match self {
             Self::Mixed => "mixed",
             Self::Full => "full",
+            Self::Texts => "texts",
         })
     }
 }

@@ -98,6 +98,9 @@ pub const SLOW_DECODING: &str = "slow-decoding";
 pub const RETRY_AFTER_FAILED_HASH: &str = "retry-after-failed-hash";
 /// A reader does not verify the bytes that round a slot up to whole lanes.
 pub const UNCHECKED_FILLER: &str = "unchecked-filler";
+/// A reader is content that its own record is sound, whatever became of the others in its seat. It can tell so only of an
+/// empty document.
+pub const UNCHECKED_NEIGHBOURS: &str = "unchecked-neighbours";
 /// A reader takes longer to decode the first seat than the others, as liars once could make it. It must not show.
 pub const UNEVEN_DECODING: &str = "uneven-decoding";
 /// As [`UNEVEN_DECODING`], and on a thread that also holds the connections.

@@ -24,7 +24,7 @@ use crate::{dice, long};
 const SECOND: Duration = Duration::from_secs(1);
 
 /// These servers come back without these files, and no librarian remembers anything.
-async fn lose(load: &Load, servers: &[Arc<Machine>], files: &[File]) {
+pub async fn lose(load: &Load, servers: &[Arc<Machine>], files: &[File]) {
     let library = &load.library;
     let librarians = library.machines_of(&library.roster().librarians);
     servers.iter().chain(&librarians).for_each(|machine| inject(library, machine, MachineFault::Kill));
@@ -245,6 +245,11 @@ async fn rest() {
 fn a_lost_stripe_costs_its_own_documents_and_no_others() {
     holds_once(real_code(100, 1), async |load| {
         let (admin, scheme) = (load.person(Role::Admin).client, load.library.shape.scheme);
+        // The first stripe is filled up, so that the new documents lie in another.
+        let (writer, documents) = (load.person(Role::Writer).client, [(); 24].map(|()| dice::bytes(scheme.slot_bytes)));
+        for (index, bytes) in documents.iter().enumerate() {
+            writer.put(load.name(index), bytes.clone()).await.unwrap();
+        }
         put(load, "new", 1).await;
         put(load, "newer", 2).await;
         rest().await;
@@ -256,7 +261,7 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
         assert_eq!(give_up(load).await.unwrap(), ["new", "newer"]);
         for index in 0..24 {
             let bytes = admin.get(&load.name(index)).await.unwrap().bytes;
-            assert_eq!(bytes, Some(load.library.generated.document(&scheme, index)));
+            assert_eq!(bytes.as_ref(), documents.get(index));
         }
         assert_eq!(read(&admin, "new").await, None);
         put(load, "new", 3).await;
@@ -264,7 +269,7 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
 
         let log = admin.admin().log().await.unwrap().0;
         let entries = log.entries.iter().map(|one| (one.number, one.write.name.as_str()));
-        assert_eq!(Vec::from_iter(entries), [(3, "new"), (4, "newer"), (5, "new")]);
+        assert_eq!(Vec::from_iter(entries.skip(24)), [(27, "new"), (28, "newer"), (29, "new")]);
         assert!(log.gap.is_some_and(|gap| gap.lost == 2) && log.continues(before).is_err());
         rest().await;
         assert!(admin.status().await.unwrap().nodes.iter().all(|it| it.state == "ready" && it.missing_pieces == 0));
@@ -621,7 +626,7 @@ async fn cut_a_chain(load: &Load) -> (Vec<Name>, impl FnOnce()) {
 async fn abandoned_parts(admin: &Client) -> usize {
     let (catalog, mut seated) = (admin.admin().catalog(None).await.unwrap(), 0);
     for stripe in catalog.stripes().iter().flatten() {
-        seated += read_stripe(&admin.members(), stripe).await.unwrap().iter().flatten().count();
+        seated += read_stripe(&admin.members(), stripe).await.unwrap().documents().count();
     }
     seated - catalog.iter().count()
 }

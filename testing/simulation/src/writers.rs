@@ -177,7 +177,7 @@ fn many_corrections_get_through_a_librarians_slow_line() {
         for server in &load.library.servers() {
             server.misbehave(move |honest, request| async move {
                 if let Request::Stage(stage) = &request {
-                    let bytes: usize = stage.pieces.iter().map(|piece| piece.data.len()).sum();
+                    let bytes: usize = stage.pieces.iter().map(|piece| piece.bytes()).sum();
                     sleep(Duration::from_secs_f64(bytes as f64 / scheme.slot_bytes as f64)).await;
                 }
                 honest.handle(request).await

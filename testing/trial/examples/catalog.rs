@@ -26,7 +26,10 @@ fn main() -> anyhow::Result<()> {
         let (slot, details) = (scheme.slot(index / scheme.seats, index % scheme.seats), generated.details(index));
         let docket = details.view().docket().filter(|_| by_docket);
         let name = docket.map_or(Ok(generated.name(index)), |docket| Name::new(&format!("{docket}.pdf")))?;
-        Ok((name, (Entry { slot, length: generated.length(&scheme, index) as u32, is_text: false }, details)))
+        Ok((
+            name,
+            (Entry { slot, stored: 0, length: generated.length(&scheme, index) as u32, is_text: false }, details),
+        ))
     };
     let rows: BTreeMap<_, _> = timed("inventing", || (0..documents).map(document).collect::<anyhow::Result<_>>())?;
     for (name, (_, details)) in rows.iter().step_by(documents / 5 + 1) {

@@ -11,7 +11,7 @@ use lanternfold_client::{Client, Options, Profile};
 use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
 use lanternfold_node::{allow_many_connections, cores, stop_signal};
 use lanternfold_scheme::Scheme;
-use lanternfold_testbed::generated::{Generated, Sizes};
+use lanternfold_testbed::generated::Generated;
 use lanternfold_testbed::local::{Library, Plan};
 use rayon::prelude::*;
 
@@ -190,7 +190,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
         writes_per_s: writes.map_or(0.0, |writes| writes.per_second(gets_per_s)),
         seconds,
         clients: run.clients,
-        put_sizes: if generated.sizes == Sizes::Full { slot_bytes } else { 0 }..=slot_bytes,
+        slot_bytes,
         long_sizes: run.long_documents.then_some(slot_bytes + 1..=lanternfold_client::MAX_PARTS * slot_bytes),
         generated,
         seed,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lanternfold_client::Name;
-use lanternfold_testbed::generated::Generated;
+use lanternfold_testbed::generated::{Generated, Sizes};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +26,8 @@ pub struct Workload {
     pub seconds: f64,
     pub clients: u32,
     pub generated: Generated,
-    pub put_sizes: RangeInclusive<usize>,
+    /// Puts have the sizes of the generated documents, up to this.
+    pub slot_bytes: usize,
     /// With these, some puts are of long documents and some reads of recent writes are long retrievals.
     pub long_sizes: Option<RangeInclusive<usize>>,
     pub seed: u64,
@@ -48,7 +49,13 @@ impl Workload {
             let popular = self.generated.name(rng.sample(ranks) as usize - 1);
             let recent = written[written.len().saturating_sub(RECENT)..].choose(&mut rng).unwrap_or(&popular).clone();
             let long_sizes = self.long_sizes.as_ref().filter(|_| rng.random_bool(LONG));
-            let put = Verb::Put { size: rng.random_range(long_sizes.unwrap_or(&self.put_sizes).clone()) };
+            let size = match (long_sizes, self.generated.sizes) {
+                (Some(long_sizes), _) => rng.random_range(long_sizes.clone()),
+                (_, Sizes::Mixed) => rng.random_range(0..=self.slot_bytes),
+                (_, Sizes::Full) => rng.random_range(self.slot_bytes..=self.slot_bytes),
+                (_, sizes) => sizes.length(self.slot_bytes, rng.random()),
+            };
+            let put = Verb::Put { size };
             let get = if long_sizes.is_some() { Verb::GetLong } else { Verb::Get };
             let (verb, name) = match (rng.random_bool(self.gets_per_s / per_s), rng.random::<f64>()) {
                 (true, draw) if draw < READS_OF_RECENT => (get, recent),
@@ -79,7 +86,7 @@ mod tests {
             seconds: 100.0,
             clients: 60_000,
             generated: "20000:mixed:1".parse().unwrap(),
-            put_sizes: 0..=100,
+            slot_bytes: 100,
             long_sizes: None,
             seed: 1,
         };

@@ -34,7 +34,7 @@ pub enum Condition {
     FewerAtHand,
     /// The relay asks every server for the sum of every width, and folds a mix of them that it draws by lot.
     RelayTakesEverySum,
-    /// Damage to bytes that are padding in a short document and text in a long one.
+    /// Damage to bytes that are padding or a neighbour's for a short document, and text in a long one.
     ServersAimAtPadding,
     /// Damage that lands in the filler alone for one seat, and in the text for the others.
     ServersAimAtFiller,
@@ -77,6 +77,8 @@ impl Condition {
 
     pub(crate) fn suits(self, pair: Pair) -> bool {
         match self {
+            // Their queries are for the same slot, so only damage could tell them apart.
+            _ if pair == Pair::Neighbours => matches!(self, Self::ServersAimAtPadding | Self::RelayAimsAtPadding),
             Self::RelaySpoilsOneSlot => pair.class() != Class::Plain || pair.is_of_words(),
             Self::HastyReader => pair.needs_long_documents() || pair.is_of_words(),
             Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,

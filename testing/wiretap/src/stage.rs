@@ -54,11 +54,13 @@ pub struct Stage {
     folder: TempDir,
 }
 
-/// The documents worth telling apart. All but `empty`, `missing` and `compressed` fill their slots.
+/// The documents worth telling apart. All but `empty`, `neighbour`, `missing` and `compressed` fill their slots.
 pub struct Names {
     pub first: Name,
     pub last: Name,
     pub empty: Name,
+    /// It lies in the same seat as `empty`, and fills most of it.
+    pub neighbour: Name,
     pub busy: Name,
     pub missing: Name,
     /// These three exist only where the library takes long documents. This lies in one slot, and expands to four.
@@ -114,6 +116,7 @@ impl Stage {
             last: by_slot[DOCUMENTS - 1].parse()?,
             busy: by_slot[DOCUMENTS / 2 + 7].parse()?,
             empty: "empty".parse()?,
+            neighbour: "neighbour".parse()?,
             missing: "no/such/document/was/ever/uploaded".parse()?,
             compressed: "compressed".parse()?,
             four_slots: "four slots".parse()?,
@@ -122,6 +125,7 @@ impl Stage {
         let mut documents: BTreeMap<_, _> =
             (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
         let mut uploads = vec![(names.empty.clone(), Vec::new())];
+        uploads.push((names.neighbour.clone(), rand::random_iter().take(slot_bytes * 3 / 4).collect()));
         if long_documents {
             let noise = |slots| rand::random_iter().take(slots * slot_bytes).collect();
             uploads.push((names.compressed.clone(), words(MAX_EXPANSION * slot_bytes)));
@@ -156,7 +160,22 @@ impl Stage {
             runtime,
             folder,
         };
-        uploads.iter().try_for_each(|(name, _)| stage.upload(name).map(drop)).map(|()| stage)
+        stage.upload(&stage.names.empty)?;
+        stage.take_the_free_seats()?;
+        uploads[1..].iter().try_for_each(|(name, _)| stage.upload(name).map(drop))?;
+        let catalog = stage.runtime.block_on(patiently(|| stage.writer.admin().catalog(None)))?;
+        let slots = [&stage.names.empty, &stage.names.neighbour].map(|name| catalog.get(name).map(|entry| entry.slot));
+        ensure!(slots[0] == slots[1], "the empty document has its neighbour");
+        Ok(stage)
+    }
+
+    /// Those beside the empty document's, which is then the emptiest.
+    fn take_the_free_seats(&self) -> Result<()> {
+        let put = async |seat: usize| {
+            let name = Name::new(&format!("seat-{seat}"))?;
+            anyhow::Ok(patiently(|| self.writer.put(name.clone(), "Taken.")).await?)
+        };
+        self.runtime.block_on(try_join_all((1..self.scheme.seats).map(put))).map(drop)
     }
 
     /// Whether a retrieval failed. It is an error if it came to anything else than it should.

@@ -98,7 +98,7 @@ impl Retrieval {
             let (own, text) = (locations[0], text.find(&order)[0]);
             let wants_text = is_present(second_part.find(&order)[0]) & is_present(text);
             locations[0] = Location::select(wants_text, text, own);
-            is_text = wants_text & (text.slot.0 != own.slot.0);
+            is_text = wants_text & !text.is_for_the_name_of(&own);
         }
         let (aim, opener) = aim(order, locations);
         self.openers.push(opener);

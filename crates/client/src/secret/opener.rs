@@ -113,9 +113,7 @@ impl Opener {
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
     fn verify(&self, location: &Location, lanes: &[u8]) -> Result<Retrieved, Error> {
-        let bytes = location
-            .open_narrow(&self.scheme, &self.narrow, lanes)
-            .map_err(|_| Error::Verification(Mismatch::Answers))?;
+        let bytes = location.open(&self.scheme, lanes).map_err(|_| Error::Verification(Mismatch::Answers))?;
         Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new(), course: Default::default() })
     }
 }

@@ -4,10 +4,17 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
+use lanternfold_protocol::catalog::{Limits, Packed};
 use rustix::process::Signal;
 
 use crate::long::pdf;
 use crate::{SLOT_BYTES, User, eventually, free_ports, random_bytes};
+
+/// Documents that each fill a seat of the first stripe, so that others must lie in a second.
+fn fill_seats(user: &User, seats: usize) {
+    (0..seats).for_each(|seat| user.write(&format!("fillers/filler-{seat:02}"), random_bytes(SLOT_BYTES)));
+    user.run(&["put", "fillers"]).succeeds();
+}
 
 #[test]
 fn an_export_ends_beside_a_lost_stripe_and_giving_that_up_brings_the_rest_back() {
@@ -24,8 +31,9 @@ fn an_export_ends_beside_a_lost_stripe_and_giving_that_up_brings_the_rest_back()
         eventually("every server has it", || servers.iter().all(|data| pieces(data).len() == stripes));
         pieces(&servers[0])
     };
+    fill_seats(&user, 23);
     let sound = put("ruling", b"Dismissed.".into(), 1);
-    let lost = put("brief", random_bytes(50_000), 2).difference(&sound).next().unwrap().clone();
+    let lost = put("brief", random_bytes(SLOT_BYTES), 2).difference(&sound).next().unwrap().clone();
     user.run(&["--profile", &admin, "give-up", "--yes"]).succeeds();
     user.stop(Signal::TERM);
     servers[..17].iter().for_each(|data| fs::remove_file(data.join(&lost)).unwrap());
@@ -57,7 +65,14 @@ fn the_text_of_a_lost_pdf_is_named_and_can_be_restored() {
     let mut user = User::new();
     user.up(&["--documents", "0", "--long-documents", "--port", &free_ports()]);
     let admin = user.library("admin.toml");
-    user.write("ruling.pdf", pdf("Dismissed.", 2 * SLOT_BYTES));
+    fill_seats(&user, 22);
+    // It fills the other two.
+    let limits = Limits { slot_bytes: SLOT_BYTES, parts: 16 };
+    let fits = |pdf: &Vec<u8>| Packed::new(limits, pdf.clone().into()).unwrap().slots().count() <= 2;
+    let too_long = Vec::from_iter(0..3 * SLOT_BYTES).partition_point(|&bytes| fits(&pdf("Dismissed.", bytes)));
+    user.write("ruling.pdf", (0..too_long).rev().map(|bytes| pdf("Dismissed.", bytes)).find(fits).unwrap());
+    let fillers = String::from_iter((0..22).map(|seat| format!("lost\tfiller-{seat:02}\n")));
+    let named = fillers + "lost\truling.pdf\nolder\truling.pdf.txt\n";
     user.run(&["put", "ruling.pdf"]).succeeds();
     let text = user.run(&["get", "ruling.pdf.txt"]).bytes().to_vec();
     let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").map(|node| node.data).collect();
@@ -70,10 +85,10 @@ fn the_text_of_a_lost_pdf_is_named_and_can_be_restored() {
     }
     let _running: Vec<_> = user.nodes().iter().map(|node| node.start_again()).collect();
     let as_admin = |words: &[&str]| user.run(&[&["--profile", &admin], words].concat());
-    eventually("both are named", || as_admin(&["give-up"]).0.stdout == b"lost\truling.pdf\nolder\truling.pdf.txt\n");
+    eventually("both are named", || as_admin(&["give-up"]).0.stdout == named.as_bytes());
     eventually("writes go on", || user.run(&["rm", "nothing"]).0.status.code() == Some(3));
 
-    assert_eq!(as_admin(&["give-up", "--yes"]).lines(), ["lost\truling.pdf", "older\truling.pdf.txt"]);
+    assert_eq!(as_admin(&["give-up", "--yes"]).lines(), Vec::from_iter(named.lines()));
     eventually("the text is gone", || user.run(&["get", "ruling.pdf.txt"]).0.status.code() == Some(3));
     as_admin(&["restore", "ruling.pdf.txt"]).succeeds();
     eventually("it is back", || user.run(&["get", "ruling.pdf.txt"]).0.stdout == text);

@@ -3,12 +3,13 @@
 //! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
 //! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
 
-use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Piece, WriteId};
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, WriteId};
 use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::{Members, Refusal};
 
 use super::Current;
 use crate::archiving::{Archivist, Deeds};
+use crate::delivery::Parcel;
 use crate::losses::{self, Losses};
 use crate::seating::{Edit, SeatingPlan};
 use crate::stripes::{self, Sources, StripeCache};
@@ -38,8 +39,8 @@ pub(super) struct Draft<'a> {
 /// A commit that nobody has signed or stored yet.
 pub(super) struct Drafted {
     pub commit: Commit,
-    /// Of each stripe and volume, by share.
-    pub pieces: Vec<Vec<Piece>>,
+    /// Of each stripe and volume.
+    pub pieces: Vec<Parcel>,
     /// As in [`Draft`], or whether it erases purged versions.
     pub tidied: bool,
 }
@@ -61,6 +62,7 @@ impl<'a> Draft<'a> {
         let written = archivist.written_since(members, catalog, oldest_seen).await;
 
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
+        plan.avoid(&choices.avoided);
         let has_swept = choices.sweeps && losses::sweep(members, seating, &mut plan).await;
         let is_half_full = |plan: &SeatingPlan| is_half_full(plan) || 2 * coded_bytes(members, plan) >= room_bytes;
         // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
@@ -83,10 +85,10 @@ impl<'a> Draft<'a> {
 
     /// Whether this write must wait for a later commit.
     pub fn must_wait(&self, id: WriteId, subject: &Subject) -> bool {
-        is_full(&self.plan)
-            || !self.applied.is_empty()
-                && coded_bytes(self.members, &self.plan) >= self.room_bytes
-                && !adds_no_stripe(&self.plan, subject)
+        let takes_no_stripe = self.plan.rows.len() >= STRIPES_IN_A_COMMIT
+            || !self.applied.is_empty() && coded_bytes(self.members, &self.plan) >= self.room_bytes;
+        self.plan.names.len() >= Choices::MOST_WRITES
+            || takes_no_stripe && !adds_no_stripe(&self.plan, subject)
             || self.deeds.displaced_slots() >= Choices::MOST_WRITES
             || self.applied.len() + self.turned_down.len() >= Choices::MOST_WRITES
             || self.has(id)
@@ -140,12 +142,12 @@ impl<'a> Draft<'a> {
         if stripe_count > MAX_STRIPES {
             return Err(Refusal::Unavailable("the library is full".into()));
         }
-        let staying = plan.rows.values().flat_map(|row| row.seats.values());
+        let staying = plan.rows.values().flat_map(|row| row.values().map(|(_, occupant)| occupant));
         let occupants = staying.chain(deeds.displaced.iter().flat_map(|(_, put)| put.occupants())).collect();
         sources.read(members, seating, stripe_cache, occupants).await?;
         let (encoded, archived) = tokio::join!(
             biased;
-            stripes::encode(&sources, stripe_cache, choices.attempt, &plan.rows),
+            stripes::encode(&sources, stripe_cache, choices.attempt, &plan),
             archivist.write(members, &seating.catalog, choices, deeds, &sources),
         );
         let erases = choices.housekeeping && seating.catalog.archive().holds_purged();
@@ -171,7 +173,11 @@ impl<'a> Draft<'a> {
             archive: archived.changes,
             ..seating.catalog.next_commit()
         };
-        let pieces = encoded.into_iter().map(|stripe| stripe.pieces).chain(archived.pieces).collect();
+        let pieces = encoded
+            .into_iter()
+            .map(|stripe| stripe.pieces)
+            .chain(archived.pieces.into_iter().map(Parcel::from))
+            .collect();
         Ok(Drafted { commit, pieces, tidied })
     }
 }
@@ -179,16 +185,12 @@ impl<'a> Draft<'a> {
 /// Of all the pieces of its stripes.
 fn coded_bytes(members: &Members, plan: &SeatingPlan) -> usize {
     let scheme = &members.roster.scheme;
-    plan.rows.values().map(|row| row.width).sum::<usize>() * scheme.lanes * scheme.servers
+    plan.rows.keys().map(|&stripe| plan.width(stripe)).sum::<usize>() * scheme.lanes * scheme.servers
 }
 
 /// To put such a write off would only have the next commit send the same stripes again.
 fn adds_no_stripe(plan: &SeatingPlan, subject: &Subject) -> bool {
     matches!(subject, Subject::Document { name, edit, .. } if plan.has_stripes_for(name, edit))
-}
-
-fn is_full(plan: &SeatingPlan) -> bool {
-    plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= Choices::MOST_WRITES
 }
 
 fn is_half_full(plan: &SeatingPlan) -> bool {

@@ -25,7 +25,10 @@ impl Committer {
         }
         let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(|root| every_piece(members, root)))).await
         {
-            Ok(pieces) => delivery::stage(&self.librarian, members, manifest, &pieces).await,
+            Ok(pieces) => {
+                delivery::stage(&self.librarian, members, manifest, &Vec::from_iter(pieces.into_iter().map(Into::into)))
+                    .await
+            }
             Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
                 "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \
                  none can be brought back, run `lanternfold tenant declare-loss` and then `lanternfold recover-register`",

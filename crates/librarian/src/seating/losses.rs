@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use lanternfold_protocol::catalog::{MAX_PARTS, Name, Seated, Version};
+use lanternfold_protocol::catalog::{MAX_PARTS, Name, Seated, Seats, Version};
 
 use super::{Seating, SeatingPlan};
 
 impl Seating {
     pub fn names_in(&self, stripe: usize) -> impl Iterator<Item = &Name> {
-        self.names[stripe].values()
+        self.names[stripe].keys()
     }
 
     /// Whether every name of a stripe is in these seats, and in its own.
-    pub fn is_in(&self, stripe: usize, seats: &[Option<Seated>]) -> bool {
-        self.names[stripe].iter().all(|(&seat, name)| seats[seat].as_ref().is_some_and(|it| it.name == name.key()))
+    pub fn is_in(&self, stripe: usize, seats: &Seats) -> bool {
+        self.names[stripe].iter().all(|(name, place)| seats.get(place.seat as usize, name.key()).is_some())
     }
 
     /// A stripe that still has the bytes of a document that has left the catalog.
@@ -34,8 +34,8 @@ impl SeatingPlan<'_> {
     }
 
     /// The same without reading it back.
-    pub fn rewrite_with(&mut self, stripe: usize, seats: &[Option<Seated>]) {
-        self.row(stripe).seats.iter_mut().for_each(|(&seat, occupant)| occupant.document = seats[seat].clone());
+    pub fn rewrite_with(&mut self, stripe: usize, seats: &Seats) {
+        self.row(stripe).values_mut().for_each(|(seat, occupant)| occupant.document = seats.get(*seat, occupant.key()));
     }
 
     /// Has the stripes coded anew in which a document of this name, or its text, has left bytes behind.
@@ -51,27 +51,32 @@ impl SeatingPlan<'_> {
     /// Gives their bytes back to those parts of a document that lie in `lost` stripes. Returns `false` if they do not fit
     /// what the catalog says, and the document must then be removed.
     pub fn refill(&mut self, version: &Version, lost: &BTreeSet<usize>) -> bool {
-        let (scheme, name) = (self.seating.scheme, &version.name);
+        let name = &version.name;
         let is_as_listed = self.seating.stripes_of(name).count() == version.parts.len()
             && self.entry(name).is_some_and(|entry| entry.length == version.length);
         is_as_listed
             && version.parts.iter().enumerate().all(|(number, bytes)| {
                 let part = name.part(number);
-                let Some((stripe, seat)) = self.seat_of(&part) else { return false };
+                let Some((stripe, _)) = self.seat_of(&part) else { return false };
                 if !lost.contains(&stripe) {
                     return true;
                 }
-                let row = self.row(stripe);
-                let fits = scheme.binding_bytes() + bytes.len() <= scheme.capacity(row.width as u32);
-                let document = fits.then(|| Seated::new(&scheme, part.key(), bytes.clone()));
-                row.seats.get_mut(&seat).expect("it has that seat").document = document;
+                let (_, occupant) = self.row(stripe).get_mut(&part).expect("it lies in that stripe");
+                let fits = bytes.len() <= occupant.entry.stored as usize;
+                occupant.document = fits.then(|| Seated { name: part.key(), bytes: bytes.clone() });
                 fits
             })
     }
 
     /// The names in the stripes that it codes anew.
     pub fn planned_names(&self) -> Vec<Name> {
-        self.rows.values().flat_map(|row| row.seats.values()).map(|occupant| occupant.name.clone()).collect()
+        self.rows.values().flat_map(|row| row.keys()).cloned().collect()
+    }
+
+    /// Takes these stripes out of the plan. Names that it has removed from them leave their bytes behind.
+    pub fn leave_alone(&mut self, stripes: &BTreeSet<usize>) {
+        self.rows.retain(|number, _| !stripes.contains(number));
+        self.sketch.changed.retain(|number, _| !stripes.contains(number));
     }
 
     /// Whether this is the text of a long PDF that is gone.

@@ -1,12 +1,13 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Commit, Fields, Limits, Stripe};
+use lanternfold_protocol::catalog::{Fields, Limits, Seats};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Settings;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::density::manifest_of;
 use super::*;
 
 const LIMITS: Limits = Limits { slot_bytes: 2304, parts: MAX_PARTS };
@@ -16,8 +17,8 @@ struct Model {
     /// What each slot of a document holds.
     documents: BTreeMap<Name, Vec<Bytes>>,
     details: BTreeMap<Name, Details>,
-    /// By stripe and seat.
-    stored: BTreeMap<(usize, usize), Bytes>,
+    /// By stripe.
+    stored: BTreeMap<usize, Seats>,
     versions: u32,
 }
 
@@ -35,7 +36,7 @@ impl Model {
             self.versions += 1;
             let name = Name::new(&number.to_string()).unwrap();
             let upload = length.map(|length| upload(self.versions, length));
-            let new = upload.as_ref().map(|upload| Put::new(&scheme, &name, upload));
+            let new = upload.as_ref().map(|upload| Put::new(&name, upload));
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
             let earlier = self.details.remove(&name).unwrap_or_default();
@@ -49,21 +50,21 @@ impl Model {
         let tidied = tidy && plan.tidy();
 
         let before = self.stored.clone();
-        self.stored.retain(|(stripe, _), _| !plan.rows.contains_key(stripe));
-        let mut stripes = Vec::new();
         for (&number, row) in &plan.rows {
-            for (&seat, Occupant { entry, document, .. }) in &row.seats {
-                let old = || before[&scheme.stripe_and_seat(entry.slot)].clone();
-                self.stored.insert((number, seat), document.clone().map_or_else(old, |new| new.bytes));
+            let mut documents = vec![Vec::new(); scheme.seats];
+            for (seat, occupant) in row.values() {
+                let (stripe, old_seat) = scheme.stripe_and_seat(occupant.entry.slot);
+                let old = || before[&stripe].get(old_seat, occupant.key()).unwrap();
+                documents[*seat].push(occupant.document.clone().unwrap_or_else(old));
             }
-            let stripe = Stripe { width: row.width as u32, digest: Default::default(), root: Digest::default() };
-            stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
+            let earlier = self.stored.remove(&number).unwrap_or_default();
+            if !row.is_empty() {
+                self.stored.insert(number, Seats::lay_out(&scheme, plan.width(number) as u32, &documents, &earlier));
+            }
         }
-        let (next, stripe_count) = (self.seating.catalog.next_commit(), plan.stripe_count() as u32);
-        let ((names, details), vacated) = (plan.changes(), plan.vacated());
-        let commit = Commit { stripe_count, stripes, names, details, vacated, ..next };
+        let manifest = manifest_of(plan);
         let earlier = self.seating.catalog.listing().clone();
-        self.seating.apply(&Manifest::new(commit)).unwrap();
+        self.seating.apply(&manifest).unwrap();
         for listed in self.seating.catalog.listing().iter().filter(|listed| !listed.is_text) {
             let is_written = writes.iter().any(|(number, _)| number.to_string() == listed.name);
             let keeps_serial = earlier.get(listed.name).is_some_and(|old| old.serial == listed.serial);
@@ -74,12 +75,12 @@ impl Model {
     }
 
     fn check(&self) {
-        let Seating { scheme, catalog, names, keys, abandoned } = &self.seating;
+        let Seating { scheme, catalog, names, space, keys, abandoned } = &self.seating;
         assert!(abandoned.is_empty(), "an ordinary commit codes anew every stripe that a name leaves");
         let expected = self.documents.iter().map(|(name, slots)| (name.as_str(), slots.len()));
         assert!(catalog.listing().iter().map(|one| (one.name, one.parts)).eq(expected.clone()));
         assert_eq!(
-            self.stored.len(),
+            self.stored.values().flat_map(Seats::documents).count(),
             expected.map(|(_, parts)| parts).sum::<usize>(),
             "a deleted document's bytes are gone"
         );
@@ -90,26 +91,19 @@ impl Model {
         for (name, bytes) in parts {
             let entry = catalog.get(&name).unwrap();
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            assert_eq!(&self.stored[&(stripe, seat)], bytes);
-            assert_eq!(self.seating.width(stripe), scheme.stripe_width(bytes.len()));
+            assert_eq!(self.stored[&stripe].get(seat, name.key()).unwrap().bytes, bytes);
+            assert_eq!(entry.stored as usize, bytes.len());
         }
         assert!(names.last().is_none_or(|last| !last.is_empty()), "queries span no stripes beyond the last used");
         let successor = Seating::new(*scheme, catalog.clone());
         assert_eq!((names, keys), (&successor.names, &successor.keys), "a librarian that takes over sees the same");
+        assert_eq!(space, &successor.space, "and so would plan the same");
     }
 
-    /// Stripes in use and their free seats, by width.
-    fn room(&self) -> BTreeMap<usize, (usize, usize)> {
-        let mut room: BTreeMap<_, (usize, usize)> = BTreeMap::new();
-        for occupancy in self.seating.plan().occupancies().filter(|occupancy| occupancy.taken > 0) {
-            let (stripes, free) = room.entry(occupancy.width).or_default();
-            (*stripes, *free) = (*stripes + 1, *free + self.seating.scheme.seats - occupancy.taken);
-        }
-        room
-    }
-
-    fn stripes_in_use(&self) -> usize {
-        self.room().values().map(|(stripes, _)| stripes).sum()
+    /// The stripes in use, and all of their columns.
+    fn size(&self) -> (usize, u32) {
+        let stripes = || self.seating.catalog.stripes().iter().flatten();
+        (stripes().count(), stripes().map(|stripe| stripe.width).sum())
     }
 }
 
@@ -134,43 +128,43 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
 
     #[test]
-    fn every_document_keeps_a_seat_of_its_own_and_tidying_ends_with_dense_stripes(
+    fn every_document_keeps_its_bytes_and_tidying_ends_with_dense_stripes(
         growing in vec((writes(0.9), any::<bool>()), 0..12),
         shrinking in vec((writes(0.2), prop::bool::weighted(0.2)), 0..8),
     ) {
         let mut model = Model::new();
         growing.iter().chain(&shrinking).for_each(|(writes, tidy)| _ = model.commit(writes, *tidy));
         loop {
-            let before = model.stripes_in_use();
+            let before = model.size();
             if !model.commit(&[], true) {
                 break;
             }
-            prop_assert_eq!(model.stripes_in_use(), before - 1);
+            prop_assert!(model.size() < before && model.size().1 <= before.1);
         }
-        let seats = model.seating.scheme.seats;
-        for (stripes, free) in model.room().into_values() {
-            prop_assert!(free < 2 * seats || free * 6 <= stripes * seats, "{} free in {}", free, stripes);
-        }
+        // The bound of a library that gives each document a seat of its own.
+        let (seats, stripes) = (model.seating.scheme.seats, model.size().0);
+        let free = (stripes * seats).saturating_sub(model.seating.documents());
+        prop_assert!(free < 2 * seats || free * 6 <= stripes * seats, "{} free in {}", free, stripes);
     }
 
     #[test]
-    fn new_documents_leave_less_than_one_stripe_of_each_width_free(commits in vec(vec(0..=2304usize, 1..20), 1..20)) {
+    fn new_documents_leave_less_than_two_stripes_free(commits in vec(vec(0..=2304usize, 1..20), 1..20)) {
         let (mut model, mut numbers) = (Model::new(), 0..);
         for lengths in commits {
             let writes: Vec<_> = lengths.into_iter().map(|length| (numbers.next().unwrap(), Some(length))).collect();
             model.commit(&writes, false);
         }
-        prop_assert!(model.room().values().all(|&(_, free)| free < model.seating.scheme.seats));
+        prop_assert!(model.size().0 < model.seating.documents().div_ceil(model.seating.scheme.seats) + 2);
     }
 }
 
 #[test]
 fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
     let mut model = Model::new();
-    model.commit(&(0..20).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
-    let (scheme, mut plan) = (model.seating.scheme, model.seating.plan());
+    model.commit(&(0..400).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
+    let mut plan = model.seating.plan();
     let name = Name::new("7").unwrap();
-    plan.write(&name, Some(Put::new(&scheme, &name, &upload(1, 99))));
+    plan.write(&name, Some(Put::new(&name, &upload(1, 99))));
     assert_eq!(plan.rows.len(), 1);
 }
 
@@ -178,7 +172,7 @@ fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
 fn a_text_neither_replaces_nor_takes_along_a_document_that_somebody_uploaded_under_its_name() {
     let model = Model::new();
     let (pdf, text) = (Name::new("a.pdf").unwrap(), Name::new("a.pdf.txt").unwrap());
-    let put = |name, length| Some(Put::new(&model.seating.scheme, name, &upload(2, length)));
+    let put = |name, length| Some(Put::new(name, &upload(2, length)));
     for writes in [[(&text, 50), (&pdf, 5000)], [(&pdf, 5000), (&text, 50)]] {
         let mut plan = model.seating.plan();
         writes.into_iter().for_each(|(name, length)| _ = plan.write(name, put(name, length)));
@@ -193,8 +187,7 @@ fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
     let mut model = Model::new();
     model.commit(&[(1, Some(100))], false);
     let [old, new, other] = ["1", "2", "3"].map(|name| Name::new(name).unwrap());
-    let scheme = model.seating.scheme;
-    let put = |name| Put::new(&scheme, name, &upload(1, 10));
+    let put = |name| Put::new(name, &upload(1, 10));
     // A true collision takes billions of hashes to find.
     model.seating.keys.insert(new.key().short());
     let mut plan = model.seating.plan();

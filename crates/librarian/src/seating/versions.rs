@@ -1,8 +1,8 @@
 //! Between a document in its seats and a version in the archive.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{EarlierDetails, Entry, MAX_PARTS, Name, NameTag, Seated, Version, unpack};
-use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_protocol::catalog::{EarlierDetails, MAX_PARTS, Name, NameTag, Seated, Version, unpack};
+use lanternfold_scheme::Scheme;
 
 use super::{Occupant, Put, SeatingPlan};
 
@@ -34,8 +34,8 @@ impl SeatingPlan<'_> {
     }
 
     fn occupant(&self, name: Name) -> Option<Occupant> {
-        let (entry, (stripe, seat)) = (self.entry(&name)?, self.seat_of(&name)?);
-        let planned = self.rows.get(&stripe).map(|row| row.seats[&seat].clone());
+        let (entry, (stripe, _)) = (self.entry(&name)?, self.seat_of(&name)?);
+        let planned = self.rows.get(&stripe).map(|row| row[&name].1.clone());
         Some(planned.unwrap_or(Occupant { name, entry, document: None }))
     }
 }
@@ -46,8 +46,7 @@ impl Put {
         let Version { name, details, length, is_text, parts, text } = version;
         let room = scheme.seat_bytes() - scheme.binding_bytes();
         let occupant = |name: Name, length, is_text, bytes: Bytes| {
-            let document = Some((bytes.len() <= room).then(|| Seated::new(scheme, name.key(), bytes))?);
-            Some(Occupant { name, entry: Entry { slot: Slot(0), length, is_text }, document })
+            (bytes.len() <= room).then(|| Occupant::new(name, bytes, length, is_text))
         };
         if !(1..=MAX_PARTS).contains(&parts.len()) {
             return None;

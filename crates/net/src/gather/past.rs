@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Piece, Seated, SnapshotId, Stripe, Version,
+    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Piece, Seats, SnapshotId, Stripe, Version,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -53,7 +53,7 @@ struct Place {
 }
 
 /// The seats of stripes by their roots, with `None` for one that is lost.
-type Read = BTreeMap<Digest, Result<Option<Vec<Option<Seated>>>, Refusal>>;
+type Read = BTreeMap<Digest, Result<Option<Seats>, Refusal>>;
 
 impl Past {
     /// Downloads it.
@@ -187,18 +187,16 @@ impl Place {
                 unread.insert(seats);
             }
             let key = self.found.version.name.part(number).key();
-            let seated = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
-            let Some(seated) = seated.and_then(Option::as_ref).filter(|seated| seated.name == key) else {
-                return Ok(None);
-            };
-            self.found.version.parts.push(Bytes::clone(&seated.bytes));
+            let seats = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref();
+            let Some(seated) = seats.and_then(|seats| seats.get(*seat, key)) else { return Ok(None) };
+            self.found.version.parts.push(Bytes::copy_from_slice(&seated.bytes));
         }
         Ok(Some(self.found))
     }
 }
 
 /// `None` if the stripe is lost, or was coded so wrongly that nothing can be read of it.
-async fn seats_left(members: &Members, stripe: &Stripe, doubt: Doubt) -> Result<Option<Vec<Option<Seated>>>, Refusal> {
+async fn seats_left(members: &Members, stripe: &Stripe, doubt: Doubt) -> Result<Option<Seats>, Refusal> {
     let Some(pieces) = unless_lost(members, stripe.root, doubt).await? else { return Ok(None) };
     let (scheme, coded) = (members.roster.scheme, stripe.clone());
     match offload(move || seats_of(&scheme, &coded, &pieces)).await {

@@ -1,14 +1,15 @@
-//! All that a retrieval needs of the catalog: a short hash of the name in each slot, and a digest for each stripe.
+//! All that a retrieval needs of the catalog: a short hash of each name in each slot, and a digest for each stripe.
 //!
 //! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lanternfold_scheme::{Scheme, Slot};
 
 use crate::catalog::checkpoint::{read_header, take, write_header};
+use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
@@ -19,15 +20,14 @@ use crate::trust::encoding::{Malformed, decode, encode_after};
 
 /// Snapshots that can still be searched behind the newest, for devices that share an index and pinned earlier.
 const STEPS_KEPT: usize = 1024;
-/// The key of a slot with no document.
-const FREE: u64 = 0;
+/// No name has this key.
+const NONE: u64 = 0;
 
 /// The index at one snapshot, and at the few before it.
 #[derive(Clone, Default)]
 pub struct Index {
     id: SnapshotId,
-    /// By slot.
-    keys: Vec<u64>,
+    keys: Keys,
     stripes: Vec<Bound>,
     text_index: Arc<TextIndex>,
     /// Oldest first.
@@ -35,7 +35,7 @@ pub struct Index {
     empty: OnceLock<Digest>,
 }
 
-/// What verifying needs of a stripe. The default stands for one with no documents.
+/// What a reader needs of a stripe. The default stands for one with no documents.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Bound {
     width: u32,
@@ -46,7 +46,7 @@ struct Bound {
 struct Step {
     /// The snapshot before the commit, and how many stripes it had.
     from: (SnapshotId, usize),
-    /// The slots that changed, with their keys before and after.
+    /// Each change of a slot: the key that left it and the key that came, of which one is [`NONE`].
     slots: Vec<(u32, u64, u64)>,
     /// The stripes that changed, as they were.
     stripes: Vec<(u32, Bound)>,
@@ -64,9 +64,9 @@ impl Index {
     pub(crate) fn of(catalog: &Catalog) -> Self {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
         let text_index = catalog.text_index().clone().into();
-        let mut index = Self { id: catalog.id(), stripes, text_index, ..Self::default() };
-        catalog.iter().for_each(|(name, entry)| _ = index.set(entry.slot, NameKey::of(name).short()));
-        index
+        let keys = catalog.iter().map(|(name, entry)| (entry.slot.0, NameKey::of(name).short()));
+        let keys = keys.filter(|&(slot, _)| may_exist(slot, catalog.stripes().len())).collect();
+        Self { id: catalog.id(), keys, stripes, text_index, ..Self::default() }
     }
 
     /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
@@ -81,7 +81,7 @@ impl Index {
 
     /// About how long its section of a checkpoint is.
     pub fn stored_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + size_of_val(&self.stripes[..])
+        self.keys.len() * size_of::<u64>() + size_of_val(&self.stripes[..])
     }
 
     /// The first step after `pinned`, and how many stripes that snapshot has.
@@ -98,9 +98,7 @@ impl Index {
         let (key, back) = (name.short(), || self.steps.range(first..).rev());
 
         // One more than the slot, or 0.
-        let is_key = Mask::of_equal(key);
-        let here = |(at, &other): (usize, &u64)| is_key(other).word(at as u32 + 1, 0);
-        let mut found = self.keys.iter().enumerate().map(here).fold(0, |found, here| found | here);
+        let mut found = self.keys.find(key);
         for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
             found = Mask::of(after == key).word(0, found);
             found = Mask::of(before == key).word(slot + 1, found);
@@ -113,24 +111,19 @@ impl Index {
         let then = back().flat_map(|step| step.stripes.iter().rev().copied());
         let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
         let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
-        let Bound { width, digest } = versions.fold(Bound::default(), |bound, (at, other)| {
-            let is_it = Mask::of(at == number);
-            Bound { width: is_it.word(other.width, bound.width), digest: is_it.digest(other.digest, bound.digest) }
-        });
-        Ok(Some(Found { location: Location { slot, name: *name, width, digest }, stripes }))
+        let digest =
+            versions.fold(Digest::default(), |own, (at, other)| Mask::of(at == number).digest(other.digest, own));
+        Ok(Some(Found { location: Location { slot, name: *name, digest }, stripes }))
     }
 
     /// The index of the snapshot `pinned` alone, without that of the text. `None` as for [`Self::find`].
-    pub fn at(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+    pub fn at(&self, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
         let Some((first, count)) = self.way_back(pinned)? else { return Ok(None) };
         let (mut keys, mut stripes) = (self.keys.clone(), self.stripes.clone());
         stripes.resize(count, Bound::default());
-        keys.resize(count * scheme.seats, FREE);
         for step in self.steps.range(first..).rev() {
-            for &(slot, before, _) in
-                step.slots.iter().rev().filter(|change| (change.0 as usize) < count * scheme.seats)
-            {
-                keys[slot as usize] = before;
+            for &(slot, left, came) in step.slots.iter().rev() {
+                if left == NONE { keys.remove(slot, came) } else { keys.insert(slot, left) }
             }
             for &(number, before) in step.stripes.iter().rev().filter(|change| (change.0 as usize) < count) {
                 stripes[number as usize] = before;
@@ -142,19 +135,19 @@ impl Index {
     /// The same as if it had only the stripes that hold blocks, which is how a search's queries number them. Nothing here
     /// is secret.
     pub fn of_blocks(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
-        let Some(Self { keys, stripes, .. }) = self.at(scheme, pinned)? else { return Ok(None) };
+        let Some(Self { keys, stripes, .. }) = self.at(pinned)? else { return Ok(None) };
         let width = scheme.for_blocks().map(|narrow| narrow.answer_bytes() as u32);
-        let all = stripes.into_iter().zip(keys.chunks(scheme.seats));
-        let (stripes, keys): (_, Vec<_>) = all.filter(|(stripe, _)| Some(stripe.width) == width).unzip();
-        Ok(Some(Self { id: pinned, keys: keys.concat(), stripes, empty: self.empty.clone(), ..Self::default() }))
+        let all = stripes.into_iter().enumerate();
+        let (numbers, stripes): (Vec<_>, _) = all.filter(|(_, stripe)| Some(stripe.width) == width).unzip();
+        let slots = numbers.into_iter().flat_map(|number| (0..scheme.seats).map(move |seat| scheme.slot(number, seat)));
+        let keys = (0..).zip(slots).flat_map(|(new, old)| keys.in_slot(old.0).iter().map(move |&key| (new, key)));
+        Ok(Some(Self { id: pinned, keys: keys.collect(), stripes, empty: self.empty.clone(), ..Self::default() }))
     }
+}
 
-    /// Returns the key that the slot had, or `None` if no stripe could have such a slot.
-    fn set(&mut self, slot: Slot, key: u64) -> Option<u64> {
-        let slot = Some(slot.0 as usize).filter(|slot| slot / 256 < self.stripes.len())?;
-        self.keys.resize(self.keys.len().max(slot + 1), FREE);
-        Some(std::mem::replace(&mut self.keys[slot], key))
-    }
+/// Whether so many stripes could have this slot, with any number of seats.
+fn may_exist(slot: u32, stripes: usize) -> bool {
+    (slot as usize) / 256 < stripes
 }
 
 impl Part for Index {
@@ -162,10 +155,10 @@ impl Part for Index {
 
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
         let bytes = &mut &sections[0][..];
-        let (id, [stripes, slots]) = read_header(bytes)?;
+        let (id, [stripes, words]) = read_header(bytes)?;
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
         let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
-        let keys = take(bytes, slots)?.iter().copied().map(u64::from_le_bytes).collect();
+        let keys = Keys::from_words(take(bytes, words)?);
         Ok(Self { id, keys, stripes, text_index: Arc::new(decode(bytes)?), ..Self::default() })
     }
 
@@ -183,9 +176,19 @@ impl Part for Index {
                 stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
             }
         }
-        let taken = manifest.names.iter().filter_map(|(name, entry)| Some((entry.as_ref()?.slot, name.key().short())));
-        let changes = manifest.vacated.iter().map(|&slot| (slot, FREE)).chain(taken);
-        let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
+        let named: Vec<_> = manifest.names.iter().map(|(name, entry)| (name.key().short(), entry)).collect();
+        let (changed, mut slots) = (BTreeSet::from_iter(named.iter().map(|&(key, _)| key)), Vec::new());
+        for Slot(slot) in manifest.vacated.iter().copied() {
+            if let Some(&key) = self.keys.in_slot(slot).iter().find(|key| changed.contains(key)) {
+                self.keys.remove(slot, key);
+                slots.push((slot, key, NONE));
+            }
+        }
+        let taken = named.into_iter().filter_map(|(key, entry)| Some((entry.as_ref()?.slot.0, key)));
+        for (slot, key) in taken.filter(|&(slot, _)| may_exist(slot, self.stripes.len())) {
+            self.keys.insert(slot, key);
+            slots.push((slot, NONE, key));
+        }
         self.stripes.truncate(count);
         self.id = manifest.id();
         if let Some(new) = &manifest.text_index {
@@ -201,11 +204,11 @@ impl ReadersPart for Index {
     const NAME: &str = "index";
 
     fn to_bytes(&self) -> Vec<u8> {
-        let taken = self.keys.iter().rposition(|&key| key != FREE).map_or(0, |last| last + 1);
-        let mut bytes = write_header(self.id, &[self.stripes.len(), taken]);
+        let words = self.keys.to_words();
+        let mut bytes = write_header(self.id, &[self.stripes.len(), words.len()]);
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
-        bytes.extend(Vec::from_iter(self.keys[..taken].iter().map(|key| key.to_le_bytes())).into_flattened());
+        bytes.extend(words.into_flattened());
         encode_after(bytes, &*self.text_index)
     }
 }

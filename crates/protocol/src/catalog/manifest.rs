@@ -118,6 +118,8 @@ impl CommitAttempt {
 pub struct Entry {
     /// Where the document lies.
     pub slot: Slot,
+    /// How many bytes lie there. Librarians plan by it.
+    pub stored: u32,
     /// Of the whole document, before compression. It is 0 in the entries of further parts.
     pub length: u32,
     /// Whether it is the text of a long PDF, and goes when that is replaced or deleted.

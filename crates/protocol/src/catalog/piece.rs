@@ -53,7 +53,7 @@ impl Label {
 
 impl Piece {
     /// Every share's piece of a new version of stripe `number`, from its seats as they are
-    /// [laid out](crate::catalog::Seated::lay_out).
+    /// [dealt](Scheme::deal).
     pub fn encode(scheme: &Scheme, attempt: CommitAttempt, number: u32, width: u32, seats: &[Vec<u8>]) -> Vec<Self> {
         let coded = scheme.encode(&seats.iter().map(Vec::as_slice).collect::<Vec<_>>(), width as usize);
         let pieces = coded.iter().map(|data| Digest::of_piece(data)).collect();

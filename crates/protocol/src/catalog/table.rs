@@ -31,6 +31,8 @@ pub(crate) struct Table {
     serials: Vec<u64>,
     /// Empty if only the listing was fetched.
     slots: Vec<u32>,
+    /// Likewise.
+    stored: Vec<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +56,7 @@ impl Table {
             table.lengths.push(flagged_length(entry));
             table.serials.push(serial);
             table.slots.push(entry.slot.0);
+            table.stored.push(entry.stored);
         }
         table
     }
@@ -65,7 +68,8 @@ impl Table {
     pub fn row(&self, at: usize) -> Row<'_> {
         let (start, [middle, end]) = (at.checked_sub(1).map_or(0, |before| self.ends[before][1]), self.ends[at]);
         let (slot, length) = (Slot(self.slots.get(at).copied().unwrap_or(0)), self.lengths[at]);
-        let entry = Entry { slot, length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 };
+        let stored = self.stored.get(at).copied().unwrap_or(0);
+        let entry = Entry { slot, stored, length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 };
         Row {
             name: &self.text[start..middle],
             entry,
@@ -87,11 +91,12 @@ impl Table {
     /// The listing's section, and that of the slots.
     pub fn to_sections<'a>(id: SnapshotId, last_serial: u64, rows: impl Iterator<Item = Row<'a>>) -> [Vec<u8>; 2] {
         let (mut lengths, mut slots, mut columns) = (Vec::new(), Vec::new(), [const { Vec::new() }; COLUMNS]);
-        let mut serials = Vec::new();
+        let (mut serials, mut stored) = (Vec::new(), Vec::new());
         let (mut previous, mut words): (&[u8], _) = (&[], Vec::new());
         for Row { name, entry, details, serial } in rows {
             lengths.push(flagged_length(entry));
             slots.push(entry.slot.0);
+            stored.push(entry.stored);
             serials.push(serial);
             let name = name.as_bytes();
             let shared = previous.iter().zip(name).take(255).take_while(|(one, other)| one == other).count();
@@ -121,15 +126,16 @@ impl Table {
         listing.extend(write_planes(&lengths));
         write_serials(last_serial, &serials, &mut listing);
         columns.iter().for_each(|column| listing.extend_from_slice(column));
-        [listing, write_planes(&slots).collect()]
+        [listing, write_planes(&slots).chain(write_planes(&stored)).collect()]
     }
 
     /// With its snapshot, and the last serial that was given.
-    pub fn parse(mut listing: &[u8], slots: Option<&[u8]>) -> Result<(SnapshotId, u64, Self), Malformed> {
+    pub fn parse(mut listing: &[u8], mut slots: Option<&[u8]>) -> Result<(SnapshotId, u64, Self), Malformed> {
         let (id, [count, sizes @ ..]) = read_header::<{ 1 + COLUMNS }>(&mut listing)?;
         let lengths = read_planes(&mut listing, count)?;
         let (last_serial, serials) = read_serials(&mut listing, count)?;
-        let slots = slots.map_or(Ok(Vec::new()), |mut slots| read_planes(&mut slots, count))?;
+        let mut planes = || slots.as_mut().map_or(Ok(Vec::new()), |section| read_planes(section, count));
+        let (slots, stored) = (planes()?, planes()?);
         let mut columns: [&[u8]; COLUMNS] = Default::default();
         for (column, size) in columns.iter_mut().zip(sizes) {
             *column = take::<1>(&mut listing, size)?.as_flattened();
@@ -145,7 +151,7 @@ impl Table {
         }
         let text = String::from_utf8(text).map_err(|_| Malformed)?;
         let is_whole = ends.as_flattened().iter().all(|&end| text.is_char_boundary(end));
-        is_whole.then_some((id, last_serial, Self { text, ends, lengths, serials, slots })).ok_or(Malformed)
+        is_whole.then_some((id, last_serial, Self { text, ends, lengths, serials, slots, stored })).ok_or(Malformed)
     }
 }
 

@@ -70,6 +70,11 @@ impl Catalog {
         self.listed_bytes
     }
 
+    /// One name's part of that.
+    pub fn listed_bytes_of(&self, name: &Name) -> usize {
+        self.listing.row(name.as_str()).map_or(0, bytes_of) as usize
+    }
+
     /// The snapshot that it describes.
     pub fn id(&self) -> SnapshotId {
         self.summary.id

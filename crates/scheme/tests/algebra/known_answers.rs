@@ -1,7 +1,6 @@
 //! The algebra of a retrieval, byte for byte as the independent implementation in `docs/vectors` has it.
 //! The client's known answers cover what lies around it.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use lanternfold_scheme::{Query, Scheme, Slot};
@@ -19,7 +18,7 @@ struct Vectors {
 #[derive(Deserialize)]
 struct Stripe {
     width: u32,
-    seats: BTreeMap<usize, String>,
+    seats: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -81,9 +80,10 @@ fn check(json: &str) {
 
 fn encode(scheme: &Scheme, stripe: &Stripe) -> Vec<Vec<u8>> {
     let mut seats = vec![Vec::new(); scheme.seats];
-    for (&seat, bytes) in &stripe.seats {
+    for (seat, bytes) in stripe.seats.iter().enumerate() {
         seats[seat] = hex::decode(bytes).unwrap();
         seats[seat].resize(scheme.capacity(stripe.width), 0);
+        seats[seat] = scheme.deal(&seats[seat]);
     }
     scheme.encode(&borrowed(&seats), stripe.width as usize)
 }

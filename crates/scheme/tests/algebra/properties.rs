@@ -39,7 +39,7 @@ impl Library {
         }
         documents.push(vec![Vec::new(); scheme.seats]);
         let encode = |stripe: &Vec<Vec<u8>>| {
-            scheme.encode(&borrowed(stripe), scheme.stripe_width(stripe.iter().map(Vec::len).max().unwrap()))
+            scheme.encode(&borrowed(stripe), scheme.width_for(stripe.iter().map(Vec::len).max().unwrap()))
         };
         let pieces = documents.iter().map(encode).collect();
         Self { scheme, documents, pieces, rng }
@@ -111,7 +111,7 @@ proptest! {
 let lanes = library.decode(&shares, &answers, slot);
         let (stripe, seat) = scheme.stripe_and_seat(slot);
         let mut expected = library.documents[stripe][seat].clone();
-        let decoded = scheme.assemble(&lanes, expected.len());
+        let decoded = crate::common::assemble(&scheme, &lanes, expected.len());
         expected.resize(scheme.padded_bytes(), 0);
         prop_assert!(decoded == expected);
     }
@@ -145,9 +145,9 @@ let lanes = library.decode(&shares, &answers, slot);
         let (scheme, slot) = (library.scheme, library.any_slot());
         let (mut answers, shares) = (library.answers(slot), library.any_steps());
         let length = library.rng.random_range(0..=scheme.slot_bytes);
-        let honest = scheme.assemble(&library.decode(&shares, &answers, slot), length);
+        let honest = crate::common::assemble(&scheme, &library.decode(&shares, &answers, slot), length);
         library.damage(&mut answers[scheme.lanes - 1], &shares[0][..1]);
-        prop_assert!(scheme.assemble(&library.decode(&shares, &answers, slot), length) != honest);
+        prop_assert!(crate::common::assemble(&scheme, &library.decode(&shares, &answers, slot), length) != honest);
     }
 
     #[test]

@@ -71,7 +71,7 @@ proptest! {
         prop_assert!(scheme.pin_quorum() + scheme.write_quorum() > servers + colluders, "a pin hears an honest holder");
         prop_assert!(scheme.write_quorum() >= seats + silent, "a write can be rebuilt when the outage moves");
         let length = length.index(slot_bytes + 1);
-        let width = scheme.stripe_width(length);
+        let width = scheme.width_for(length);
         prop_assert!(0 < width && width <= scheme.answer_bytes() && width * lanes  >= length);
     }
 }

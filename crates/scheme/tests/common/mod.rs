@@ -11,3 +11,10 @@ pub fn queries(scheme: &Scheme, slot: Slot, stripes: usize, rng: &mut impl Crypt
         .map(|(share, prepared)| scheme.finish(share, prepared, &aim, stripes).unwrap())
         .collect()
 }
+
+/// Reorders unfolded lanes, so that the document of `length` bytes comes first and every other decoded byte follows it.
+pub fn assemble(scheme: &Scheme, lanes: &[u8], length: usize) -> Vec<u8> {
+    let used = length.div_ceil(scheme.lanes).next_multiple_of(Scheme::DEALT_BYTES);
+    let (parts, rest): (Vec<_>, Vec<_>) = lanes.chunks(scheme.answer_bytes()).map(|lane| lane.split_at(used)).unzip();
+    [parts, rest].concat().concat()
+}

@@ -99,7 +99,7 @@ impl Retrieval {
     }
 
     fn verifies(&self, lanes: Vec<u8>) -> bool {
-        let padded = self.scheme.assemble(&lanes, self.document.len());
+        let padded = crate::common::assemble(&self.scheme, &lanes, self.document.len());
         let (document, rest) = padded.split_at(self.document.len());
         document == self.document && rest.iter().all(|&byte| byte == 0)
     }

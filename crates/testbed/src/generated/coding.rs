@@ -1,16 +1,18 @@
 //! Coding generated documents into a library's first snapshot.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use lanternfold_node::genesis::{Founders, Genesis, Sink, code_stripe};
-use lanternfold_protocol::catalog::{Entry, Packed, Seated, Stripe};
+use lanternfold_protocol::catalog::{Bulk, Entry, Filling, Limits, Packed, Seated, Stripe};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_scheme::Scheme;
 use rayon::prelude::*;
 
-use super::Generated;
+use super::{Generated, Sizes};
+
+/// A stripe's width, and the numbers of the documents in each of its seats.
+type Seating = (u32, Vec<Vec<usize>>);
 
 impl Generated {
     /// Codes the generated documents, hands their pieces to `sink`, and signs the result as the tenant.
@@ -21,20 +23,13 @@ impl Generated {
         sink: &Sink,
         progress: &ProgressBar,
     ) -> Result<Genesis> {
-        let stripe = |(number, seated): (usize, &Vec<usize>)| {
-            let stripe = encode(scheme, self, number, seated, sink)?;
-            let entry = |(seat, &index)| {
-                let length = self.length(scheme, index) as u32;
-                (
-                    self.name(index),
-                    (Entry { slot: scheme.slot(number, seat), length, is_text: false }, self.details(index)),
-                )
-            };
-            progress.inc(seated.len() as u64);
-            Ok((stripe, seated.iter().enumerate().map(entry).collect::<Vec<_>>()))
+        let stripe = |(number, seating): (usize, &Seating)| {
+            let (stripe, entries) = self.encode(scheme, number, seating, sink, progress)?;
+            let listed = entries.into_iter().map(|(index, entry)| (self.name(index), (entry, self.details(index))));
+            Ok((stripe, listed.collect::<Vec<_>>()))
         };
         let (stripes, entries): (Vec<_>, Vec<_>) =
-            seating(scheme, self).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
+            self.seating(scheme).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
         Ok(Genesis::new(&tenant.public(), tenant, entries.into_iter().flatten().collect(), stripes))
     }
 
@@ -43,31 +38,51 @@ impl Generated {
         if !founders.has_servers() {
             return Ok(());
         }
-        seating(scheme, self).par_iter().enumerate().try_for_each(|(number, seated)| {
-            progress.inc(seated.len() as u64);
-            encode(scheme, self, number, seated, &|pieces| founders.keep(pieces)).map(drop)
+        self.seating(scheme).par_iter().enumerate().try_for_each(|(number, seating)| {
+            self.encode(scheme, number, seating, &|pieces| founders.keep(pieces), progress).map(drop)
         })
     }
-}
 
-/// The documents of each stripe, which all have one width.
-fn seating(scheme: &Scheme, generated: &Generated) -> Vec<Vec<usize>> {
-    let mut by_width: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
-    for index in 0..generated.documents {
-        by_width
-            .entry(scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, index)))
-            .or_default()
-            .push(index);
+    fn seating(&self, scheme: &Scheme) -> Vec<Seating> {
+        // Texts are compressed twice, since all of them together may not fit in memory.
+        let stored = |index| match self.sizes {
+            Sizes::Texts => self.stored(scheme, index).len(),
+            _ => Scheme::HEADER_BYTES + self.length(scheme, index),
+        };
+        let bulks = (0..self.documents).into_par_iter().map(|index| Bulk::of(&self.name(index), stored(index)));
+        Filling::pack(scheme, &bulks.collect::<Vec<_>>())
     }
-    by_width.values().flat_map(|indices| indices.chunks(scheme.seats)).map(<[usize]>::to_vec).collect()
-}
 
-fn encode(scheme: &Scheme, generated: &Generated, number: usize, seated: &[usize], sink: &Sink) -> Result<Stripe> {
-    let document = |&index| {
-        let slot = Packed::verbatim(generated.document(scheme, index).into()).slots().next().expect("it has one part");
-        Seated::new(scheme, generated.name(index).key(), slot)
-    };
-    let documents: Vec<_> = (0..scheme.seats).map(|seat| seated.get(seat).map(document)).collect();
-    let width = scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, seated[0])) as u32;
-    code_stripe(scheme, number, width, &documents, sink)
+    /// A document as it lies in its seat.
+    pub(super) fn stored(&self, scheme: &Scheme, index: usize) -> Bytes {
+        let (document, limits) =
+            (self.document(scheme, index).into(), Limits { slot_bytes: scheme.slot_bytes, parts: 1 });
+        let packed = match self.sizes {
+            Sizes::Texts => Packed::new(limits, document).expect("it fits a slot"),
+            _ => Packed::verbatim(document),
+        };
+        packed.slots().next().expect("it has one part")
+    }
+
+    /// Returns each document's number and entry too.
+    fn encode(
+        &self,
+        scheme: &Scheme,
+        number: usize,
+        (width, seats): &Seating,
+        sink: &Sink,
+        progress: &ProgressBar,
+    ) -> Result<(Stripe, Vec<(usize, Entry)>)> {
+        let (mut documents, mut entries) = (vec![Vec::new(); scheme.seats], Vec::new());
+        for (seat, indices) in seats.iter().enumerate() {
+            for &index in indices {
+                let (bytes, length) = (self.stored(scheme, index), self.length(scheme, index) as u32);
+                let (slot, stored) = (scheme.slot(number, seat), bytes.len() as u32);
+                entries.push((index, Entry { slot, stored, length, is_text: false }));
+                documents[seat].push(Seated { name: self.name(index).key(), bytes });
+            }
+        }
+        progress.inc(entries.len() as u64);
+        Ok((code_stripe(scheme, number, *width, &documents, sink)?, entries))
+    }
 }

@@ -154,7 +154,7 @@ impl Stage {
             ..Commit::clone(&parent.manifest)
         });
         let head = Head::sign(&self.librarian.library, &manifest, &self.librarian_key);
-        server.call(StageCommit { manifest: manifest.bytes().clone(), pieces: vec![piece] }).await?;
+        server.call(StageCommit { manifest: manifest.bytes().clone(), pieces: vec![piece.into()] }).await?;
         server.call(Publish { head, is_settled: true }).await?;
 
         let mut summaries = parent.summaries.clone();

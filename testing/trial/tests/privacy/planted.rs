@@ -29,6 +29,15 @@ fn every_planted_leak_is_caught() {
     });
 }
 
+#[test]
+#[ignore = "needs the planted build"]
+fn a_reader_that_does_not_verify_its_documents_neighbours_is_caught() {
+    with_stage(|stage| {
+        assert_caught(stage, UNCHECKED_NEIGHBOURS, Direct, Neighbours, ServersAimAtPadding, "failures");
+        assert_caught(stage, UNCHECKED_NEIGHBOURS, Relayed, Neighbours, RelayAimsAtPadding, "failures");
+    });
+}
+
 /// The structure alone must hide decoding, also if that were to take longer for one seat again.
 #[test]
 #[ignore = "needs the planted build"]

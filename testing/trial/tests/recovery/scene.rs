@@ -84,7 +84,7 @@ impl Scene {
             seconds: 1200.0,
             clients: LOAD_CLIENTS,
             generated: *generated,
-            put_sizes: 0..=scheme.slot_bytes,
+            slot_bytes: scheme.slot_bytes,
             seed,
         };
         let (clock, load_is_over) = (Clock::new(None).unwrap(), Arc::new(AtomicBool::new(false)));

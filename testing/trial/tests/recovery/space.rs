@@ -37,16 +37,12 @@ async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
     replies.iter().all(|reply| matches!(reply, Err(Refusal::Missing)))
 }
 
-/// Decodes every seat of every stripe, taken or not. One that is neither a document nor all zeros fails.
+/// Decodes every seat of every stripe, taken or not. One that has anything but documents and zeros fails.
 async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
     let (members, catalog) = (scene.operator.members(), catalog(scene).await);
-    let scheme = members.roster.scheme;
-    let of_its_width = |stripe: &&lanternfold_protocol::catalog::Stripe| {
-        stripe.width as usize == scheme.stripe_width(lanternfold_scheme::Scheme::HEADER_BYTES + document.len())
-    };
-    let stripes = catalog.stripes().iter().flatten().filter(of_its_width);
+    let stripes = catalog.stripes().iter().flatten();
     let seats = join_all(stripes.map(|stripe| read_stripe(&members, stripe))).await;
-    seats.into_iter().flat_map(Result::unwrap).flatten().any(|seat| seat.bytes.ends_with(document))
+    seats.into_iter().any(|seats| seats.unwrap().documents().any(|bytes| bytes.ends_with(document)))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,123 @@
+//! The short hashes of the names in each slot, as the [index](super::Index) holds them.
+//!
+//! They are stored slot by slot, and within a slot from the highest down. Every key is odd, so its lowest bit is free to
+//! say that it is the last of its slot. A free slot is a zero.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::catalog::select::Mask;
+
+/// Slots in a bucket: the part that a change copies and shifts.
+const BUCKET: u32 = 256;
+
+#[derive(Clone, Default)]
+pub(super) struct Keys {
+    buckets: Vec<Arc<Bucket>>,
+}
+
+/// In the order in which they are stored.
+#[derive(Clone, Default)]
+struct Bucket {
+    keys: Vec<u64>,
+    /// Of each key, counted from the bucket's first.
+    slots: Vec<u8>,
+}
+
+impl Keys {
+    /// One more than the slot that has `key`, or 0. It reads every key, and branches on none.
+    pub fn find(&self, key: u64) -> u32 {
+        let (is_key, mut found) = (Mask::of_equal(key), 0);
+        for (nth, bucket) in (0..).zip(&self.buckets) {
+            let first = nth * BUCKET + 1;
+            let here = |(&other, &slot): (&u64, &u8)| is_key(other).word(first + u32::from(slot), 0);
+            found |= bucket.keys.iter().zip(&bucket.slots).map(here).fold(0, |found, here| found | here);
+        }
+        found
+    }
+
+    pub fn in_slot(&self, slot: u32) -> &[u64] {
+        self.buckets.get((slot / BUCKET) as usize).map_or(&[], |bucket| &bucket.keys[bucket.range_of(slot)])
+    }
+
+    pub fn insert(&mut self, slot: u32, key: u64) {
+        let bucket = self.bucket_of(slot);
+        let range = bucket.range_of(slot);
+        let at = range.start + bucket.keys[range].partition_point(|&other| other > key);
+        bucket.keys.insert(at, key);
+        bucket.slots.insert(at, slot as u8);
+    }
+
+    pub fn remove(&mut self, slot: u32, key: u64) {
+        if let Some(nth) = self.in_slot(slot).iter().position(|&other| other == key) {
+            let bucket = self.bucket_of(slot);
+            let at = bucket.range_of(slot).start + nth;
+            bucket.keys.remove(at);
+            bucket.slots.remove(at);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.keys.len()).sum()
+    }
+
+    /// As they are stored, up to the last slot that is taken.
+    pub fn to_words(&self) -> Vec<[u8; 8]> {
+        let (mut words, mut next) = (Vec::with_capacity(self.len()), 0);
+        for (nth, bucket) in (0..).zip(&self.buckets) {
+            for (at, (&key, own)) in bucket.keys.iter().zip(&bucket.slots).enumerate() {
+                let (slot, has_more) = (nth * BUCKET + u32::from(*own), bucket.slots.get(at + 1) == Some(own));
+                words.extend((next..slot).map(|_| [0; 8]));
+                words.push((key - u64::from(has_more)).to_le_bytes());
+                next = slot + 1;
+            }
+        }
+        words
+    }
+
+    pub fn from_words(words: &[[u8; 8]]) -> Self {
+        let mut next = 0;
+        Self::in_order(words.iter().copied().map(u64::from_le_bytes).filter_map(|word| {
+            let slot = next;
+            next += u32::from(word == 0 || word & 1 == 1);
+            (word != 0).then_some((slot, word | 1))
+        }))
+    }
+
+    fn in_order(slots_and_keys: impl Iterator<Item = (u32, u64)>) -> Self {
+        let (mut rest, mut buckets, mut bucket) = (slots_and_keys.peekable(), Vec::new(), Bucket::default());
+        while rest.peek().is_some() {
+            while let Some((slot, key)) = rest.next_if(|(slot, _)| (slot / BUCKET) as usize == buckets.len()) {
+                bucket.keys.push(key);
+                bucket.slots.push(slot as u8);
+            }
+            // A copy has no room to spare.
+            buckets.push(Arc::new(bucket.clone()));
+            bucket.keys.clear();
+            bucket.slots.clear();
+        }
+        Self { buckets }
+    }
+
+    fn bucket_of(&mut self, slot: u32) -> &mut Bucket {
+        let nth = (slot / BUCKET) as usize;
+        self.buckets.resize_with(self.buckets.len().max(nth + 1), Arc::default);
+        Arc::make_mut(&mut self.buckets[nth])
+    }
+}
+
+impl FromIterator<(u32, u64)> for Keys {
+    fn from_iter<I: IntoIterator<Item = (u32, u64)>>(slots_and_keys: I) -> Self {
+        let mut all = Vec::from_iter(slots_and_keys);
+        all.sort_unstable_by_key(|&(slot, key)| (slot, Reverse(key)));
+        Self::in_order(all.into_iter())
+    }
+}
+
+impl Bucket {
+    fn range_of(&self, slot: u32) -> Range<usize> {
+        let own = slot as u8;
+        self.slots.partition_point(|&other| other < own)..self.slots.partition_point(|&other| other <= own)
+    }
+}
