@@ -160,7 +160,7 @@ impl Copy<'_> {
 
 /// The servers that this device knows may have been retired and switched off since its last export.
 async fn newest_catalog(client: &Client, earlier: Option<Catalog>) -> Result<Catalog> {
-    let fetch = || with_catalog_bar(client, client.admin().catalog(earlier.clone()));
+    let fetch = || with_catalog_bar(client, client.admin().catalog_to_export(earlier.clone()));
     Ok(match fetch().await {
         Err(_) if client.admin().find_newer_roster().await? => fetch().await,
         outcome => outcome,
