@@ -37,8 +37,10 @@ impl User {
         }
         files.values().filter(|pieces| pieces.len() >= scheme.seats).any(|pieces| {
             let known: Vec<_> = pieces[..scheme.seats].iter().map(|(share, data)| (*share, &data[..])).collect();
-            let seats = scheme.extract(&known, &vec![pieces[0].1.len(); scheme.seats]).concat();
-            seats.windows(marker.len()).any(|window| window == marker)
+            let seats = scheme.extract(&known, &vec![pieces[0].1.len(); scheme.seats]);
+            // A volume's seats lie end to end, and a stripe's are dealt out.
+            let orders = [seats.concat(), seats.iter().flat_map(|lanes| scheme.collect(lanes)).collect()];
+            orders.iter().any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
         })
     }
 }

@@ -79,6 +79,11 @@ impl Space {
         self.loosest.iter().map(|&(_, stripe)| stripe)
     }
 
+    /// Of a stripe of documents, in bytes.
+    pub fn mean_room(&self) -> usize {
+        self.room_bytes / self.lightest.len().max(1)
+    }
+
     /// The width that a stripe would have if its seats were level.
     pub fn least_width(&self, stripe: usize) -> usize {
         let (filling, longest) = &self.stripes[stripe];

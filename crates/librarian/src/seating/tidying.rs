@@ -67,7 +67,7 @@ impl<'a> SeatingPlan<'a> {
     fn is_wasteful(&self, stripe: usize) -> bool {
         let (scheme, space) = (&self.seating.scheme, self.sketch.space);
         let own = scheme.seats * scheme.room(self.sketch.width(stripe));
-        space.waste_bytes * TOLERATED > space.room_bytes && 2 * space.waste_bytes >= 3 * own
+        space.waste_bytes * TOLERATED > space.room_bytes && 2 * space.waste_bytes >= 3 * own.max(space.mean_room())
     }
 
     /// Cuts a stripe down to `width`, if what then sticks out has room in its other seats or in stripes that are in use.
