@@ -58,15 +58,20 @@ fn count_staged(load: &Load) -> Arc<AtomicUsize> {
 fn servers_are_sent_the_new_documents_columns_and_not_their_neighbours() {
     holds_once(Shape { documents: 0, ..real_code(256 << 10, 0) }, async |load| {
         let (writer, staged) = (load.person(Role::Writer).client, count_staged(load));
+        // A write is acknowledged before the last six servers have it.
+        let sent = async || {
+            sleep(Duration::from_secs(5)).await;
+            staged.swap(0, Relaxed)
+        };
         let documents = import(&writer, 0..600, 12_000).await;
-        let times = staged.swap(0, Relaxed) as f64 / documents.concat().len() as f64;
+        let times = sent().await as f64 / documents.concat().len() as f64;
         assert!(times < 2.5, "the import sent {times} times its bytes");
 
         // The stripe's pieces have 9 MB by now.
         import(&writer, 600..601, 3000).await;
-        assert!(staged.swap(0, Relaxed) < 250_000);
+        assert!(sent().await < 250_000);
         writer.delete(name(300)).await.unwrap();
-        assert!(staged.swap(0, Relaxed) < 750_000);
+        assert!(sent().await < 750_000);
         assert_eq!(writer.get(&name(301)).await.unwrap().bytes.unwrap(), documents[301]);
     });
 }
