@@ -71,6 +71,11 @@ groups:
         expr: lanternfold_text_index_lag_seconds > 3600
         labels: { severity: ticket }
         annotations: { summary: "A write has waited {{ $value | humanizeDuration }} to be indexed. Is `lanternfold index --follow` running?" }
+      - alert: WorkersOut
+        expr: lanternfold_workers_serving < lanternfold_workers
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Some workers of {{ $labels.instance }} do not serve. `lanternfold worker list` shows which." }
       - alert: ArchiveNearlyFull
         expr: lanternfold_archive_percent >= 80 < 100
         labels: { severity: ticket }
