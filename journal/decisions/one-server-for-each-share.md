@@ -52,7 +52,10 @@ A library that `up` made leaves the dropped servers' ports unused, so that its r
 The Rust is 3,639 lines shorter, 1,543 of them in the crates' sources. There are three messages fewer, and one of those carried secret keys. There are 88 tests fewer.
 We did not time the product for this change, since a library of one cell does the same work as before.
 
-The simulation draws its libraries differently now, so all 2,330 seeds were new runs. One failed: seed 86 of the admins' family.
+The simulation draws its libraries differently now, so all 2,330 seeds were new runs. One failed: seed 86 of the admins' family. A read was refused with "the servers have lost a snapshot" while
+purges made checkpoints. On reading the code, a reader pinned again if its catalog's history had gone since the pin, but not if the proof of its head had.
+Now it does for both (`a_reader_pins_again_if_the_proof_of_its_head_has_been_purged`). Without the fix that test gets the same refusal.
+Other changes had moved the seed's timing by then, so the seed does not confirm that cause.
 
 ## The tests
 

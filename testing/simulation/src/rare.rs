@@ -416,3 +416,35 @@ fn a_new_writer_does_not_wait_for_silent_neighbours_in_turn() {
         }
     });
 }
+
+/// A purge takes the manifest of the head that was just pinned, and without it no server can prove that head's history.
+#[test]
+fn a_reader_pins_again_if_the_proof_of_its_head_has_been_purged() {
+    holds(Shape::small(), async |load| {
+        let (reader, writer) = (load.person(Role::Reader).client, load.person(Role::Writer).client);
+        reader.get(&load.name(0)).await.unwrap();
+        for version in 0..3 {
+            writer.put(load.name(0), vec![version]).await.unwrap();
+        }
+        // After this one the reader catches up from a checkpoint, and so needs a proof.
+        load.person(Role::Admin).client.admin().purge(load.name(2)).await.unwrap();
+        sleep(30 * SECOND).await;
+        let purged = load.library.truth.lock().newest().id();
+        for server in load.library.servers() {
+            server.misbehave(move |honest, request| async move {
+                if matches!(request, Request::GetAncestry(wanted) if wanted.later == purged) {
+                    sleep(SECOND / 2).await;
+                    return Err(Refusal::Missing);
+                }
+                honest.handle(request).await
+            });
+        }
+        let write = async {
+            sleep(SECOND / 5).await;
+            writer.put(load.name(1), vec![7]).await.unwrap()
+        };
+        let name = load.name(0);
+        let (read, _) = tokio::join!(biased; reader.get(&name), write);
+        assert!(read.unwrap().snapshot > purged.number);
+    });
+}

@@ -11,7 +11,7 @@ use lanternfold_protocol::runtime::timeout;
 use lanternfold_protocol::timing::WRITER_SHORT_PATIENCE;
 use lanternfold_protocol::{Members, Peer, Refusal};
 
-use super::failover::AttemptError;
+use super::failover::{Attempt, AttemptError};
 use super::marks::{Evidence, Objection};
 use super::route::Route;
 use super::{Marks, NetworkHalf};
@@ -20,20 +20,30 @@ use crate::{Doubt, Error, Mismatch};
 /// A head that a quorum of servers has voted for, or that is the device's mark already.
 pub(super) struct Certified(Head);
 
-impl From<Objection> for AttemptError {
-    fn from(objection: Objection) -> Self {
+impl Attempt<'_> {
+    /// What it means that the history of `head` was refused.
+    pub(super) fn without_history(&self, head: Head, refusal: Refusal) -> AttemptError {
+        match refusal {
+            // The servers may have removed a checkpoint, or after a purge the head's own manifest, since the pin.
+            Refusal::Missing if self.note_missed(head.id) => AttemptError::Afresh,
+            refusal => of_history(refusal),
+        }
+    }
+
+    fn objecting_to(&self, head: Head, objection: Objection) -> AttemptError {
         match objection {
-            Objection::Unproven(refusal) => of_history(refusal),
-            Objection::Final(error) => Self::Final(error),
+            Objection::Unproven(refusal) => self.without_history(head, refusal),
+            Objection::Final(error) => AttemptError::Final(error),
         }
     }
 }
 
 impl NetworkHalf {
     /// Fails unless `head` is proved to lie in one history with all that the device has seen. The marks stay.
-    pub(super) async fn check(&self, marks: &Marks, route: &Route, head: Head) -> Result<(), AttemptError> {
-        let (members, source) = (self.members_upholding(&head)?, self.history(route, false));
-        Ok(marks.check(head, Evidence { roster: &members.roster, source: &source }).await?)
+    pub(super) async fn check(&self, marks: &Marks, attempt: &Attempt<'_>, head: Head) -> Result<(), AttemptError> {
+        let (members, source) = (self.members_upholding(&head)?, self.history(&attempt.route, false));
+        let checked = marks.check(head, Evidence { roster: &members.roster, source: &source }).await;
+        checked.map_err(|objection| attempt.objecting_to(head, objection))
     }
 
     /// Has the servers' word that no revocation will drop `head`, unless the device has gone by it already. That depends on
@@ -60,14 +70,15 @@ impl NetworkHalf {
     pub(super) async fn admit(
         &self,
         marks: &Marks,
-        route: &Route,
+        attempt: &Attempt<'_>,
         Certified(head): Certified,
     ) -> Result<(), AttemptError> {
-        let (members, source) = (self.members_upholding(&head)?, self.history(route, false));
+        let (members, source) = (self.members_upholding(&head)?, self.history(&attempt.route, false));
         self.keep_roster().await;
-        match marks.admit(head, Evidence { roster: &members.roster, source: &source }).await? {
+        let admitted = marks.admit(head, Evidence { roster: &members.roster, source: &source }).await;
+        match admitted.map_err(|objection| attempt.objecting_to(head, objection))? {
             mark if mark.id == head.id => Ok(()),
-            _ => self.check(marks, route, head).await,
+            _ => self.check(marks, attempt, head).await,
         }
     }
 
