@@ -164,9 +164,9 @@ impl Condition {
                 encode(&answer).into()
             }
             Post::Relay => {
-                let mut folds: Vec<Fold> = decode(reply).expect("the real relay is honest");
+                let mut fold: Fold = decode(reply).expect("the real relay is honest");
                 let (mut damage, mut width) = (Vec::new(), scheme.lanes);
-                for shares in folds[0].shares() {
+                for shares in fold.shares() {
                     damage.push(Vec::from_iter(shares.iter().map(|&at| (at, self.damage(scheme, at, width, &[])))));
                     width -= scheme.equations(shares.len());
                 }
@@ -174,8 +174,8 @@ impl Condition {
                     .iter()
                     .map(|step| step.iter().map(|(share, bytes)| (*share, &bytes[..])).collect())
                     .collect();
-                add(&mut folds[0].masked, scheme.fold(&steps));
-                encode(&folds).into()
+                add(&mut fold.masked, scheme.fold(&steps));
+                encode(&fold).into()
             }
         }
     }

@@ -70,8 +70,8 @@ const conducts: Record<string, (tap: Tap) => Tap["conduct"] | Promise<void>> = {
   }),
   "returns a fold of the wrong shape": () => ({
     Retrieve: async (it) => {
-      const [fold] = await it.honest();
-      it.reply([{ ...fold, steps: fold.steps.map((step: unknown[]) => step.toReversed()) }]);
+      const fold = await it.honest();
+      it.reply({ ...fold, steps: fold.steps.map((step: unknown[]) => step.toReversed()) });
     },
   }),
   "sends a reply without end": () => ({

@@ -152,10 +152,10 @@ impl Past {
             };
             visit(stage, bench, keep).1.ok()?;
             match &calls.lock().unwrap()[..] {
-                [(Request::Pin(_), round), .., (Request::Retrieve(retrieve), folds)] => Some(Self {
+                [(Request::Pin(_), round), .., (Request::Retrieve(retrieve), fold)] => Some(Self {
                     round: decode(round).unwrap(),
                     retrieve: retrieve.clone(),
-                    fold: decode::<Vec<Fold>>(folds).unwrap().remove(0),
+                    fold: decode(fold).unwrap(),
                 }),
                 _ => None,
             }
@@ -183,9 +183,9 @@ fn is_right(stage: &Stage, retrieved: &Retrieved, newest: u64) -> bool {
 fn on_fold(request: Request, change: impl FnOnce(&mut Fold) + Send + 'static) -> Move {
     let Request::Retrieve(_) = request else { return Move::pass(request) };
     Move::edit(request, |reply| {
-        let mut folds: Vec<Fold> = decode(&reply).unwrap();
-        change(&mut folds[0]);
-        encode(&folds).into()
+        let mut fold: Fold = decode(&reply).unwrap();
+        change(&mut fold);
+        encode(&fold).into()
     })
 }
 
