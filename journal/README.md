@@ -36,6 +36,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | Entry | The question that it answers |
 | --- | --- |
 | [query-shape](decisions/query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
+| [rows](decisions/rows.md) | How do short documents share a seat, with no padding to scan and nothing for a relay to probe? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [long-documents](decisions/long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
@@ -43,12 +44,13 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
 | [one-parser-of-citations](decisions/one-parser-of-citations.md) | Why does one parser read every citation, and which forms does it know? |
 | [readings-and-serials](decisions/readings-and-serials.md) | How is a phrase found across footnotes and page ends, and how does the index name a document? |
+| [telling-cases-apart](decisions/telling-cases-apart.md) | When is a citation of a namesake, and how are brackets, foreign letters and garbled lists read? |
 
 ### Writing, storing and operating
 
 | Entry | The question that it answers |
 | --- | --- |
-| [replica-writes](decisions/replica-writes.md) | How does a write reach many replicas when the librarian sends it only once? |
+| [replica-writes](decisions/replica-writes.md) † | How does a write reach many replicas when the librarian sends it only once? |
 | [undoing-writes](decisions/undoing-writes.md) | Where can deleted documents and a log be kept, so that no query scans them and no thief can push them out? |
 | [what-an-upload-says](decisions/what-an-upload-says.md) | Which details may be guessed or kept, and what is a clerk told of each file? |
 | [holding-a-snapshot](decisions/holding-a-snapshot.md) | How does an export finish while writes go on, and what must a purge take with it? |
@@ -58,7 +60,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [replacing-the-root-key](decisions/replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
 | [revoking-a-librarian](decisions/revoking-a-librarian.md) † | How can a stolen key lose its force, when the newest head bears its signature? |
 | [epochs](decisions/epochs.md) | Who may say that writes are lost, and how does a device go on afterwards? |
-| [certified-heads](decisions/certified-heads.md) | Should 34 servers certify a snapshot before a device remembers it? It was built, and is not in the product. |
+| [certified-heads](decisions/certified-heads.md) | Why do 32 servers certify a snapshot before a device remembers it? |
+| [two-signatures](decisions/two-signatures.md) | How is one stolen librarian kept from changing a document, and what does that cost a write? |
+| [fetching-a-roster](decisions/fetching-a-roster.md) | How does a long roster reach a device on a slow line? |
 | [operators-mistakes](decisions/operators-mistakes.md) | Can a step that is left out, or done twice, lose documents? |
 | [doctor](decisions/doctor.md) | How does trouble show, when any node may lie about it? |
 | [versions](decisions/versions.md) | How do they upgrade one at a time, and go back? |
@@ -97,6 +101,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | Entry | The question that it answers |
 | --- | --- |
 | [scan-on-a-card](decisions/scan-on-a-card.md) | How does a graphics card scan a changing shard in Rust, and how are its sums checked? |
+| [workers](decisions/workers.md) | How does an operator add machines by itself, and how does that compare with cells? |
+| [copies-or-parities](decisions/copies-or-parities.md) | What should a spare worker hold? |
+| [one-server-for-each-share](decisions/one-server-for-each-share.md) | What went with cells, and what was lost? |
 | [scan-kernel](decisions/scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
 | [scan-schedule](decisions/scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
 | [messages](decisions/messages.md) | What does a retrieval cost apart from the scan, and what reduced that? |
@@ -113,6 +120,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | --- | --- |
 | [crates](decisions/crates.md) | How was the top crate split, and how little could be deleted? |
 | [simulation](decisions/simulation.md) | What did a thousand simulated runs with random faults find? |
+| [the-tenant-in-the-simulation](decisions/the-tenant-in-the-simulation.md) | How do the tenant's real commands run in the simulation? |
 | [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
 | [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
 
@@ -124,7 +132,8 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 
 | Entry | What was run |
 | --- | --- |
-| [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | The latest run of the peak: is the wait with 6 down only a matter of capacity? |
+| [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
+| [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | The latest run of the peak, and which servers to ask with 6 down |
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
@@ -173,24 +182,12 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 
 | Bug | What happened | State |
 | --- | --- | --- |
-| 10 | [Writers believed any receipt, even a revoked librarian's](bugs/bug-10-a-receipt-on-the-librarians-word.md) | Partly fixed |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Partly fixed |
-| 50 | [A burst was shed although it would have been served in time](bugs/bug-50-a-burst-was-shed-too-early.md) | Partly fixed |
-| 53 | [When 6 return from a long absence and 6 others go, reads are refused](bugs/bug-53-an-outage-that-moves.md) | Partly fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Partly fixed |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
-| 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bugs/bug-425-replicas-differ-over-a-write.md) | Open |
 | 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
-| 495 | [A relay that has just resumed answers for a second in an outage](bugs/bug-495-a-resumed-relay-reads-through-an-outage.md) | Open |
-| 547 | [A server that is cut off from every node calls itself ready](bugs/bug-547-a-cut-off-server-says-ready.md) | Partly fixed |
-| 572 | [A device that has seen a head which never spread cannot list](bugs/bug-572-a-head-that-never-spread.md) | Partly fixed |
-| 661 | [A displaced head outlasts a revocation](bugs/bug-661-a-displaced-head-outlasts-a-revocation.md) | Open |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Open |
-| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Partly fixed |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
-| 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bugs/bug-761-a-listing-ran-ahead-of-a-read.md) | Partly fixed |
-| 801 | [A distant device never learned of a new librarian](bugs/bug-801-a-distant-device-never-got-the-roster.md) | Partly fixed |
-| 802 | [A large roster never arrives over a slow line](bugs/bug-802-a-large-roster-on-a-slow-line.md) | Open |
 
 ### Closed
 
@@ -205,6 +202,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 7 | [`restore --writer` overwrote an upload that was acknowledged while it ran](bugs/bug-07-a-restore-overwrote-an-upload.md) | Fixed |
 | 8 | [A server erased another library's folder, or served it as ready](bugs/bug-08-another-librarys-folder.md) | Fixed |
 | 9 | [Whoever listened at a stopped room's address received uploads and acknowledged them](bugs/bug-09-stopped-room.md) | Fixed |
+| 10 | [Writers believed any receipt, even a revoked librarian's](bugs/bug-10-a-receipt-on-the-librarians-word.md) | Fixed, with three librarians |
 | 11 | [Two clerks replaced each other's upload unasked](bugs/bug-11-two-clerks.md) | Fixed |
 | 12 | [One unreadable entry lost the rest of a dropped folder](bugs/bug-12-a-dropped-folder.md) | Fixed |
 | 13 | [A librarian committed under a draft](bugs/bug-13-commit-under-a-draft.md) | Fixed |
@@ -243,8 +241,10 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 46 | [A relay took lateness for load](bugs/bug-46-lateness-was-taken-for-load.md) | Fixed |
 | 47 | [A read waited for an instant at which all 34 links were open](bugs/bug-47-waiting-for-every-link.md) | Fixed |
 | 48 | [On a slow line a reader's own second tries made its reads fail](bugs/bug-48-second-tries-starved-a-slow-line.md) | Fixed |
+| 50 | [A burst was shed although it would have been served in time](bugs/bug-50-a-burst-was-shed-too-early.md) | Fixed in the simulation |
 | 51 | [Overload, or a reader's own stall, was called an outage](bugs/bug-51-overload-was-called-an-outage.md) | Fixed |
 | 52 | [A reader did not go back to servers that had recovered](bugs/bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
+| 53 | [When 6 return from a long absence and 6 others go, reads are refused](bugs/bug-53-an-outage-that-moves.md) | Fixed |
 | 54 | [A large `put` had files refused, and a woken librarian delayed a refusal](bugs/bug-54-writes-refused-wrongly-or-late.md) | Fixed |
 | 55 | [A page is refused while every relay is out](bugs/bug-55-page-needs-a-relay.md) | Fixed |
 | 56 | [Tests that failed by chance](bugs/bug-56-tests-that-fail-by-chance.md) | Fixed |
@@ -318,6 +318,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 422 | [After an interrupted retirement, the cell that stayed lost its sealing keys](bugs/bug-422-keys-after-an-interrupted-retirement.md) | Fixed |
 | 423 | [A server whose disk hung called itself ready](bugs/bug-423-a-hung-disk-looked-ready.md) | Fixed |
 | 424 | [Seven servers from old copies filled their disks and never healed](bugs/bug-424-full-disks-waited-for-each-other.md) | Fixed |
+| 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bugs/bug-425-replicas-differ-over-a-write.md) | No longer applies |
 | 426 | [A librarian that was paused with the file register's lock stopped all writes](bugs/bug-426-a-paused-librarian-held-the-file-register.md) | Fixed |
 | 427 | [`status` reported an outage while servers that were catching up answered](bugs/bug-427-status-calls-catching-up-an-outage.md) | Fixed |
 | 441 | [One corrected citation made a whole export refuse to import](bugs/bug-441-citations-that-refused-an-import.md) | Fixed |
@@ -351,6 +352,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 492 | [A new address of the sign-in provider let revoked people back in](bugs/bug-492-a-new-issuer-undid-revocations.md) | Fixed |
 | 493 | [A device cannot notice a fork that lies behind the oldest manifest](bugs/bug-493-a-fork-behind-the-oldest-manifest.md) | Fixed |
 | 494 | [A hostile server can make a new device without a relay miss its deadline](bugs/bug-494-a-hostile-server-holds-up-a-newcomer.md) | Fixed |
+| 495 | [A relay that has just resumed answers for a second in an outage](bugs/bug-495-a-resumed-relay-reads-through-an-outage.md) | Fixed |
 | 496 | [A test waited for ever for a node that had ended](bugs/bug-496-a-test-waited-for-a-node-that-had-ended.md) | Fixed |
 | 497 | [A write was refused just after going back to servers that a thief had retired](bugs/bug-497-a-write-refused-after-going-back.md) | Fixed |
 | 500 | [`restore NAME` brought back an older version in place of a lost one](bugs/bug-500-restore-passed-over-a-lost-version.md) | Fixed |
@@ -384,10 +386,12 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 544 | [Volumes that could not be read for a moment were never read again](bugs/bug-544-volumes-were-not-read-again.md) | Fixed |
 | 545 | [A server stayed `blocked` long after it could remove files again](bugs/bug-545-blocked-after-a-failed-removal.md) | Fixed |
 | 546 | [After servers restart, a query can reach a deleted document for 8 s more](bugs/bug-546-a-restart-reopens-a-deleted-document.md) | Fixed |
+| 547 | [A server that is cut off from every node calls itself ready](bugs/bug-547-a-cut-off-server-says-ready.md) | Fixed |
 | 548 | [`status` never learned of a roster that replaced the first server](bugs/bug-548-status-missed-a-roster.md) | Fixed |
 | 560 | [After a rollback, a list of lost documents passed for the newest](bugs/bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
 | 561 | [A writer could read a snapshot from before its own write](bugs/bug-561-a-writer-forgot-its-receipt.md) | Fixed |
 | 562 | [`put` was left in doubt when librarians restarted in turn](bugs/bug-562-settling-asked-each-librarian-once.md) | Fixed |
+| 572 | [A device that has seen a head which never spread cannot list](bugs/bug-572-a-head-that-never-spread.md) | Fixed |
 | 580 | [`--since` took a time in another zone for UTC](bugs/bug-580-a-zone-after-a-fraction.md) | Fixed |
 | 581 | [An import made anew a text that had been purged](bugs/bug-581-an-import-remade-a-purged-text.md) | Fixed |
 | 583 | [A second upgrade by the guide put its copy inside the first one](bugs/bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
@@ -409,6 +413,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 641 | [A client without a folder forgot what it had written](bugs/bug-641-a-client-without-a-folder-forgot-its-receipt.md) | Fixed |
 | 642 | [Undoing a thief's purge of a deleted name never ended](bugs/bug-642-undoing-a-purge-never-ended.md) | Fixed |
 | 650 | [A paused librarian used up the days for restoring](bugs/bug-650-a-pause-used-up-the-days.md) | Fixed |
+| 661 | [A displaced head outlasts a revocation](bugs/bug-661-a-displaced-head-outlasts-a-revocation.md) | Fixed |
 | 670 | [A repeated `publish` vouched for old copies by their snapshot's number](bugs/bug-670-publish-vouched-by-number.md) | No longer applies |
 | 671 | [`/ready` passed for a server without the catalog's checkpoint](bugs/bug-671-ready-without-the-checkpoint.md) | Fixed |
 | 690 | [A repeated recipe put worthless recovery keys in the place of the valid ones](bugs/bug-690-recovery-keys-were-overwritten.md) | Fixed |
@@ -417,6 +422,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bugs/bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bugs/bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
 | 704 | [Manifests changed, and no stored format's number did](bugs/bug-704-manifests-changed-under-one-number.md) | Fixed |
+| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | No longer applies |
 | 706 | [While the servers' disks are full, a revoked key goes on reading](bugs/bug-706-full-disks-hold-up-a-revocation.md) | Fixed |
 | 707 | [The recipe for retiring a replica stopped a cell that was still in service](bugs/bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
 | 708 | [An upgrade could not be repeated after a copy that was cut short very early](bugs/bug-708-a-copy-without-its-mark.md) | Fixed |
@@ -436,11 +442,14 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 743 | [Paging skipped near misses once a full match was added](bugs/bug-743-paging-lost-its-near-misses.md) | Fixed |
 | 744 | [A frozen tab that holds the store stops the other tabs](bugs/bug-744-a-frozen-tab-holds-the-store.md) | Fixed |
 | 760 | [In an outage, `doctor` exited with 0 if nobody read its output](bugs/bug-760-doctor-hid-an-outage-from-a-closed-pipe.md) | Fixed |
+| 761 | [At `settling_ms = 0`, a listing showed a write that a later read did not have](bugs/bug-761-a-listing-ran-ahead-of-a-read.md) | Fixed |
 | 762 | [The TypeScript reader was refused when two relays restarted in turn](bugs/bug-762-relays-restarted-in-turn.md) | Fixed |
 | 780 | [A dissent headed "Opinion by" was quoted with no remark](bugs/bug-780-a-dissent-headed-opinion-by.md) | Fixed |
 | 781 | [Half of a citation confirmed a case](bugs/bug-781-half-a-citation-confirmed-a-case.md) | Fixed |
 | 790 | [`publish` added a cell whose roster too few servers could store](bugs/bug-790-room-for-the-wrong-roster.md) | No longer applies |
 | 800 | [A direct read failed verification because it had just learned the new roster](bugs/bug-800-a-roster-that-had-just-come.md) | Fixed |
+| 801 | [A distant device never learned of a new librarian](bugs/bug-801-a-distant-device-never-got-the-roster.md) | Fixed |
+| 802 | [A large roster never arrives over a slow line](bugs/bug-802-a-large-roster-on-a-slow-line.md) | Fixed |
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 | 804 | [A commit gave up on servers that had healed](bugs/bug-804-a-commit-gave-up-on-servers-that-had-healed.md) | Fixed |
 | 805 | [A roll call counted servers across cells](bugs/bug-805-a-roll-call-counted-across-cells.md) | Fixed |

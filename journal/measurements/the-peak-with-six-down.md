@@ -9,3 +9,46 @@ On one machine all 40 servers share one memory and one scheduler, so none is slo
 3. What are the waits at 400,000, 200,000 and 20,000 documents, in turn with `4d0bcc67`?
 
 The smallest cluster that answers them is that of the earlier figures: 40 servers of 8 cores, 40 ms from 16 relays of 4, with a librarian and 13 generators.
+
+## Trying the rules within one run
+
+A machine's speed drifts by more than the rules differ. So we built `09819714` with [settings that change by the clock](../../bench/knobs.patch), and let them take turns in one run: 600 reads and 10 writes a second, 6 servers paused,
+readers beside the relays. Each figure is of the last 5 to 7 s of a turn, which is 3,000 to 4,000 reads: median / p99 in ms, and MB into the relays for a read.
+
+**20,000 documents.** The whole cluster grew slower during the run, as the first and last rows show.
+
+| In the order run | Wait | MB | Servers' busy cores |
+| --- | --- | --- | --- |
+| As before: all 34 send three sums, so that 33 decode | 110 / 389, 99 / 311 | 4.9, 4.7 | 181, 188 |
+| All 34 send two sums | 87 / 172 | 3.3 | 195 |
+| The same, and a straggler gets 40 ms more | 90 / 167 | 3.1 | 196 |
+| Three sums, and 40 ms more | 91 / 189 | 4.6 | 194 |
+| As before, on 2 scan threads of 8 | 91 / 156 | 4.7 | 78 |
+| Two sums on 2 threads, without and with the 40 ms | 88 / 144, 93 / 165 | 3.4, 3.1 | 78 |
+| Two sums and 40 ms, on 4, 1 and 3 threads | 97 / 212, 118 / 337, 101 / 539 | 3.1 | 134, 44, 107 |
+| As before | 106 / 522 | 4.8 | 189 |
+
+**400,000 documents,** three turns of each in one run. All but the first give a straggler a fifth of the wait and 48 ms. A *price* is the part of the median wait that one more sum from every server is taken to cost.
+
+| Who is asked | Wait | MB |
+| --- | --- | --- |
+| As before | 365 / 879, 440 / 4,921, 393 / 2,168 | 5.3, 6.9, 6.7 |
+| Always the best 32, for six sums | 417 / 5,489, 378 / 2,236, 379 / 1,663 | 8.5 |
+| Always the best 33, for three | 363 / 600, 448 / 2,605, 380 / 515 | 4.9, 5.4, 4.7 |
+| By a price of 0.1 | 355 / 678, 365 / 514, 414 / 634 | 4.5, 4.7, 5.7 |
+| By a price of 0.2 | 331 / 486, 384 / 525, 403 / 598 | 3.9, 3.8, 4.3 |
+| Always all 34, for two (an earlier run) | 656 / 850, 486 / 824 | 4.7, 3.7 |
+
+In that earlier run a price of 0.04 gave 347 / 593 at 5.5 MB, and 7 scan threads did as well as 8 (347 / 476 against 344 / 561).
+
+## What we chose
+
+- **One price decides among 32, 33 and 34 servers:** 0.15 of the median wait and 8 ms, for each sum. It replaces the spare third sum, the wider margin for few servers, and sparing crowded servers below 34.
+- **A straggler is waited for as long as a second round trip would take,** beyond its margin. The round trip is what attestations have taken. By itself that saved 0.2 to 0.3 MB, and no time.
+- **A scan uses only the threads that bring its turn down to 8 ms.** By itself that saved over half of the servers' processor time at 20,000 documents. Its effect on the wait is within the drift.
+
+## Wrong guesses
+
+- We took the extra bytes for second round trips. Most were asked for at once, by rules that bought a spare server with a third sum, or spared two crowded ones with six.
+- We expected the bytes to cost the servers. They cost the relays more: each machine's traffic passes through a tunnel with one thread, which is full at about 8 MB a read, and then waits go to seconds. A real network may want a lower price.
+- We expected waiting for all 34 to be best at any size. At 400,000 documents the slowest machine is at its limit, and must be left out of some reads.
