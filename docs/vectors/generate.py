@@ -17,6 +17,7 @@ from scheme import Scheme, cut, xor
 ROSTER_VERSION, UNTIL = 3, 4_102_444_800
 GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE, GET_ANCESTRY = map(uint, (3, 4, 6, 12, 13, 16, 30))
 DOCUMENTS, BLOCKS = uint(0), uint(1)
+USUAL_AXES = uint(0)
 LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
 ADDED, LONG = "rulings/In-re-Müller.txt", "records/transcript.pdf"
 
@@ -154,7 +155,7 @@ class World:
         aims = [scheme.aim(slot, stripes, noise) for slot, noise in zip(slots, noises)]
         queries = [[scheme.finish(stripes, *pair, share) for pair in zip(bundles[share], aims)] for share in self.shares]
         prepared, aim = [b"".join(bundle) for bundle in bundles], b"".join(aims)
-        masks = [hmac.digest(seed, sha256(library.id() + span + aim), "sha256") for seed in seeds]
+        masks = [hmac.digest(seed, sha256(library.id() + span + USUAL_AXES + aim), "sha256") for seed in seeds]
 
         def sealed(share):
             info = b"lanternfold query 3" + self.tenant.public + uint(share)
@@ -192,7 +193,7 @@ class World:
 
         share, reply = steps[0][0], listed(whose) + string(fold)
         widths = [width for step, width in zip(steps, scheme.widths(steps)) if share in step]
-        ask = ASK + self.head + string(sealed(share)) + string(aim) + span + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
+        ask = ASK + self.head + string(sealed(share)) + string(aim) + span + USUAL_AXES + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
         sums = listed(nonce(share, width) + string(masked(share, width)) for width in widths)
         enclosed = uint(0) + listed(string(sealed(share)) for share in self.shares)
         return {
@@ -206,7 +207,7 @@ class World:
             "aim": aim,
             "queries": [b"".join(bundle) for bundle in queries],
             "sealed": [sealed(share) for share in self.shares],
-            "request": RETRIEVE + self.head + enclosed + string(aim) + span + uint(4400),
+            "request": RETRIEVE + self.head + enclosed + string(aim) + span + USUAL_AXES + uint(4400),
             "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
             "reply": reply,
             "unmasked": unmasked,

@@ -200,7 +200,13 @@ impl Relay {
     }
 
     async fn gather(&self, head: Head, claim: Claim<u32>) -> Result<(), Refusal> {
-        let queries = Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new(), span: Default::default() };
+        let queries = Aimed {
+            head,
+            sealed: vec![Bytes::new(); 40],
+            aim: Bytes::new(),
+            span: Default::default(),
+            axes: Default::default(),
+        };
         let place = self.queue.enter(Claim { ticket: 0, ..claim }).await?;
         Gathering::new(&self.members, &self.records, Breadth::Fitted, &queries, claim.ticket).enough().await?;
         place.finish();

@@ -145,7 +145,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
             &members,
             &records,
             Breadth::Fitted,
-            &Aimed { head, sealed, aim: Bytes::new(), span: Default::default() },
+            &Aimed { head, sealed, aim: Bytes::new(), span: Default::default(), axes: Default::default() },
             7,
         )
         .enough()

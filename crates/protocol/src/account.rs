@@ -84,7 +84,7 @@ impl Account {
     fn new(id: AccountId, holder: Holder, common: Common) -> Arc<Self> {
         let rate = if let Holder::Person { retrievals_per_second: rate } = holder { rate as usize } else { 0 };
         let (connections, call_mebibytes) = match holder {
-            Holder::Person { .. } => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
+            Holder::Person { .. } => (rate.saturating_mul(4).clamp(32, 1 << 16), Self::mebibytes_at(rate)),
             // Some servers may be hostile, and an honest one asks its peers for little at a time.
             Holder::Server => (64, 64),
             Holder::Relay | Holder::Trusted => (256, LARGEST_ACCOUNT_MIB),
@@ -108,6 +108,11 @@ impl Account {
             writes: semaphore(WRITES_UNDER_WAY),
             computations: semaphore(COMPUTATIONS_AT_ONCE),
         })
+    }
+
+    /// What a node sets aside, at most, for the calls of a person with this rate.
+    pub fn mebibytes_at(retrievals_per_second: usize) -> usize {
+        retrievals_per_second.clamp(32, LARGEST_ACCOUNT_MIB)
     }
 
     /// For what a node asks of itself.
@@ -164,8 +169,8 @@ impl Account {
         self.take_one(&self.connections)
     }
 
-    /// Sets memory aside for a call.
-    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Refusal> {
+    /// Sets memory aside for a call, or for a part of one that has come ahead.
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Refusal> {
         let take = |from| take_memory(from, bytes).ok_or(Refusal::Busy);
         let own = take(&self.call_kibibytes)?;
         let common = self.holder.is_person().then(|| take(&self.common.people_kibibytes)).transpose()?;

@@ -38,10 +38,24 @@ struct State {
     waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
     unsent: VecDeque<Outgoing>,
     silent_since: Option<Instant>,
+    /// When the node was last known to be there, and when we read what showed it.
     heard_at: Option<Instant>,
+    read_at: Option<Instant>,
+    /// Whether calls were still waiting then, so that it has owed another sign ever since.
+    owes_more: bool,
+    backlog: Option<Backlog>,
     connected_at: Option<Instant>,
     down: bool,
     closed: bool,
+}
+
+/// A sign of life was read late. What is read just after it may have lain in the same buffer.
+#[derive(Clone, Copy)]
+struct Backlog {
+    found: Instant,
+    late_by: Duration,
+    /// The reply to any later call is fresh.
+    last_call: u64,
 }
 
 impl Calls {
@@ -96,21 +110,33 @@ impl Calls {
     pub fn note_connected(&self) {
         let mut state = self.state.lock();
         (state.down, state.silent_since, state.connected_at) = (false, None, Some(Instant::now()));
+        state.backlog = None;
     }
 
     /// Anything at all has come from the node.
     pub fn note_heard(&self) {
         let mut state = self.state.lock();
         let now = Instant::now();
-        let owed_since = state.silent_since.take().max(state.heard_at).max(state.connected_at);
-        state.heard_at = Some(owed_since.map_or(now, |since| now.min(since + LONGEST_CREDITED)));
+        let asked = state.silent_since.take().filter(|_| !state.owes_more);
+        let owed_since = asked.max(state.read_at.replace(now)).max(state.connected_at).unwrap_or(now);
+        state.backlog = match (now - owed_since).checked_sub(LONGEST_CREDITED) {
+            Some(late_by) => Some(Backlog { found: now, late_by, last_call: state.last }),
+            None => state.backlog.filter(|backlog| now - backlog.found < BEAT),
+        };
+        state.heard_at = Some(now - state.backlog.map_or(Duration::ZERO, |backlog| backlog.late_by));
+        state.owes_more = !state.waiting.is_empty();
     }
 
     /// Hands a call's outcome to its caller, if that still waits.
     pub fn note_reply(&self, call: u64, outcome: Result<Bytes, Refusal>) {
-        if let Some(caller) = self.state.lock().waiting.remove(&call) {
+        let mut state = self.state.lock();
+        if state.backlog.take_if(|backlog| call > backlog.last_call).is_some() {
+            state.heard_at = state.read_at;
+        }
+        if let Some(caller) = state.waiting.remove(&call) {
             _ = caller.send(outcome);
         }
+        state.owes_more = !state.waiting.is_empty();
     }
 
     /// Watches over a connection, and resolves when it is to be given up.
@@ -196,8 +222,7 @@ mod tests {
         let calls = Calls::default();
         calls.note_connected();
         timeout(Duration::from_secs(3), calls.call(Bytes::new())).await.unwrap_err();
-        calls.note_heard();
-        calls.note_heard();
+        (0..30).for_each(|_| calls.note_heard());
         assert!(!calls.health().is_up());
 
         timeout(BEAT, calls.call(Bytes::new())).await.unwrap_err();

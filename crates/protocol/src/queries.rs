@@ -21,6 +21,16 @@ pub enum Span {
     Blocks,
 }
 
+/// How many factors a set of queries is sent as. Every peer sees it, so it follows from the servers' state alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Axes {
+    /// As many as the library's scheme has.
+    #[default]
+    Usual,
+    /// One, for when [few servers are whole](Refusal::FewWhole).
+    One,
+}
+
 /// One query for each share, made from randomness alone. It may be sent long before a document is chosen.
 pub struct Prepared {
     /// In the order of the shares.
@@ -33,6 +43,7 @@ pub struct Prepared {
 pub struct Secrets {
     scheme: Scheme,
     span: Span,
+    axes: Axes,
     pads: Vec<Pads>,
     seeds: Vec<MaskSeed>,
 }
@@ -48,6 +59,8 @@ pub struct Aimed {
     pub aim: Bytes,
     /// The stripes that they cover.
     pub span: Span,
+    /// How many factors they have.
+    pub axes: Axes,
 }
 
 impl Span {
@@ -71,13 +84,35 @@ impl Span {
     }
 }
 
+impl Axes {
+    /// A query of one axis serves until the library has grown past a multiple of this many stripes. It takes long to send.
+    const STRIPES_IN_A_STEP: usize = 256;
+    /// One share's query and its aim together. With the rest of an [`Ask`], that is a request which every node takes.
+    pub const MOST_BYTES: usize = (1 << 20) - (8 << 10);
+
+    /// The scheme by which such queries are made, and their answers folded and decoded.
+    pub fn scheme(self, library: &Scheme) -> Scheme {
+        if self == Self::One { library.with_one_axis() } else { *library }
+    }
+
+    /// How many stripes such a query has coefficients for, in a span of so many. Those beyond the span are empty.
+    pub fn stripes(self, in_span: usize) -> usize {
+        Ask::stripes(in_span).next_multiple_of(if self == Self::One { Self::STRIPES_IN_A_STEP } else { 1 })
+    }
+}
+
 impl Prepared {
     /// For a span of so many stripes, or any other number with the same [`Self::side`].
     pub fn new(members: &Members, keys: &SealingKeys, span: Span, stripes: usize) -> Self {
-        let scheme = members.roster.scheme;
-        let (queries, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
+        Self::with_axes(members, keys, span, Axes::Usual, stripes)
+    }
+
+    /// The same with these axes.
+    pub fn with_axes(members: &Members, keys: &SealingKeys, span: Span, axes: Axes, stripes: usize) -> Self {
+        let scheme = axes.scheme(&members.roster.scheme);
+        let (queries, pads) = scheme.prepare_bundle(span.slots(), axes.stripes(stripes), &mut rand::rng());
         let (sealed, seeds) = seal(&members.library, &keys.by_share(members), &queries);
-        Self { sealed, secrets: Secrets { scheme, span, pads, seeds } }
+        Self { sealed, secrets: Secrets { scheme, span, axes, pads, seeds } }
     }
 
     /// The length of each factor of a query over a snapshot with so many stripes.
@@ -90,8 +125,13 @@ impl Secrets {
     /// The aim at these slots of the span, and for each share the mask that its answers will wear.
     pub fn aim(self, snapshot: SnapshotId, slots: &[Slot]) -> (Bytes, Vec<Mask>) {
         let aim = self.scheme.aim_bundle(self.pads, slots);
-        let aimed = digest_of_aim(snapshot, self.span, &aim);
+        let aimed = digest_of_aim(snapshot, self.span, self.axes, &aim);
         (aim.into(), self.seeds.iter().map(|seed| seed.mask(&aimed)).collect())
+    }
+
+    /// Takes as long as hiding the slots does in [`Self::aim`], and involves no secret.
+    pub fn rehearse(&self) {
+        self.pads.iter().for_each(|pads| drop(std::hint::black_box(self.scheme.aim(pads.blank(), Slot(0)))));
     }
 
     /// The stripes that its queries cover.
@@ -102,14 +142,14 @@ impl Secrets {
     /// Gives them up, to be aimed in a program that shares no memory with this one. Deliver the result once at most.
     pub fn into_bytes(self) -> Vec<u8> {
         let pads = Vec::from_iter(self.pads.into_iter().map(Pads::into_parts));
-        encode(&(self.scheme, self.span, pads, Vec::from_iter(self.seeds.iter().map(|seed| *seed.0))))
+        encode(&(self.scheme, self.span, self.axes, pads, Vec::from_iter(self.seeds.iter().map(|seed| *seed.0))))
     }
 
     /// The inverse of [`Self::into_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (scheme, span, pads, seeds): (_, _, Vec<_>, Vec<[u8; 16]>) = decode(bytes)?;
+        let (scheme, span, axes, pads, seeds): (_, _, _, Vec<_>, Vec<[u8; 16]>) = decode(bytes)?;
         let seeds = seeds.into_iter().map(|seed| MaskSeed(seed.into())).collect();
-        Ok(Self { scheme, span, pads: pads.into_iter().map(Pads::from_parts).collect(), seeds })
+        Ok(Self { scheme, span, axes, pads: pads.into_iter().map(Pads::from_parts).collect(), seeds })
     }
 }
 
@@ -117,7 +157,7 @@ impl Ask {
     /// The prepared query, and the mask for its answer. Sent to another library or share, it does not open.
     pub fn open(&self, library: &PublicKey, share: usize, key: &OpeningKey) -> Result<(Query, Mask), Malformed> {
         let (prepared, seed) = key.open(&Self::context(library, share), &self.sealed)?;
-        Ok((prepared, seed.mask(&digest_of_aim(self.head.id, self.span, &self.aim))))
+        Ok((prepared, seed.mask(&digest_of_aim(self.head.id, self.span, self.axes, &self.aim))))
     }
 
     /// What a query is sealed for.
@@ -137,6 +177,6 @@ pub fn seal<'a>(
 }
 
 /// What the masks of an aimed query depend on.
-pub fn digest_of_aim(snapshot: SnapshotId, span: Span, aim: &[u8]) -> Digest {
-    Digest::of(&[&encode(&(snapshot, span)), aim].concat())
+pub fn digest_of_aim(snapshot: SnapshotId, span: Span, axes: Axes, aim: &[u8]) -> Digest {
+    Digest::of(&[&encode(&(snapshot, span, axes)), aim].concat())
 }

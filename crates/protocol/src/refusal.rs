@@ -78,12 +78,18 @@ pub enum Refusal {
     /// too. It is encoded, so that no message can nest them without end.
     #[error("the write was turned down in snapshot {0}")]
     TurnedDown(u64, Box<[u8]>),
+    /// A server has the snapshot that a query names, and has yet to rebuild some of its pieces.
+    #[error("still rebuilding what it missed")]
+    Rebuilding,
+    /// Enough servers are up, but so many lack pieces that only queries of [one axis](crate::queries::Axes) would decode.
+    #[error("too many servers are rebuilding what they missed while others are down; try again shortly")]
+    FewWhole,
 }
 
 impl Refusal {
     /// Whether the same node may well answer a moment later.
     pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Unreachable | Self::Broken | Self::Behind | Self::TimedOut)
+        matches!(self, Self::Unreachable | Self::Broken | Self::Behind | Self::Rebuilding | Self::TimedOut)
     }
 }
 

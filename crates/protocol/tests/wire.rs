@@ -47,7 +47,7 @@ fn requests_keep_their_bytes() {
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
         (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
         (Attest(digest).into(), "05 aa*32"),
-        (ask.into(), &format!("06 {HEAD} 03 616263 02 6465 00 8001 24 01 ee*16")),
+        (ask.into(), &format!("06 {HEAD} 03 616263 02 6465 00 00 8001 24 01 ee*16")),
         (GetSums { answer: [0xee; 16], widths }.into(), "0e ee*16 24"),
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),

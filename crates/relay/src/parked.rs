@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::messages::ParkingId;
+use lanternfold_protocol::messages::{Park, ParkingId};
 use lanternfold_protocol::timing::PARKING_LIFETIME;
 use lanternfold_protocol::{Account, AccountId, Refusal, Reservation};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ pub struct Parked(Mutex<BTreeMap<(AccountId, ParkingId), Set>>);
 struct Set {
     sealed: Vec<Bytes>,
     wanted_at: Instant,
-    _memory: Reservation,
+    memory: Vec<Reservation>,
 }
 
 impl Parked {
@@ -29,7 +29,23 @@ impl Parked {
         let memory = account.keep(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
         // Copies, since a part of a request keeps the whole of its buffer alive.
         let sealed = sealed.iter().map(|query| Bytes::copy_from_slice(query)).collect();
-        self.0.lock().insert((account.id(), id), Set { sealed, wanted_at: Instant::now(), _memory: memory });
+        self.0.lock().insert((account.id(), id), Set { sealed, wanted_at: Instant::now(), memory: vec![memory] });
+        Ok(())
+    }
+
+    /// Takes in a part of a set for so many `shares`. Its retrieval is under way, so it counts as a call's memory does.
+    pub fn add(&self, account: &Arc<Account>, Park { id, first, sealed }: Park, shares: usize) -> Result<(), Refusal> {
+        if usize::from(first) + sealed.len() > shares {
+            return Err(Refusal::Invalid(format!("a retrieval has {shares} queries, one for each share")));
+        }
+        let memory = account.reserve(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
+        let sealed = Vec::from_iter(sealed.iter().map(|query| Bytes::copy_from_slice(query)));
+        let (mut sets, now) = (self.0.lock(), Instant::now());
+        let empty = || Set { sealed: vec![Bytes::new(); shares], wanted_at: now, memory: Vec::new() };
+        let set = sets.entry((account.id(), id)).or_insert_with(empty);
+        set.sealed.iter_mut().skip(first.into()).zip(sealed).for_each(|(place, query)| *place = query);
+        set.memory.push(memory);
+        set.wanted_at = now;
         Ok(())
     }
 

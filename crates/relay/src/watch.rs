@@ -24,8 +24,8 @@ impl Relay {
             // Not the newest, which might be a liar's, or so new that few have applied it.
             let head = heads.get(heads.len() / 2).copied().filter(|head| members.verify(head).is_ok());
             let mut status = self.status.lock();
-            status.trouble =
-                (ready < scheme.write_quorum()).then(|| format!("only {ready} shares are ready, as seen from here"));
+            status.trouble = (!scheme.can_answer(ready, self.records.catching_up(&members)))
+                .then(|| format!("only {ready} shares are ready, as seen from here"));
             status.state = if status.trouble.is_none() { State::Ready } else { State::Blocked };
             status.reaches_servers = 2 * ready >= scheme.servers;
             status.head = head.or(status.head);

@@ -116,8 +116,12 @@ impl Library for Client {
         let library = self.status().await?;
         let members = self.members();
         let scheme = members.roster.scheme;
-        let shares_up = library.nodes.iter().filter(|node| node.share.is_some() && node.state == "ready").count();
-        Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
+        Ok(Status {
+            shares: scheme.servers,
+            shares_needed: scheme.write_quorum(),
+            shares_up: library.shares_up(),
+            library,
+        })
     }
 
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {

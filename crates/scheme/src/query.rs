@@ -180,6 +180,11 @@ impl Scheme {
 }
 
 impl Pads {
+    /// As many zeros, which take as long to aim with, and hide nothing.
+    pub fn blank(&self) -> Self {
+        Self::from_parts((self.side, vec![0; self.rows.len()], vec![0; self.polynomials.len()]))
+    }
+
     /// Gives them up, to be aimed in a program that shares no memory with this one. Deliver the result once at most.
     pub fn into_parts(mut self) -> (usize, Vec<u8>, Vec<u8>) {
         (self.side, std::mem::take(&mut self.rows), std::mem::take(&mut self.polynomials))

@@ -96,6 +96,17 @@ impl Scheme {
         self.interference() + 1
     }
 
+    /// The same code, asked with queries of one axis. Those are far longer, and decode from `colluders` fewer servers.
+    /// It is for queries and their answers alone: quorums are those of the library's own scheme.
+    pub fn with_one_axis(&self) -> Self {
+        Self(Settings { axes: 1, ..self.0 })
+    }
+
+    /// Whether retrievals complete while so many servers are whole, and so many more are up but lack pieces.
+    pub fn can_answer(&self, whole: usize, behind: usize) -> bool {
+        whole >= self.with_one_axis().fewest_answers() && whole + behind >= self.write_quorum()
+    }
+
     /// Servers that must hold a write before it is acknowledged. With fewer shares up, retrievals are
     /// refused too.
     pub fn write_quorum(&self) -> usize {

@@ -66,10 +66,7 @@ impl Half {
     pub async fn status(&self) -> Outcome<(Value, bool)> {
         let status = self.run(self.client().status()).await?;
         let scheme = self.client().members().roster.scheme;
-        let (up, needed) = (
-            status.nodes.iter().filter(|node| node.state == "ready" && node.share.is_some()).count(),
-            scheme.write_quorum(),
-        );
+        let (up, needed) = (status.shares_up(), scheme.write_quorum());
         let mut plain = json!(status);
         (plain["shares"], plain["shares_needed"], plain["shares_up"]) =
             (scheme.servers.into(), needed.into(), up.into());

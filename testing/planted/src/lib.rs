@@ -62,6 +62,10 @@ pub const EXPIRY_BY_THE_CALENDAR: &str = "expiry-by-the-calendar";
 pub const UNLOGGED_DELETION: &str = "unlogged-deletion";
 /// A reader that follows takes its relay's news for the newest, whatever the pin says.
 pub const UNCHECKED_NEWS: &str = "unchecked-news";
+/// The aim of a set of one axis has no pads.
+pub const BARE_LONG_AIM: &str = "bare-long-aim";
+/// Sets of one axis, which are dear to make, all have the same pads.
+pub const REPARKED_SET: &str = "reparked-set";
 /// The reader keeps the first head it pinned.
 pub const STALE_PIN: &str = "stale-pin";
 /// Servers answer from their oldest snapshot, and the reader does not verify.

@@ -208,7 +208,14 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
             let queries = Queries::Enclosed(vec![query; library.shape.scheme.servers]);
             assert!(
                 relay
-                    .call(Retrieve { head, queries, aim, span: Default::default(), time_left_ms: 4400 })
+                    .call(Retrieve {
+                        head,
+                        queries,
+                        aim,
+                        span: Default::default(),
+                        axes: Default::default(),
+                        time_left_ms: 4400
+                    })
                     .await
                     .is_err()
             );

@@ -11,7 +11,7 @@ use lanternfold_protocol::messages::{GetPiece, State, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::attacks::{holds_once, real_code};
 use crate::disk::Ailment;
@@ -769,61 +769,6 @@ fn losing_blocks_costs_only_the_index_of_the_text() {
         assert_eq!(admin.catalog(None).await.unwrap().text_index().switched, 0);
         assert!(client.get(&load.name(0)).await.unwrap().bytes.is_some());
         index().await;
-    });
-}
-
-/// Six servers return with empty disks as six others go. Returns how long retrievals were refused.
-async fn wait_after_an_outage_moves(load: &Load) -> Duration {
-    let (library, reader) = (&load.library, load.person(Role::Reader).client);
-    let servers = &library.servers();
-    reader.get(&load.name(0)).await.unwrap();
-    servers[..12].iter().for_each(|server| inject(library, server, MachineFault::Kill));
-    for server in &servers[..6] {
-        server.drive.replace(Default::default());
-        server.replug(|cable| cable.delay = 40);
-        restore(library, server);
-    }
-    let started = Instant::now();
-    let mut refused_until = started;
-    while reader.get(&load.name(0)).await.is_err() {
-        sleep(SECOND / 10).await;
-        refused_until = Instant::now();
-    }
-    refused_until - started
-}
-
-fn with_a_backlog() -> Shape {
-    Shape { documents: 24 * 2000, ..real_code(100, 1) }
-}
-
-#[test]
-fn servers_rebuild_without_resting_while_readers_wait_for_them() {
-    holds_once(with_a_backlog(), async |load| {
-        let waited = wait_after_an_outage_moves(load).await;
-        // By the simulated clock. Three pieces at a time take nearly two minutes.
-        assert!(waited < 60 * SECOND, "{waited:?}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "retrievals were refused")]
-fn known_bug_53_retrievals_complete_at_once_when_an_outage_moves() {
-    holds_once(with_a_backlog(), async |load| {
-        assert!(wait_after_an_outage_moves(load).await.is_zero(), "retrievals were refused");
-    });
-}
-
-#[test]
-fn status_reports_an_outage_while_servers_have_too_much_to_catch_up_on() {
-    holds_once(with_a_backlog(), async |load| {
-        let reader = load.person(Role::Reader).client;
-        let status = async {
-            sleep(5 * SECOND).await;
-            let (began, status) = (Instant::now(), reader.status().await.unwrap());
-            assert!(status.nodes.iter().any(|node| node.state == "catching-up"));
-            assert!(!status.serves_retrievals && began.elapsed() < 8 * SECOND);
-        };
-        tokio::join!(biased; wait_after_an_outage_moves(load), status);
     });
 }
 

@@ -547,8 +547,7 @@ fn are_not_ready_when_cut_off(wait: Duration) {
 }
 
 #[test]
-#[should_panic(expected = "it is behind, and calls itself ready")]
-fn known_bug_547_a_server_that_is_cut_off_soon_stops_calling_itself_ready() {
+fn a_server_that_is_cut_off_soon_stops_calling_itself_ready() {
     are_not_ready_when_cut_off(5 * SECOND);
 }
 

@@ -148,11 +148,9 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one() 
     }
 }
 
-/// The answers that a server sent before it went out are waiting for the relay. Each counts as a sign of life from half a
-/// second after the last, so enough of them seem to reach to the present.
+/// The answers that a server sent before it went out are waiting for the relay. However many, they are no sign of life.
 #[test]
-#[should_panic(expected = "a read was answered in an outage")]
-fn known_bug_495_a_relay_that_resumes_in_an_outage_refuses_at_once() {
+fn a_relay_that_resumes_in_an_outage_refuses_at_once() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let (library, relay, servers) = (&load.library, load.library.machine("relay-0"), &load.library.servers());
         let readers = join_all((0..30).map(|_| connected_reader(load))).await;

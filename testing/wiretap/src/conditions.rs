@@ -7,6 +7,7 @@ use lanternfold_client::Class;
 use lanternfold_field::{inv, mul};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Answer, Ask, Fold, Request, Retrieve};
+use lanternfold_protocol::queries::Axes;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_scheme::Scheme;
 
@@ -32,6 +33,8 @@ pub enum Condition {
     Timeouts,
     /// With 4 down, up to 4 of the coalition turn a query away, so that narrower sums are fetched in their stead.
     FewerAtHand,
+    /// With 6 down, three of the coalition say that they lack pieces, so that the reader turns to queries of one axis.
+    FewWhole,
     /// The relay asks every server for the sum of every width, and folds a mix of them that it draws by lot.
     RelayTakesEverySum,
     /// Damage to bytes that are padding or a neighbour's for a short document, and text in a long one.
@@ -94,7 +97,7 @@ impl Condition {
             Self::SixDown | Self::Refusals | Self::ServersAimAtPadding | Self::ServersAimAtFiller => 6,
             Self::ServersAimAtSeat | Self::ServersTimeAHangUp => 3,
             Self::FewerAtHand => 4,
-            Self::HangUpAfterLastByte => 6,
+            Self::FewWhole | Self::HangUpAfterLastByte => 6,
             _ => 0,
         }
     }
@@ -111,6 +114,7 @@ impl Condition {
             (Self::Timeouts, Post::Relay, 0) => Move::FallSilent,
             (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
             (Self::FewerAtHand, Post::Server(share), _) if busy.contains(&share) => Move::Refuse(Refusal::Busy),
+            (Self::FewWhole, Post::Server(share), _) if share != COALITION[0] => Move::Refuse(Refusal::Rebuilding),
             (Self::RelayTakesEverySum, ..) if let Request::Retrieve(retrieve) = request => Move::TakeEverySum(retrieve),
             (Self::RelayAltersTheAim, ..) if let Request::Retrieve(retrieve) = request => {
                 Move::pass(Retrieve { aim: alter(&scheme, &retrieve.aim), ..retrieve }.into())
@@ -119,6 +123,7 @@ impl Condition {
                 let is_aimed_at = self == Self::RelaySpoilsOneSlot && post == Post::Relay && earlier == 3;
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES) | is_aimed_at);
                 let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };
+                let scheme = axes_of(&request).scheme(&scheme);
                 let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &widths, &reply);
                 Move::Forward(Box::new(request), Box::new(tamper), self.timing(route, post))
             }
@@ -207,6 +212,13 @@ fn alter(scheme: &Scheme, aim: &[u8]) -> Bytes {
         columns[side - 1] ^= 1;
     }
     aim.into()
+}
+
+pub(crate) fn axes_of(query: &Request) -> Axes {
+    match query {
+        Request::Ask(Ask { axes, .. }) | Request::Retrieve(Retrieve { axes, .. }) => *axes,
+        _ => unreachable!("only queries have axes"),
+    }
 }
 
 fn expired(query: &Request) -> Move {

@@ -10,13 +10,13 @@ use lanternfold_scheme::{Scheme, Widths};
 use rand::seq::IndexedRandom;
 
 /// All the sums that the servers will give for a retrieval.
-pub async fn take_every_sum(members: &Members, Aimed { head, sealed, aim, span }: Aimed) -> Gathered {
+pub async fn take_every_sum(members: &Members, Aimed { head, sealed, aim, span, axes }: Aimed) -> Gathered {
     let widths: Widths = (1..=members.roster.scheme.lanes).collect();
     let asks = members
         .servers
         .iter()
         .zip(sealed)
-        .map(|(server, sealed)| server.call(Ask { span, ..Ask::new(head, sealed, aim.clone(), 0, widths) }));
+        .map(|(server, sealed)| server.call(Ask { span, axes, ..Ask::new(head, sealed, aim.clone(), 0, widths) }));
     let mut gathered = Gathered::default();
     for (share, answer) in join_all(asks).await.into_iter().enumerate() {
         let sums = widths.iter().zip(answer.map(|answer| answer.sums.0).unwrap_or_default());

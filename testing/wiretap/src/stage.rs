@@ -218,18 +218,21 @@ impl Stage {
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
         let open = |(share, key): (usize, &OpeningKey)| {
             let sent = events.iter().filter_map(|event| match event.request()? {
-                Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim, ask.span)),
-                Request::Retrieve(Retrieve { queries, aim, span, .. }) => {
-                    Some((&sealed_of(queries, events)?[share], aim, *span))
+                Request::Ask(ask) if event.post == Post::Server(share) => {
+                    Some((&ask.sealed, &ask.aim, ask.span, ask.axes))
+                }
+                Request::Retrieve(Retrieve { queries, aim, span, axes, .. }) => {
+                    Some((sealed_of(queries, share, events)?, aim, *span, *axes))
                 }
                 _ => None,
             });
-            let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span)| {
+            let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span, axes)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
-                let side = prepared.as_bytes().len() / (span.slots() * self.scheme.lanes * self.scheme.axes);
-                let stripes = side.pow(self.scheme.axes as u32);
-                let queries = self.scheme.finish_bundle(span.slots(), share, &prepared, aim, stripes);
+                let scheme = axes.scheme(&self.scheme);
+                let side = prepared.as_bytes().len() / (span.slots() * scheme.lanes * scheme.axes);
+                let stripes = side.pow(scheme.axes as u32);
+                let queries = scheme.finish_bundle(span.slots(), share, &prepared, aim, stripes);
                 queries.expect("a reader's aim fits its queries").into_iter().map(|query| query.as_bytes().to_vec())
             });
             (share, opened.collect())
@@ -274,12 +277,13 @@ impl Stage {
     }
 }
 
-/// The queries of a retrieval, which may have come ahead of it.
-fn sealed_of<'a>(queries: &'a Queries, events: &'a [Event]) -> Option<&'a [Bytes]> {
+/// One share's query of a retrieval, which may have come ahead of it.
+fn sealed_of<'a>(queries: &'a Queries, share: usize, events: &'a [Event]) -> Option<&'a Bytes> {
     match queries {
-        Queries::Enclosed(sealed) => Some(sealed),
+        Queries::Enclosed(sealed) => sealed.get(share),
         Queries::Parked(id) => events.iter().find_map(|event| match event.request()? {
-            Request::Prepare(prepare) if prepare.id == *id => Some(&prepare.sealed[..]),
+            Request::Prepare(prepare) if prepare.id == *id => prepare.sealed.get(share),
+            Request::Park(part) if part.id == *id => part.sealed.get(share.checked_sub(part.first.into())?),
             _ => None,
         }),
     }

@@ -10,12 +10,13 @@ use lanternfold_field::{inv, mul};
 use lanternfold_protocol::messages::Request;
 use lanternfold_scheme::Scheme;
 
-use crate::conditions::{alpha, beta, vanishing};
+use crate::conditions::{alpha, axes_of, beta, vanishing};
 use crate::greedy;
 use crate::stage::Stage;
 use crate::tap::{Event, What};
 
-/// Two fresh queries of 64 bytes or fewer agree in this many places less than once in 10^23 times.
+const LONGEST_COMPARED: usize = 64;
+/// Two fresh queries of that many bytes agree in this many places less than once in 10^23 times.
 const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
@@ -148,13 +149,15 @@ impl View {
 
     fn agreements_between_attempts(&self) -> impl Iterator<Item = usize> {
         let pairs = self.opened.values().flat_map(|queries| queries.iter().array_combinations());
-        pairs.map(|[one, other]| agreement(one, other))
+        // Queries of one axis are so long that they would agree in many places by chance.
+        pairs.map(|[one, other]| agreement(&one[..one.len().min(LONGEST_COMPARED)], other))
     }
 
     /// The attack that works for 5 servers: the seat at whose points the last queries look most like unit vectors,
     /// and what they are there.
     fn interpolate(&self) -> f64 {
-        let scheme = &self.scheme;
+        let axes = self.queries().last().and_then(Event::request).map(axes_of).unwrap_or_default();
+        let scheme = &axes.scheme(&self.scheme);
         let known: Vec<(u8, &Vec<u8>)> =
             self.opened.iter().filter_map(|(&share, queries)| Some((alpha(scheme, share), queries.last()?))).collect();
         let length = known.iter().map(|(_, query)| query.len()).min().unwrap_or(0);

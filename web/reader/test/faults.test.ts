@@ -39,6 +39,10 @@ const conducts: Record<string, (tap: Tap) => Tap["conduct"] | Promise<void>> = {
     any: (it) => it.response.writeHead(502).end("<html>"),
   }),
   "says that it is full": () => ({ Retrieve: (it) => it.refuse("Busy") }),
+  "says that few servers are whole, and takes no more": () => ({
+    Retrieve: (it) => it.refuse("FewWhole"),
+    Park: (it) => it.hold(),
+  }),
   "says that the person is over their rate": () => ({ Retrieve: (it) => it.refuse("Throttled") }),
   "says that the servers are down": () => ({ Retrieve: (it) => it.refuse({ Unavailable: "down" }) }),
   "says that the sign-in has run out": () => ({ Pin: (it) => it.refuse({ Denied: "expired" }, 401) }),
@@ -126,6 +130,20 @@ test("a read goes on although each relay is restarted just when it is asked", as
   for (const relay of relays) relay.conduct = { Retrieve: (it) => it.response.destroy() };
   await assert.rejects(reader.get("ruling"));
   assert.ok(asked() - before <= 2 * relays.length, "each gets only one more try");
+});
+
+test("when few servers are whole, a reader sends queries of one axis ahead, the same for any name", async () => {
+  const { reader, relays } = await library.reader();
+  for (const relay of relays) {
+    relay.conduct = { Retrieve: (it) => (it.asked.axes === "One" ? it.pass() : it.refuse("FewWhole")) };
+  }
+  await withPaused(6, async () => {
+    await reads(reader);
+    assert.equal((await reader.get("absent")).outcome, "missing");
+  });
+  const parts = relays.flatMap(({ seen }) => seen.filter(({ kind }) => kind === "Park"));
+  assert.ok(parts.length >= 2);
+  assert.equal(new Set(parts.map(({ request }) => request.length)).size, 1);
 });
 
 test("a retrieval that a proxy holds back until it is complete is not given up", async () => {

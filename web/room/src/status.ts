@@ -66,7 +66,7 @@ export function startStatus(library: Library) {
   library.watch(update);
 }
 
-function verdict({ shares, sharesUp: up, sharesNeeded: needed, spareFailures, nodes }: LibraryStatus) {
+function verdict({ shares, sharesUp: up, sharesNeeded: needed, nodes }: LibraryStatus) {
   const spare = up - needed;
   const down = `${shares - up} of ${shares} shares ${shares - up === 1 ? "is" : "are"} down`;
   if (spare < 0) {
@@ -74,7 +74,7 @@ function verdict({ shares, sharesUp: up, sharesNeeded: needed, spareFailures, no
     const detail = `${down}, and ${needed} must answer. Search by name still works. Opening, searching the text and adding are refused until ${until}.`;
     return { tone: "bad" as Tone, title: "The library cannot answer", detail };
   }
-  const isWritable = spareFailures >= 0 && nodes.some(({ role, state }) => role === "librarian" && state !== "down");
+  const isWritable = nodes.some(({ role, state }) => role === "librarian" && state !== "down");
   if (up < shares || !isWritable) {
     const margin = spare ? `It can lose ${spare} more.` : "If one more fails, opening will be refused.";
     const sentences = [up < shares && `${down}.`, "Documents still open, as privately as ever.", up < shares && margin];

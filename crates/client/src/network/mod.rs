@@ -16,6 +16,7 @@ mod lineage;
 mod long;
 mod marks;
 mod mirror;
+mod one_axis;
 mod pin;
 mod proof;
 mod proofs;

@@ -8,6 +8,8 @@
 //!   tried again if all else has ended.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
 //!   take on the slowest line.
+//! - **One attempt at a time sends megabytes,** for as long as it gets on. The others begin as usual, with a short query,
+//!   so a relay that calls for a long one without need holds nobody up. Bytes that are sent put off the cap too.
 //! - **A report of an outage stands unless some route shows that enough servers are there.** That route goes next.
 //!
 //! No event comes from the secret half, and the bytes due follow from the class alone.
@@ -45,6 +47,8 @@ pub struct Retries {
     /// The most bytes that the device has awaited at once, and the time spent on downloads, whose length is not known.
     due: u64,
     downloading: Duration,
+    /// The bytes of large sets that the device has sent meanwhile.
+    uploaded: u64,
     knows_roster: bool,
     /// When an outage was reported, unless that has been refuted.
     reported: Option<Duration>,
@@ -69,6 +73,8 @@ struct Attempt {
     fresh_starts: u32,
     /// How many sets of queries the device is making for it. That time counts against no relay.
     preparing: u32,
+    /// Until then no other attempt begins to send a large set.
+    has_the_line_until: Duration,
 }
 
 /// How far an attempt has come.
@@ -160,7 +166,7 @@ impl Retries {
         if self.attempts.iter().any(|attempt| attempt.phase == Phase::Downloading) {
             self.downloading += span;
         }
-        let allowed = (time_for(self.due, SLOWEST_LINE) + self.downloading).min(LONGEST_DOWNLOAD);
+        let allowed = (time_for(self.due + self.uploaded, SLOWEST_LINE) + self.downloading).min(LONGEST_DOWNLOAD);
         let latest = self.deadline.saturating_add(allowed.min(now));
         // Before a pin nothing is due, however many refusals the servers send.
         let bytes = if self.attempts.iter().any(|attempt| attempt.has_pinned) { bytes } else { 0 };
@@ -212,12 +218,30 @@ impl Retries {
         *preparing = if begins { *preparing + 1 } else { *preparing - 1 };
     }
 
+    /// The device is sending so many more bytes of large sets, for this operation or for others on the same line.
+    pub fn note_uploaded(&mut self, bytes: u64) {
+        self.uploaded += bytes;
+        self.end = self.end.saturating_add(time_for(bytes, SLOWEST_LINE));
+    }
+
+    /// Whether no attempt but this one is sending a large set, or waiting for the answer to one.
+    pub fn is_line_free_for(&self, number: usize) -> bool {
+        let has_it = |other: &Attempt| other.is_running() && other.has_the_line_until > self.now;
+        !self.attempts.iter().enumerate().any(|(at, other)| at != number && has_it(other))
+    }
+
+    /// The attempt will have more to show once so many `bytes` have left.
+    pub fn keep_the_line(&mut self, number: usize, bytes: u64) {
+        self.attempts[number].has_the_line_until = self.now + time_for(bytes, SLOW_LINE) + ATTEMPT_LATE;
+    }
+
     pub fn note_roster_checked(&mut self) {
         self.knows_roster = true;
     }
 
     /// The pause after which a try that was refused starts afresh by the same route, if it does.
     pub fn pause_after(&mut self, number: usize, refusal: &Refusal) -> Option<Duration> {
+        self.attempts[number].has_the_line_until = Duration::ZERO;
         let starts = &mut self.attempts[number].fresh_starts;
         let before = std::mem::replace(starts, *starts + 1);
         match refusal {
@@ -367,8 +391,9 @@ impl Retries {
             .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
         let last_word = || {
             use Refusal::*;
-            let is_telling =
-                |why: &&Refusal| matches!(why, Denied(_) | Malformed | Fork(_) | Incompatible(_) | Behind | TimedOut);
+            let is_telling = |why: &&Refusal| {
+                matches!(why, Denied(_) | Malformed | Fork(_) | Incompatible(_) | Behind | FewWhole | TimedOut)
+            };
             match refusals().find(is_telling) {
                 _ if self.attempts.iter().any(Attempt::is_running) => TimedOut,
                 telling => telling.cloned().unwrap_or(Unavailable("no relay could be used".into())),

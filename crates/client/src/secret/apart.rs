@@ -82,10 +82,13 @@ impl SecretHalf {
 }
 
 impl Retrieval {
-    /// Looks up a name that is no secret in the order's index, which takes as long as any other.
+    /// Looks up a name that is no secret in the order's index, and aims at nothing. That takes as long as for any name.
     pub fn rehearse(&self) {
-        let (Some(Order { index, scheme, head, .. }), Ok(name)) = (&self.order, Name::new("-")) else { return };
+        let (Some(Order { index, scheme, head, secrets, .. }), Ok(name)) = (&self.order, Name::new("-")) else {
+            return;
+        };
         std::hint::black_box(index.find(scheme, &name.key(), head.id).is_ok());
+        secrets.rehearse();
     }
 
     /// Step 4 of a retrieval. Uses the order up, and returns the aim.

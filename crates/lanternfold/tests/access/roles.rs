@@ -57,6 +57,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
                 queries: Queries::Enclosed(Vec::new()),
                 aim: "".into(),
                 span: Default::default(),
+                axes: Default::default(),
                 time_left_ms: 4400,
             }
             .into(),
@@ -81,6 +82,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetPledge { head, since: 1, is_settled: false }.into(), &[Librarian]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
+        (Park { id: [0; 16], first: 0, sealed: Vec::new() }.into(), &[Reader, Writer, Admin]),
         (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),
     ]
 }
@@ -239,6 +241,7 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
                     queries: Queries::Enclosed(Vec::new()),
                     aim: "".into(),
                     span: Default::default(),
+                    axes: Default::default(),
                     time_left_ms: 4400,
                 })
                 .await

@@ -35,6 +35,11 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
         let advice = "Restart and upgrade nothing until more are back.";
         return (spare <= FEW_SPARE).then_some(Finding::warning(subject, trouble, advice));
     }
+    if status.has_few_whole() {
+        let trouble =
+            "No server can be spared, and retrievals may be slow, until those that are catching up are ready.";
+        return Some(Finding::warning(subject, trouble.into(), "Restart and upgrade nothing until more are back."));
+    }
     let refused = if status.serves_retrievals { "Writes are" } else { "Retrievals and writes are" };
     let (trouble, advice) = match status.awaits_the_register() {
         true => (

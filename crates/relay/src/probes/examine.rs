@@ -132,7 +132,7 @@ impl Case {
             let (same, aim) = (repeat_n(&probe.first_queries[round], scheme.servers), vec![0; probe.queries.aim.len()]);
             seal_all(&probe.members, &keys, probe.queries.head, probe.queries.span, same, aim.into())
         };
-        let (Aimed { head, sealed, aim, span }, masks) = offload(seal).await;
+        let (Aimed { head, sealed, aim, span, .. }, masks) = offload(seal).await;
         let call = async |(share, server): (usize, &Arc<Peer>)| {
             // The lowest ticket is the last that a full server turns away.
             let ask = Ask::new(head, sealed[share].clone(), aim.clone(), 0, [self.width].into_iter().collect());

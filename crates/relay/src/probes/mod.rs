@@ -26,7 +26,7 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_net::queue::Claim;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
-use lanternfold_protocol::queries::{Aimed, Span, digest_of_aim, seal};
+use lanternfold_protocol::queries::{Aimed, Axes, Span, digest_of_aim, seal};
 use lanternfold_protocol::timing::{QUERY_LIFETIME, QUICK_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::{Mask, PublicKey, SealingKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
@@ -105,6 +105,10 @@ impl Relay {
         queries: Aimed,
         claim: Claim<AccountId>,
     ) -> Result<Gathered, Refusal> {
+        // No probe is like these. They are for when so few servers answer that no sum is left over to check the others by.
+        if queries.axes == Axes::One {
+            return self.gather(&members, &queries, claim).await;
+        }
         let (head, span) = (queries.head, queries.span);
         let keys: Keys = queries.sealed.iter().map(|sealed| SealingKey::named_in(sealed)).collect();
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
@@ -241,7 +245,7 @@ fn seal_all<'a>(
     prepared: impl IntoIterator<Item = &'a Query>,
     aim: Bytes,
 ) -> (Aimed, Vec<Mask>) {
-    let aimed = digest_of_aim(head.id, span, &aim);
+    let aimed = digest_of_aim(head.id, span, Axes::Usual, &aim);
     let (sealed, seeds) = seal(&members.library, keys, prepared);
-    (Aimed { head, sealed, aim, span }, seeds.iter().map(|seed| seed.mask(&aimed)).collect())
+    (Aimed { head, sealed, aim, span, axes: Axes::Usual }, seeds.iter().map(|seed| seed.mask(&aimed)).collect())
 }

@@ -137,7 +137,7 @@ fn make(stage: &Stage) -> (Ask, Key) {
     let (prepared, pads) = scheme.prepare(Ask::stripes(stripes), &mut rand::rng());
     let (sealed, seed) = stage.sealing_key.seal(&Ask::context(&stage.relay.library, 0), &prepared[0]);
     let aim = scheme.aim(pads, slot);
-    let mask = seed.mask(&digest_of_aim(head.id, Default::default(), &aim));
+    let mask = seed.mask(&digest_of_aim(head.id, Default::default(), Default::default(), &aim));
     let query = scheme.finish(0, &prepared[0], &aim, Ask::stripes(stripes)).expect("the lengths are the scheme's own");
     let ask = Ask::new(head, sealed, aim.into(), rand::random(), widths);
     (ask, Key { snapshot, query, mask, widths })

@@ -21,6 +21,8 @@ fn every_planted_leak_is_caught() {
             caught(DELAY_BY_NAME, PresentAndMissing, Healthy, "time from connecting to the query");
             caught(RETRY_AFTER_FAILED_HASH, SpoiledAndSound, SixDown, "queries");
             caught(UNCHECKED_FILLER, FirstAndLastSlot, ServersAimAtFiller, "failures");
+            caught(BARE_LONG_AIM, FirstAndLastSlot, FewWhole, "where the aim is least");
+            caught(REPARKED_SET, FirstReadAndReread, FewWhole, "reused randomness");
         }
         assert_caught(stage, DELAY_BY_NAME, Relayed, PresentAndMissing, OpenReader, "time from the pin to the query");
         assert_caught(stage, LOW_DEGREE, Relayed, FirstAndLastSlot, OpenReader, "target by interpolation");

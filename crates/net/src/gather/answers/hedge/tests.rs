@@ -54,6 +54,7 @@ fn after(events: &[Event], round_trip: Duration) -> String {
 
 #[test]
 fn the_table_of_cases() {
+    let few_whole = format!("refuse: {}", Refusal::FewWhole);
     let cases: &[(&str, &[Event], &str)] = &[
         ("the plan is asked", &[], "38 queries, 0 sums, wait for a reply"),
         ("its answers decode", &[At(100), Reply(0..37)], "decode"),
@@ -100,6 +101,19 @@ fn the_table_of_cases() {
             &[At(3000), Refuse(0..9, Refusal::Behind)],
             "refuse: only 31 of 40 servers are available, and 34 are needed",
         ),
+        (
+            "so are those that go on rebuilding",
+            &[At(3000), Refuse(0..13, Refusal::Rebuilding)],
+            "refuse: only 27 of 40 servers are available, and 34 are needed",
+        ),
+        ("unless one axis does without them", &[Refuse(0..9, Refusal::Rebuilding)], &few_whole),
+        ("as when an outage has moved", &[Reset(6..12), Refuse(0..6, Refusal::Rebuilding)], &few_whole),
+        (
+            "but not with seven down",
+            &[At(3000), Silent(5..12), Refuse(0..5, Refusal::Rebuilding)],
+            "refuse: only 28 of 40 servers are available, and 34 are needed",
+        ),
+        ("nor while two axes will do", &[Refuse(0..8, Refusal::Rebuilding)], "2 queries, 0 sums, wait for 100"),
     ];
     for (what, events, expected) in cases {
         assert_eq!(after(events, Duration::ZERO), *expected, "{what}");
