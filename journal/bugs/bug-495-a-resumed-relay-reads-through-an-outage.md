@@ -1,5 +1,7 @@
 # Bug 495: a relay that has just resumed answers for a second in an outage
 
+**Fixed since.** What is read within 0.1 s of a late sign of life counts as just as late, unless it answers a later call (`Backlog` in `calls.rs`). So a relay that resumes calls the servers before it answers, which costs a round trip and refuses no sound read. The expected failure is an ordinary test.
+
 **Open.** Its answers are right. The promise is that they are refused from 2 s after the outage began.
 
 **How it showed.** The developers' search of fresh seeds at `74c6559` found it in seed 721789, which fails so at `91614a8` too. The only relay was paused, one server too many then went out, and the relay resumed 7 s later.

@@ -1,5 +1,7 @@
 # Bug 53: when 6 return from a long absence and 6 others go, reads are refused
 
+**Fixed since.** The reads now complete, by [queries of one axis](../decisions/reading-from-28.md). What follows was wrong to call the wait unavoidable. The expected failure is an ordinary test.
+
 **Partly fixed.** The wait is shorter for a large backlog, and cannot be removed: 28 whole servers cannot answer this code's query, which takes 32.
 
 **The cause** of the needless part: with over 512 pieces missing a server turned queries away at once, so nothing was marked urgent, and it rebuilt three at a time with rests.

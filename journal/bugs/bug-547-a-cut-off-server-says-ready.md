@@ -1,5 +1,7 @@
 # Bug 547: a server that is cut off from every node calls itself ready
 
+**Fixed since.** A server that has heard from fewer than 6 others in 2 s asks more of them, those that it heard last first (`contact.rs`). So it need not wait for its gossip to get past silent peers, and is `catching-up` after 4 s in place of 20. The expected failure is an ordinary test.
+
 **The half about siblings is closed,** since there are none. See [One server for each share](../decisions/one-server-for-each-share.md). The 20 s remain.
 
 **Partly fixed.** Found by a tester of the core on real processes, in a review made within the project, apart from the code.

@@ -60,7 +60,7 @@ fn assert_condition_had_its_effect(comparison: &Comparison) {
     let had_effect = match (condition, route) {
         _ if pair == Pair::FirstReadAndReread => attempts > visits,
         (Healthy | SixDown | OpenReader, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
-        (FewWhole, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
+        (FewWhole, Route::Relayed) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
         (FewWhole, _) => attempts > visits * 3 / 2 && failures < visits / 2,
         (FewerAtHand, _) => visits_with_further_sums > visits / 10 && failures < visits * 3 / 4,
         (RelayTakesEverySum, _) => visits_with_further_sums > rounds && failures < visits * 3 / 4,
