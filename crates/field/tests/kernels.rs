@@ -105,7 +105,7 @@ fn kernels_agree_on_every_batch_size() {
 fn kernels_agree_on_every_length() {
     for width in 0..=1100 {
         check(&[width; 5], 7, width);
-        check(&[width; 99], 17, width);
+        [17, 25].into_iter().for_each(|outputs| check(&[width; 99], outputs, width));
     }
 }
 
@@ -138,7 +138,7 @@ fn kernels_agree_on_a_scan_a_fold_and_an_encoding() {
 
 #[test]
 fn kernels_agree_across_slabs_and_bands() {
-    (1150..1160).chain([1280, 1440, 1441]).for_each(|inputs| check(&vec![700; inputs], 21, 700));
+    (1150..1160).chain([1280, 1440, 1441]).for_each(|inputs| check(&vec![700; inputs], 25, 700));
     let ragged: Vec<usize> = (0..1500).map(|input| if input % 200 == 7 { input } else { 4700 }).collect();
     check(&ragged, 250, 4700);
 }

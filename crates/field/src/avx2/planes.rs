@@ -7,24 +7,24 @@ use super::row::{load, put};
 use crate::coefficients::Coefficients;
 use crate::kernel::Mode;
 use crate::planes::identity::{PLANES, STORED, TOUR};
-use crate::planes::{GROUP, Steps, TILE, Tile, add_some, each, prefetch, tour, weigh};
+use crate::planes::{GROUP, Steps, TILE, Tile, each, prefetch, tour, weigh};
 
 /// Sets of four inputs in a block.
-const FOURS: usize = 16;
+pub const FOURS: usize = 16;
 
 /// A tile's width of bytes.
 type Row = [__m256i; 4];
 /// One plane of a tile, as nibbles.
 type Operand = [Row; FOURS];
 /// One group's tables for a block, in one plane.
-type Tables = [__m128i; FOURS];
+pub type Tables = [__m128i; FOURS];
 
 pub struct Avx2;
 
 impl Steps for Avx2 {
     const BLOCK: usize = 4 * FOURS;
     const MATRIX_BYTES: usize = size_of::<Tables>();
-    const FEWEST_OUTPUTS: usize = 20;
+    const FEWEST_OUTPUTS: usize = 16;
 
     /// Tables are linear in the coefficients, so only those of the stored planes are looked up.
     #[target_feature(enable = "avx2")]
@@ -54,14 +54,8 @@ impl Steps for Avx2 {
 
     #[target_feature(enable = "avx2")]
     unsafe fn add_tile(tile: Tile, ahead: Tile, matrices: &[u8], sums: &mut [u8]) {
-        let mut stored = [[[MaybeUninit::uninit(); 4]; FOURS]; 8];
-        if tile.whole {
-            cut::<true>(tile, &mut stored)
-        } else {
-            cut::<false>(tile, &mut stored)
-        }
-        // SAFETY: `cut` wrote every register, and any bytes are tables or sums.
-        unsafe { multiply(&*stored.as_ptr().cast(), matrices.align_to().1, sums.align_to_mut().1, ahead) };
+        // SAFETY: any bytes are tables or sums.
+        with_stored(tile, |stored| unsafe { multiply(stored, matrices.align_to().1, sums.align_to_mut().1, ahead) });
     }
 
     #[target_feature(enable = "avx2")]
@@ -140,13 +134,25 @@ fn transpose(v: [__m256i; 8]) -> [__m256i; 8] {
     swap_bits::<2, 8>(swap_bits::<1, 8>(swap_bits::<0, 8>(v)))
 }
 
-/// The stored planes, from the planes of single bits.
+/// The stored planes, from the planes of single bits. Shared sums make 13 additions of 25.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn stored_planes(bits: [__m256i; 8]) -> [__m256i; 8] {
-    let mut planes = [_mm256_setzero_si256(); 8];
-    each!(P < 8 { planes[P] = add_some(planes[P], bits, STORED[P], |a, b| _mm256_xor_si256(a, b)) });
-    planes
+    const { assert!(matches!(STORED, [85, 141, 95, 164, 24, 240, 13, 191]), "the sums below are for these masks") };
+    let xor = _mm256_xor_si256;
+    let (of_02, of_46, of_57) = (xor(bits[0], bits[2]), xor(bits[4], bits[6]), xor(bits[5], bits[7]));
+    let of_023 = xor(of_02, bits[3]);
+    let of_0123 = xor(of_023, bits[1]);
+    [
+        xor(of_02, of_46),
+        xor(of_023, bits[7]),
+        xor(of_0123, of_46),
+        xor(bits[2], of_57),
+        xor(bits[3], bits[4]),
+        xor(of_46, of_57),
+        of_023,
+        xor(xor(of_0123, bits[4]), of_57),
+    ]
 }
 
 /// One register of a tile. `WHOLE` may be set only if the tile is.
@@ -158,6 +164,22 @@ fn bytes<const WHOLE: bool>(tile: Tile, row: usize, column: usize) -> __m256i {
         return unsafe { _mm256_loadu_si256(tile.rows.get_unchecked(row).as_ptr().add(tile.at + column).cast()) };
     }
     load::<1>(tile.rows.get(row).copied().unwrap_or_default(), tile.at + column)[0]
+}
+
+/// Lends out a tile's stored planes, which start on a cache line.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn with_stored(tile: Tile, take: impl FnOnce(&[Operand; 8])) {
+    #[repr(align(64))]
+    struct Aligned<T>(T);
+    let Aligned(stored) = &mut Aligned([[[MaybeUninit::uninit(); 4]; FOURS]; 8]);
+    if tile.whole {
+        cut::<true>(tile, stored)
+    } else {
+        cut::<false>(tile, stored)
+    }
+    // SAFETY: `cut` wrote every register.
+    take(unsafe { &*stored.as_ptr().cast() });
 }
 
 /// Cuts a tile into the stored planes.

@@ -27,7 +27,7 @@ pub struct Gfni;
 impl Steps for Gfni {
     const BLOCK: usize = 8 * EIGHTS;
     const MATRIX_BYTES: usize = size_of::<Matrices>();
-    const FEWEST_OUTPUTS: usize = 16;
+    const FEWEST_OUTPUTS: usize = 21;
 
     /// A matrix is one plane of 8 x 8 coefficients, so they are cut just as the inputs are.
     #[target_feature(enable = "avx512bw,avx512vbmi2,gfni")]

@@ -165,7 +165,7 @@ pub(crate) use each;
 
 /// `sum` plus those of `terms` whose bit is set in `which`.
 #[inline(always)]
-pub fn add_some<V: Copy>(mut sum: V, terms: [V; 8], which: u8, xor: impl Fn(V, V) -> V) -> V {
+fn add_some<V: Copy>(mut sum: V, terms: [V; 8], which: u8, xor: impl Fn(V, V) -> V) -> V {
     each!(I < 8 {
         if which >> I & 1 == 1 {
             sum = xor(sum, terms[I]);
