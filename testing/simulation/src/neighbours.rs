@@ -67,11 +67,12 @@ fn servers_are_sent_the_new_documents_columns_and_not_their_neighbours() {
         let times = sent().await as f64 / documents.concat().len() as f64;
         assert!(times < 2.5, "the import sent {times} times its bytes");
 
-        // The stripe's pieces have 9 MB by now.
+        // The stripe's pieces have 9 MB by now. Each server gets the document's columns, the paths, the manifest, and for
+        // the stripe and each volume a label of 1.3 KB.
         import(&writer, 600..601, 3000).await;
-        assert!(sent().await < 250_000);
+        assert!(sent().await < 40 * (3000 + 6000));
         writer.delete(name(300)).await.unwrap();
-        assert!(sent().await < 750_000);
+        assert!(sent().await < 40 * (12_000 + 8000));
         assert_eq!(writer.get(&name(301)).await.unwrap().bytes.unwrap(), documents[301]);
     });
 }
