@@ -12,7 +12,7 @@ Both then do the same work in the same memory, and differ in one line of the pla
 | Copies | 672, 598, 671 | 336, 283, 336 | 1 |
 | Parities | 366, 647, 633 | 445, 511, 422 | 4 |
 
-A lost copy halves the server, since its twin must scan for every query. A lost parity should cost an eighth, and cost a fifth to a third. We do not know why, nor why one run gave 366.
+A lost copy halves the server, since its twin must scan for every query. A lost parity should cost an eighth, and cost a fifth to a third. These ran on the uneven cores 0 to 7, which may explain that and the 366. We did not repeat them.
 
 Parities cost the server arithmetic, in loading and in joining. In a whole library of 2 × 2 on shared cores they answered 111, 102 and 93 reads a second against the copies' 127, 110 and 96.
 There a lost worker's core goes to its twin, which hides what copies lose.

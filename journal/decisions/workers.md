@@ -29,16 +29,21 @@ The last two columns are at 150 reads a second. We meant that as a moderate load
 
 ## What one server does
 
-`bench/workers --documents 1000 --seconds 8`. Every answer was checked.
+`bench/workers --documents 1000`, with steps of 8 or 10 s. Every answer was checked.
 
 | | Goal | Measured |
 | --- | --- | --- |
-| 8 workers against 8 times one | 85% | **58%, 61% and 67%:** 528, 529 and 604 answers a second against 113, 109 and 112, on virtual cores 0 to 7 |
+| 8 workers against 8 times one | 85% | **Missed: 57%, 82% and 90%.** That is 598, 865 and 800 answers a second against 131, 132 and 111 |
 | Answers a second that a server passes on | 3,000 | 3,000 with a p99 of 13, 10 and 9 ms, on 2.6 cores. At most 5,325, 5,798 and 5,304. The shard had 200 stripes, so that the workers were not the limit |
-| A write's median with no workers, and with 20 a share | within 100 ms | 84, 85, 73 ms, and 158, 115, 97. That was before writes sent patches, for which the server reads the earlier piece from its disk |
+| A write's median with no workers, and with 20 a share | within 100 ms | 84, 85, 73 ms, and 158, 115, 97. Since writes send patches, for which the server reads the earlier piece from its disk: 98, 89, 91, and 184, 119, 133 |
 | An idle relay's processor ms in 5 s, likewise | no more | 91, 56, 79, and 55, 95, 54 |
 | The server's peak memory with a shard of 4.4 GB | | 130 to 146 MiB, in one run |
 | From one machine a share to four, with 6 servers down | no refusal | 4 s for all 34 operators. Of 2,464 operations none was refused or wrong |
+| 1,002 processes: 6 servers killed, and 5 of every other's 24 workers killed, paused or cut off, and brought back | no refusal | Of 1,315 operations none was refused or wrong. The p99 was 79, 65 and 91 ms. Slow and wrong workers have run only in the simulation |
+
+**Why 8 workers fall short.** The first three runs gave 58%, 61% and 67% on virtual cores 0 to 7, which may be pairs of one core's threads. Those above use every other core. As a control, eight bare scans of
+an eighth of the stripes each, with no server and no network, ran on those cores after each run. The slowest of them answered 560, 933 and 800 a second, and the workers came within 8% of that each time.
+So the link costs little. With no spare, a share goes at the pace of its slowest core, and this machine's cores are uneven. An eighth of the shard also scans 6 to 9% less efficiently than the whole.
 
 ## The design, and what else we considered
 
