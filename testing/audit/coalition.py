@@ -232,6 +232,7 @@ def coalition_patterns(record, folder):
             aims[len(queries)] += 1
         figures[f"{condition}, {device.name}"] = {**outcomes, "queries in a read": dict(aims)}
         if meddling == "spoil":
+            record.claim("the auditor flipped bits", tap.flips >= 24, (device.name, tap.flips))
             record.claim("1: one flipped bit spoils every target", outcomes["failed"] == 24, (device.name, outcomes))
         elif meddling and not device.name.endswith("-direct"):
             record.claim("the meddling caused retries", max(aims) > 1, (device.name, condition, aims))

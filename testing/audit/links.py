@@ -13,7 +13,7 @@ from library import nft
 ROUND_TRIP = 0.3  # seconds, on the long line
 DISTANT, DECEIVED = 31000, 31001  # the groups of the devices that are behind each
 SHIFT = 1000  # from a node's port to that of what stands before it
-PIN, RETRIEVE, GET_NEWS, PREPARE = 12, 13, 20, 21
+PIN, RETRIEVE, GET_NEWS, PREPARE = 12, 13, 18, 19
 
 
 def port_of(address):

@@ -26,6 +26,7 @@ ALPN, KEY_SHARE = 16, 51
 RAW_KEYS = {19: b"\2", 20: b"\2"}
 P_384, ED25519, CIPHER, TLS_1_3 = b"\0\x18", b"\x08\x07", b"\x13\x01", b"\3\4"
 CALL, CANCEL, REPLY, REFUSAL = 1, 2, 3, 4  # kinds of frame
+REFUSED_AT_A_FRONT = 2
 BUSY = b"\5"
 
 
@@ -171,7 +172,7 @@ class Tap:
     `meddle` is asked about each request, and may say "refuse", "spoil" or "stall"."""
 
     def __init__(self, library, nodes, group, shift):
-        self.seen, self.meddle = [], lambda request: None
+        self.seen, self.flips, self.meddle = [], 0, lambda request: None
         self.caller = bytes.fromhex(tomllib.loads(library.profile.read_text())["secret_key"])
         ports = []
         for node in nodes:
@@ -185,6 +186,11 @@ class Tap:
 
     def note(self, node, what):
         self.seen.append((now(), node, what))
+
+    def spoiled(self, reply):
+        """Flips one bit near the end of a sum or a fold, where a short document has only padding."""
+        self.flips += 1
+        return reply[:-200] + bytes([reply[-200] ^ 1]) + reply[-199:]
 
     def listen(self, node, listener):
         key = bytes.fromhex(tomllib.loads(Path(node["settings"]).with_name("keys.toml").read_text())["signing"])
@@ -201,7 +207,7 @@ class Tap:
                 for kind, call, body in real.frames():
                     plan = plans.pop(call, None) if kind == REPLY else None
                     if plan != "stall":
-                        device.send_frame(kind, call, spoiled(body) if plan == "spoil" else body)
+                        device.send_frame(kind, call, self.spoiled(body) if plan == "spoil" else body)
                 device.close()
 
             in_background(reply)
@@ -238,7 +244,7 @@ class Tap:
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(reply)))
                 self.end_headers()
-                self.wfile.write(spoiled(reply) if plan == "spoil" else reply)
+                self.wfile.write(tap.spoiled(reply) if plan == "spoil" and status == 200 and reply.lstrip(b"\0")[0] != REFUSED_AT_A_FRONT else reply)
 
             do_GET = do_POST
 
@@ -257,8 +263,3 @@ class Tap:
             request_queue_size = 128
 
         in_background(Server(("127.0.0.1", port + shift), Handler).serve_forever)
-
-
-def spoiled(reply):
-    """Flips one bit near the end of a sum or a fold, where a short document has only padding."""
-    return reply[:-200] + bytes([reply[-200] ^ 1]) + reply[-199:] if len(reply) > 10_000 else reply

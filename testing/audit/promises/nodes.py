@@ -185,7 +185,7 @@ class Library:
                 slots, roots = read_manifest(file.read_bytes())
                 tried.add(file.name)
                 wanted = [roots[slot // 24] for part, slot in slots.items() if part.split("\x01")[0] == name]
-                have = [n.index for n in self.servers if all((n.data / f"piece-{each[n.index // 40 % len(each)].hex()}").exists() for each in wanted)]
+                have = [n.index for n in self.servers if all((n.data / f"piece-{each.hex()}").exists() for each in wanted)]
                 best = max(best, have * bool(wanted), key=len)
         return best
 
@@ -205,16 +205,16 @@ def read_manifest(data):
             if byte < 128:
                 return value
 
-    uint(), take(32), [uint() for _ in range(4)], take(32), [uint() for _ in range(5)]
+    take(32), uint(), take(32), [uint() for _ in range(4)], take(32), [uint() for _ in range(5)]
     slots, roots = {}, {}
     for _ in range(uint()):
         name = take(uint()).decode()
         if uint():
-            slots[name], _, _ = uint(), uint(), uint()
+            slots[name], _, _, _ = uint(), uint(), uint(), uint()
     [take(uint()) for _ in range(uint())], [uint() for _ in range(uint())]
     for _ in range(uint()):
         stripe = uint()
         if uint():
             uint(), take(32)
-            roots[stripe] = [take(32) for _ in range(uint())]
+            roots[stripe] = take(32)
     return slots, roots
