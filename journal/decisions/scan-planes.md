@@ -7,6 +7,8 @@ matrix product in 3/8 of the instructions (`crates/field/src/planes`), and the s
     cargo run --release -p lanternfold-field --example scan -- 1 834 5632      # the kernel alone: threads, stripes, band
     cargo run --release -p lanternfold-server --example live -- 1 8 16667 5 0 600 2000    # the live scan at three rates
 
+[Slabs](scan-slabs.md) have since replaced the bands that fit L2.
+
 All figures are measured, on three eight-core Zen 5 virtual machines, unless another machine is named. A MAC is one
 multiply-add on one byte, counted as the plain product would need them. The machines' cores are threads that share a
 physical core with each other or with other tenants, so **the same program runs at either of two speeds, about a factor of 2
