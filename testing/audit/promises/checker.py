@@ -30,6 +30,7 @@ CHECKS = {
     "recovers": "a read failed with at most 6 down, over 3 s after the end of an outage",
     "writes-complete": "a write failed though a librarian and 34 had been up for 5 s",
     "writes-complete-after-change": "a write failed though a librarian and 34 were up at every moment",
+    "writes-complete-alone": "writes stopped, or `status` said so, while only one of three or more librarians was up",
     "refused": "a read was answered over 2 s into an outage",
     "told": "a read that began over 2 s into an outage was not told of one",
     "prompt": "an operation waited over 5 s in an outage (a write without its librarian 17 s), or over 30 s",
@@ -172,6 +173,9 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
     def none_left(spans, role):
         return len({s["index"] for s in spans if s["role"] == role}) == shape[role + "s"]
 
+    def is_alone(spans):
+        return shape["librarians"] >= 3 and len({s["index"] for s in spans if s["role"] == "librarian"}) == shape["librarians"] - 1
+
     def maybe(spans, start, end):
         return [s for s in spans if s["may"][0] <= end and start <= s["may"][1]]
 
@@ -190,7 +194,7 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
             bad("status", line)
         during = maybe(troubles, start, end)
         if line["status"] == 4 and worst(during) <= 6 and not none_left(during, "librarian") and not none_left(during, "relay"):
-            bad("false-outage", line)
+            bad("writes-complete-alone" if is_alone(during) else "false-outage", line)
         figures[f"{line.get('command', 'status')} exited with {line['status']}"] += 1
 
     for op in ops:
@@ -235,6 +239,8 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         if not is_read:
             if any(none_left(spans, "librarian") for spans in moments(near, start, end)):
                 figures["writes that failed with no librarian"] += 1
+            elif any(map(is_alone, moments(near, start, end))):
+                bad("writes-complete-alone", op)
             else:
                 bad("writes-complete" + "-after-change" * (worst(near) > 6 or none_left(near, "librarian")), op)
         elif uses_front and any(none_left(spans, "relay") for spans in moments(near, start, end)):
