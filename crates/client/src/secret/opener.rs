@@ -79,6 +79,7 @@ impl Opener {
     }
 
     /// Each slot's outcome, from a relay's fold of the masked answers.
+    #[cfg(test)]
     pub fn open_folds(&self, fold: &Fold) -> Vec<Result<Retrieved, Error>> {
         self.open_plain(&self.unmask(fold, |sum, keystream| sum.mask.apply(sum.width, sum.nonce, keystream)))
     }
