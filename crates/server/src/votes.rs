@@ -13,6 +13,7 @@ impl Server {
     /// Returns once `head` is on disk, or a later one, and is in the history that has been applied.
     pub(crate) async fn vote(self: &Arc<Self>, head: Head) -> Result<Vote, Refusal> {
         self.soon(|inventory| inventory.doubt.is_none().then_some(())).await?;
+        self.check_not_dropped(&head)?;
         self.learn(head).await?;
         self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
         let members = self.members();
@@ -26,6 +27,15 @@ impl Server {
         }
         members.role_of(&self.key.public()).ok_or(Refusal::Retired)?;
         Ok(Vote::sign(&members.library, head.id, &self.key))
+    }
+
+    /// A reader may have pinned a head just before its librarian was taken off the roster. It must pin again.
+    pub(crate) fn check_not_dropped(&self, head: &Head) -> Result<(), Refusal> {
+        let members = self.members();
+        if head.signer_is_revoked(&members.roster) && !members.upholds(head) {
+            return Err(self.inventory.lock().head.map_or(Refusal::Behind, |own| Refusal::Expired(own.into())));
+        }
+        Ok(())
     }
 
     pub(crate) fn held(&self, at_most: u64) -> Result<Held, Refusal> {
