@@ -19,6 +19,11 @@ Computed for 400,000 full documents.
 
 So three relays would each need 23 Gbit/s to carry the peak this way. Reads that find no room are told that servers are rebuilding.
 
+## Measured
+
+`lanternfold-trial run --documents 10000 --sizes full --rate 5 --writes 0.5 --seconds 30`, with servers 0 to 5 wiped at 5 s and 6 to 11 paused from 8 to 29 s. One run each of one seed, on 4 cores of a busy machine.
+`4d0bcc67` refused 27 of 157 reads, 12 of them for "overload". A development build of this change refused none, and its longest wait was 0.9 s. Nothing was measured at full size.
+
 ## Choices
 
 A review made within the project attacked the design on paper, and most of these answer it.
@@ -42,6 +47,8 @@ The axes are a field of their own beside the span, and the masks bind them. Seve
 
 ## Left open
 
+- Rebuilding is as slow as before, 4.3 MB/s. `repair.rs` paces itself to 120 MB/s of fetched pieces, and needs 24 for each, so its ceiling is 5. A rate of 100 MB/s would take 19 Gbit/s into one server.
+  The best design so far, which is not built, has a whole peer rebuild each piece and send that alone: 59 MB/s into each of 39. Partial sums along a chain cannot be checked, and save no traffic.
 - A query and its aim must fit a request of 1 MiB, so a library of over 34,559 stripes is refused as before.
 - Without a relay nothing can be sent ahead. While writes go on, that takes a line of about 17 Mbit/s at full size.
 - The relay could reduce the aim to each share's 6 rows, and send 200 KB in place of 500, if each mask bound those rows.

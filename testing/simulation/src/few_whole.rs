@@ -11,7 +11,6 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::queries::Axes;
 use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::trust::encoding::encode;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
@@ -126,9 +125,9 @@ fn on_a_slow_line_one_set_is_sent_and_its_snapshot_is_chosen_afterwards() {
                 calls.lock().push((at, request.name()));
                 let line = line.clone();
                 async move {
-                    if let Request::Park(_) = request {
+                    if let Request::Park(part) = &request {
                         let _turn = line.lock().await;
-                        sleep(SECOND * encode(&request).len() as u32 / 40_000).await;
+                        sleep(SECOND * part.sealed.len() as u32 * 5 / 8).await;
                     }
                     honest.handle(request).await
                 }
