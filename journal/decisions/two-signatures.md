@@ -35,6 +35,7 @@ So nothing compares two manifests, and a change of layout needs no change to the
 ## What failed
 
 - The first build still reported a signed write as refused, on one early return when the next librarian was slow with its status. Bug 10's own test found it, once it also kept the writer from the honest librarians.
+- A write now rests on three readings of the register, and a story in which one reading in four breaks had it refused. A reading that fails at once is now repeated.
 - A review made within the project attacked the design on paper. Revoking one of three turned the check off, though the tenant may have revoked the wrong one. 5 holders were too few, since 6 servers may have missed the roster that began the checking.
   The attempt was unchecked. A restart made a librarian forget that it had signed a commit which a thief was keeping back. All four are mended as above.
 - It also asked for a digest of the packed write in reply to `Witness`, so that two releases which compress differently find out early. Not built: of three librarians in an upgrade two share a release, and writers are sent on to them.

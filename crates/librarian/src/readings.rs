@@ -17,7 +17,9 @@ impl Librarian {
         let signed = signed.filter(|head| self.membership.members().verify(head).is_ok()).map(|head| head.id);
         let is_sound = |held: &SnapshotId| signed.is_none_or(|signed| *held == signed || held.number > signed.number);
         let register = self.register.clone();
-        let read = async move { register.read().await.map_err(|error| Refusal::Unavailable(error.to_string())) };
+        let read = async move {
+            crate::register::read(&*register).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+        };
         Ok(self.readings.fresh(read).await?.filter(is_sound))
     }
 

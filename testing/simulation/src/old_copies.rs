@@ -286,10 +286,11 @@ fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
             }
         };
         let correct = async {
-            let ((), receipt) = tokio::join!(biased; lose_the_reply, writer.put(load.name(0), vec![7]));
+            let put = async { writer.put(load.name(0), vec![7]).await.unwrap() };
+            let ((), receipt) = tokio::join!(biased; lose_the_reply, put);
             stop(0, MachineFault::Kill);
             stop(1, MachineFault::Pause);
-            receipt.unwrap().snapshot
+            receipt.snapshot
         };
         let lost_at = lose_on(load, library.servers(), correct).await;
         for at in [2, 1] {

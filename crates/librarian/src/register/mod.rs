@@ -6,6 +6,7 @@ mod file;
 pub use etcd::{EtcdRegister, EtcdSettings, EtcdSettingsError};
 pub use file::FileRegister;
 use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::timing::USUAL_CALL;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat};
 
@@ -33,6 +34,19 @@ pub enum RegisterError {
     /// It was written by a release with another format.
     #[error("cannot use the register: {0}")]
     Format(OtherFormat),
+}
+
+/// Reads `register`, and again a few times if that fails at once. With two signatures a write rests on three readings, so
+/// one broken connection would too often refuse it.
+pub(crate) async fn read(register: &dyn Register) -> Result<Option<SnapshotId>, RegisterError> {
+    let began = tokio::time::Instant::now();
+    for _ in 0..3 {
+        match register.read().await {
+            Err(RegisterError::Unavailable(_)) if began.elapsed() < USUAL_CALL => {}
+            outcome => return outcome,
+        }
+    }
+    register.read().await
 }
 
 /// The value as a line of text, which an operator can read. Every format begins with its name and ends in a checksum.
