@@ -10,6 +10,8 @@ const [address, folder] = process.argv.slice(2);
 const browser = await launch(folder, { acceptInsecureCerts: true });
 const page = await visit(browser, address);
 await sees(page, "#count", /document|empty/);
+// A scenario's network has only loopback, so the browser would call itself offline, and the page would blame that for an outage.
+await page.evaluate(() => void Object.defineProperty(navigator, "onLine", { value: true }));
 
 const NOTICES = [[/not in the library/, "not_found"], [/failed verification/, "verification"], [/long document/, "long"], [/cannot answer|busy|reached/i, "refused"]];
 const WRITES = [[/Acknowledged at/, "ok"], [/Not stored/, "refused"], [/Not acknowledged|may or may not/, "unknown_outcome"]];
