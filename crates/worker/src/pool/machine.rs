@@ -30,6 +30,8 @@ pub struct MachineState {
     /// Its last report, or why the last call failed. `None` until the first has ended.
     heard: Option<Result<Report, Refusal>>,
     reported_at: Option<Instant>,
+    /// When the first call ended, in any way.
+    tried_at: Option<Instant>,
     /// Those that were ended too, for as long as queries are using them.
     pub holdings: Vec<Weak<Holding>>,
     /// How often it has answered wrongly.
@@ -70,6 +72,7 @@ impl Machine {
             return false;
         }
         state.reported_at = outcome.is_ok().then(Instant::now).or(state.reported_at);
+        state.tried_at.get_or_insert_with(Instant::now);
         let before = state.heard.replace(outcome.clone());
         let is_news = before.is_none_or(|before| before.is_ok() != outcome.is_ok());
         match outcome {
@@ -88,8 +91,10 @@ impl MachineState {
     }
 
     /// If it has fallen silent, when it will have emptied itself. It may have heard from us a little after we last did.
+    /// One that has never answered may still hold what the server sent before it was restarted.
     pub fn unattended_until(&self) -> Option<Instant> {
-        Some(self.reported_at.filter(|_| matches!(self.heard, Some(Err(_))))? + LEASE + NODE_PATIENCE)
+        let since = self.reported_at.or(self.tried_at).unwrap_or_else(Instant::now);
+        (!matches!(self.heard, Some(Ok(_)))).then(|| since + LEASE + NODE_PATIENCE)
     }
 
     pub fn is_new(&self) -> bool {

@@ -187,6 +187,26 @@ fn nothing_counts_as_erased_while_a_worker_that_is_cut_off_may_still_hold_it() {
 }
 
 #[test]
+fn nor_does_it_if_the_server_was_restarted_and_has_never_heard_from_that_worker() {
+    holds_once(shape(), async |load| {
+        let (library, server) = (&load.library, load.library.servers().remove(0));
+        let workers = hire(library, &server, 2);
+        list(&server, &workers, 1);
+        soon_settled(&server).await;
+        inject(library, &workers[0], MachineFault::Cut);
+        inject(library, &server, MachineFault::Kill);
+        mend(library, &server);
+        load.write(&load.person(Role::Writer), load.name(0), false).await;
+        sleep(LEASE / 2).await;
+        let service = server.state.lock().server.clone().unwrap();
+        let erased = async || decode::<u64>(&service.clone().handle(GetErased.into()).await.unwrap()).unwrap();
+        assert!(held_bytes(&workers[0]) > 0 && erased().await == 0);
+        sleep(LEASE).await;
+        assert!(held_bytes(&workers[0]) == 0 && erased().await > 0);
+    });
+}
+
+#[test]
 fn a_worker_lets_go_of_the_pieces_that_its_server_does() {
     holds_once(shape(), async |load| {
         let (server, workers) = needed_server(load, 2, 1).await;
