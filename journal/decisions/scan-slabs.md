@@ -70,7 +70,31 @@ of it one cache miss for each piece, which a4ed2935 had since removed. Key agree
 and zeroing 1.5 to 3% each. So on one machine the scan loses most by running small batches, which is a matter of
 [its schedule](scan-schedule.md). None of the rest was changed.
 
+## One machine, overloaded
+
+The targets were twice what 4d0bcc67 answers, and 1.5 times without GFNI. **The second was missed, and no gain beyond the noise was
+shown. The first was not measured with GFNI**, since the quiet machine that we had was an EPYC of family 25 without it (Zen 3, 32 threads).
+The two commits took turns, three times. Every run is given, in order, and none had a violation.
+
+    lanternfold-trial run --documents 20000 --sizes full --rate 400 --writes 10 --seconds 15 --fault 0:kill:0-5
+    cargo run --release -p lanternfold-field --example scan -- 8 16667 2304 32 64 128 224
+
+| | 4d0bcc67 | 97ef0540 | Ratio of medians |
+| --- | --- | --- | --- |
+| Answered a second, of 200 | 154, 126, 137 | 173, 131, 137 | 1.01 |
+| Of 400 | 158, 128, 125 | 137, 133, 136 | 1.07 |
+| Servers' processor ms for a retrieval, at 400 | 140, 171, 173 | 151, 157, 156 | 0.91 |
+| The kernel alone on 8 threads, G MAC/s each, batch 32 | 86, 64, 63 | 71, 86, 75 | 1.17 |
+| 64 | 109, 92, 91 | 95, 107, 104 | 1.13 |
+| 128 | 109, 99, 105 | 102, 130, 118 | 1.12 |
+| 224 | 119, 99, 113 | 120, 143, 124 | 1.10 |
+
+The host was quieter during the very first run (0.5 s of waiting for it, against 9 to 18). The servers' 156 ms come to 48 G MAC/s a
+thread, messages included. If the 32 threads are 16 cores, that is already 80 to 90% of what the kernel does alone, so here a better
+schedule cannot give 1.5 times. The kernel is at about 40% of the roofline above, and we do not know why: it needs a profile on such a processor.
+
 ## Wrong guesses
 
+- We expected AVX2's gains on Zen 5 (1.3 at 128, and 2 at 256) to carry over to Zen 3. There, on the large shard, they were about 1.1.
 - We took preparing to be slow because its misses came in a burst. Spreading them gained nothing; doing it less often did.
 - Earlier trials compared bands of 500 and 960 KB, and never one larger than L2.
