@@ -69,7 +69,7 @@ test("a folder can be chosen with a button", { skip }, async () => {
 
 test("after a cut, one button sends all again, and what was stored is recognised without a retrieval", async () => {
   const [page, names] = [await enterToWrite(), ["Zoë 1.txt", "Zoë 2.txt", "Zoë 3.txt"]];
-  const SETTLE = 22;
+  const SETTLE = 20;
   proxy.meddle = ({ request }) => assert.notEqual(request?.[0], SETTLE);
   await choose(page, "Choose files", names.map((name) => file(name, name)));
   await sees(page, "#batch-count", "3 to look at");
