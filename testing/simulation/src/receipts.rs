@@ -193,11 +193,12 @@ fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
             let receipt = honest.clone().handle(write.into()).await;
             honest.handle(Write { id: other.id.derive(1), ..other }.into()).await.and(receipt)
         });
+        leave_writers_to_the_thief(load);
         let name = Name::new("ruling").unwrap();
         let put = load.person(Role::Writer).client.put(name.clone(), "Dismissed.").await;
         let read = load.person(Role::Reader).client.get(&name).await.unwrap().bytes;
-        let is_the_thiefs = read.is_some_and(|bytes| bytes == b"Granted."[..]);
-        assert!(put.is_err() || !is_the_thiefs, "the put was acknowledged, and other bytes are read");
+        assert_eq!(read.as_deref(), commits_it_first.then_some(&b"Dismissed."[..]));
+        assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
     });
 }
 

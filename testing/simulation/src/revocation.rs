@@ -472,3 +472,21 @@ fn name_two_heirs(load: &Load, roster: &mut Roster) {
         roster.servers[share] = load.library.add_machine(format!("heir-{share}"), Role::Server).node();
     }
 }
+
+/// Commits no longer wait for it, so its head would grow ever older.
+#[test]
+fn a_server_that_was_replaced_neither_attests_nor_votes_also_after_a_restart() {
+    holds(Shape::small(), async |load| {
+        let (library, old) = (&load.library, load.library.servers().remove(0));
+        let head = crate::late_heads::status(&old).head.unwrap();
+        tenant::replace_server(library, 0, "successor").await;
+        for _ in 0..2 {
+            let server = Peer::new(old.node(), library.network_of(Role::Reader).1);
+            assert_eq!(server.call(Attest(Default::default())).await.err(), Some(Refusal::Retired));
+            assert!(server.call(GetVote(head)).await.is_err());
+            inject(library, &old, MachineFault::PowerLoss);
+            restore(library, &old);
+            sleep(5 * SECOND).await;
+        }
+    });
+}

@@ -9,7 +9,7 @@ use lanternfold_client::{Cause, Error, Name};
 use lanternfold_protocol::catalog::{Change, CheckpointId, Commit, CommitAttempt, Head, Manifest, Person, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{REFUSAL_DUE, WRITER_CALL_LIMIT};
-use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, Role};
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{Peer, Refusal};
@@ -87,6 +87,18 @@ async fn is_signed(load: &Load, choose: impl FnOnce(&mut Choices)) -> bool {
 async fn would_be_committed(load: &Load, write: &Write) -> bool {
     let Ok(digest) = witness(load, write.by.clone(), write.clone()).await else { return false };
     is_signed(load, |choices| choices.applied.push(digest)).await
+}
+
+#[test]
+fn only_a_librarian_may_have_a_write_witnessed() {
+    holds_once(three(), async |load| {
+        let (write, from) = (kept_back(load).await.into(), load.library.key());
+        let request = encode(&Request::from(Witness { write, from, by: None, unix_seconds: 0 })).into();
+        for role in [Role::Reader, Role::Writer, Role::Admin, Role::Indexer, Role::Relay, Role::Server] {
+            assert!(matches!(Request::decode_from(role, &request), Err(Refusal::Denied(_))), "{role}");
+        }
+        assert!(Request::decode_from(Role::Librarian, &request).is_ok());
+    });
 }
 
 #[test]
@@ -179,7 +191,7 @@ fn a_write_that_was_refused_after_it_was_signed_can_never_be_committed() {
 
 #[test]
 fn no_refusal_of_a_signed_write_is_believed_without_a_commit_that_bars_it() {
-    let turned_down = Refusal::TurnedDown(1, lanternfold_protocol::trust::encoding::encode(&Refusal::Changed).into());
+    let turned_down = Refusal::TurnedDown(1, encode(&Refusal::Changed).into());
     for refusal in [Refusal::Changed, Refusal::Unreachable, Refusal::Busy, Refusal::ArchiveFull, turned_down] {
         holds_once(three(), async |load| {
             leave_writers_to_the_thief(load);

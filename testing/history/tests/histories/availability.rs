@@ -72,6 +72,18 @@ fn within_capacity_a_write_must_succeed_while_any_librarian_is_up() {
 }
 
 #[test]
+fn one_librarian_of_three_that_is_down_excuses_no_write_and_two_do() {
+    let without = |librarians: Range<usize>| {
+        let mut history = history([put(100..200, "new", refused(Refusal::Unavailable))]);
+        history.header.layout.librarians = 3;
+        history.faults = vec![Fault { nodes: librarians.map(Node::Librarian).collect(), ..fault(0, Kill, 0..0) }];
+        within_capacity(history)
+    };
+    assert_eq!(without(0..1), [Promise::Completion]);
+    assert_eq!(without(0..2), FINE);
+}
+
+#[test]
 fn within_capacity_overload_is_caught_in_someone_elses_library_too() {
     let mut history = history([failed_get(5..9, Refusal::Overload)]);
     history.header.own_library = false;
