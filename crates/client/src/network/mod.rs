@@ -24,6 +24,7 @@ mod relays;
 mod retries;
 mod retrieval;
 mod roll_call;
+mod room;
 mod roster;
 mod roster_fetch;
 mod route;

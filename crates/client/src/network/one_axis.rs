@@ -4,13 +4,11 @@
 //! before its snapshot is chosen, and in parts, whose replies show that it is getting on. Every set is made afresh, and
 //! all of this follows from the refusal, the library's size and the clock.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt};
 use lanternfold_protocol::messages::{Park, ParkingId};
 use lanternfold_protocol::queries::{Axes, Prepared, Span};
-use lanternfold_protocol::{Account, Members, Refusal, offload};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use lanternfold_protocol::{Members, Refusal, offload};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::NetworkHalf;
 use super::failover::Attempt;
@@ -27,12 +25,6 @@ pub struct LargeSet {
     parked: Option<ParkingId>,
     room: OwnedSemaphorePermit,
     made_for: (u64, usize),
-}
-
-/// The kibibytes of such sets that a device has under way. A relay would refuse more, so further sets wait here.
-pub struct Room {
-    free: Arc<Semaphore>,
-    kibibytes: usize,
 }
 
 impl NetworkHalf {
@@ -90,18 +82,5 @@ impl LargeSet {
 
     fn need(members: &Members, stripes: usize) -> (u64, usize) {
         (members.roster.version, Axes::One.stripes(stripes))
-    }
-}
-
-impl Room {
-    /// Half of what a relay allows a credential of this rate. The rest is for other calls, and for sets that were given up.
-    pub fn new(rate: u32) -> Self {
-        let kibibytes = Account::mebibytes_at(rate as usize) * 1024 / 2;
-        Self { free: Arc::new(Semaphore::new(kibibytes)), kibibytes }
-    }
-
-    async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let kibibytes = bytes.div_ceil(1024).min(self.kibibytes);
-        self.free.clone().acquire_many_owned(kibibytes as u32).await.expect("it is never closed")
     }
 }
