@@ -113,7 +113,7 @@ test("a taken name is replaced only on request, and a file larger than a slot is
 });
 
 test("a file that is stored but not acknowledged is not called unstored when it is sent again", async () => {
-  const [page, SETTLE] = [await enterToWrite(), 22];
+  const [page, SETTLE] = [await enterToWrite(), 20];
   // The proxy cuts a reply off if its meddling throws.
   proxy.meddle = ({ request }) => assert.notEqual(request?.[0], SETTLE);
   await choose(page, "Choose files", [file("doubted.txt", "stored")]);
