@@ -37,6 +37,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | --- | --- |
 | [query-shape](decisions/query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
 | [rows](decisions/rows.md) | How do short documents share a seat, with no padding to scan and nothing for a relay to probe? |
+| [reading-from-28](decisions/reading-from-28.md) | How does a read complete when 6 servers return empty and 6 others go? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [long-documents](decisions/long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
@@ -101,6 +102,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | Entry | The question that it answers |
 | --- | --- |
 | [scan-on-a-card](decisions/scan-on-a-card.md) | How does a graphics card scan a changing shard in Rust, and how are its sums checked? |
+| [scan-slabs](decisions/scan-slabs.md) | What did preparing coefficients once for a wide band gain, and a kernel for AVX-512 without GFNI? |
 | [workers](decisions/workers.md) | How does an operator add machines by itself, and how does that compare with cells? |
 | [copies-or-parities](decisions/copies-or-parities.md) | What should a spare worker hold? |
 | [one-server-for-each-share](decisions/one-server-for-each-share.md) | What went with cells, and what was lost? |
@@ -168,6 +170,8 @@ Every review and audit here was made within the project, by someone who had not 
 | [attacking-the-search](measurements/attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |
 | [checking-the-one-reader](measurements/checking-the-one-reader.md) | What did the move to WebAssembly and the new retries break, and which tests became weaker? |
 | [breaking-the-history](measurements/breaking-the-history.md) | What broke cold starts and declared losses on real processes, and what held? |
+| [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |
+| [checking-workers-and-rows](measurements/checking-workers-and-rows.md) | Which tests became weaker with those changes, and what did the recorder find? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
 | [a-newcomers-day](measurements/a-newcomers-day.md) | Which wrong answers did fresh citations, phrases, lists and headings still get? |
 | [a-second-reading](measurements/a-second-reading.md) | And where did the next one, after the crates were split? |
