@@ -85,9 +85,9 @@ fn a_relay_that_passes_narrow_sums_off_as_wider_ones_spoils_every_target() {
     });
 }
 
-/// Otherwise a relay could choose the sums so that they use up all of the pause but the part that it wants to measure.
+/// Their masks come off before it begins, which takes no simulated time.
 #[test]
-fn the_pause_that_hides_opening_grows_with_the_sums_in_the_fold() {
+fn a_fold_of_the_most_sums_is_followed_by_the_whole_pause_that_hides_opening() {
     holds_once(real_code(100, 1), async |load| {
         let arrived = Arc::new(Mutex::new(Instant::now()));
         let note = arrived.clone();
@@ -97,8 +97,8 @@ fn the_pause_that_hides_opening_grows_with_the_sums_in_the_fold() {
         });
         fold_narrowly(load, load.library.shape.scheme.lanes);
         reader.get(&load.name(0)).await.unwrap();
-        // Up to 40 sums of so small a slot get 2.5 ms, and here are 192.
-        assert_eq!(arrived.lock().elapsed(), Duration::from_millis(12));
+        // So small a slot gets 2.5 ms, and the clock goes in whole ones.
+        assert_eq!(arrived.lock().elapsed(), Duration::from_millis(3));
     });
 }
 
