@@ -50,6 +50,11 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     for batch in (0..DOCUMENTS).collect::<Vec<_>>().chunks(48) {
         runtime.block_on(try_join_all(batch.iter().map(|&index| writer.put(name(index), document(index, 0))))).unwrap();
     }
+    // Those share one stripe, which the load rewrites. These fill others, which stay in the old format.
+    shell.run(
+        "mkdir full; for n in $(seq 48); do head -c 262144 /dev/urandom >full/$n; done
+        lanternfold --profile clerk.toml put full",
+    );
     let mut tasks = vec![runtime.spawn(load.clone().write(writer))];
     for (reader, direct) in (0..READERS).map(|reader| (reader, reader % 8 == 7)) {
         let client = shell.client(["clerk.toml", "load.toml"][reader % 2], Options { direct, ..Options::forgetful() });
