@@ -18,8 +18,8 @@ All the arithmetic goes column by column, so what one coefficient multiplies may
 | Pieces on a server, for 9 million texts | 375,000, each with a label of 1.3 KB on 5.3 KB | 8,000 to 10,000 | The same |
 | Scan, card, workers, repair | Need ragged rows, or a second copy | Unchanged | Unchanged |
 | Verifying | Needs each seat's layout, and hashing that hides the number of neighbours | One hash of all that was decoded, as before | The same |
-| A lone text sends | 0.3 MB | 10.5 MB | 0.3 MB |
-| An import sends | About 2 times | 5 times, or 3.3 by writing narrow stripes and merging them once | About 2 times |
+| A lone text sends | 0.3 MB | 10.5 MB | 0.4 to 0.5 MB |
+| An import sends | About 2 times | 5 times, or 3.3 by writing narrow stripes and merging them once | 2.0 to 2.7 times |
 | A librarian reads back | 0.1 MB | 6.3 MB | 6.3 MB |
 
 We had planned the first, and built the third. It pays in the last line alone, and that is what every write to a library of full slots costs.
@@ -51,6 +51,42 @@ The planner alone, with 60,000 texts (`seating/density.rs`). Each cell has the b
 
 The last line is a loss: 16 classes of widths made about 1.06 of a fresh library of that kind, though they let deletions add a fifth. Taking the
 emptiest seat packs large documents badly. Real collections have many more small ones, so we kept the one rule.
+
+## Measured beside 4d0bcc67
+
+`bench/side-by-side` and the trial, on 32 cores of an AMD EPYC, three runs of each in turn. The later commit is 1c6bdcbe, which also has signed writes,
+certified heads and changes to the scan, so differences in time are not this change's alone. Bytes received include all else that the servers heard meanwhile.
+
+| | 4d0bcc67 | 1c6bdcbe |
+| --- | --- | --- |
+| **30,000 texts:** 468 MB, or 152 compressed | | |
+| Pieces, over the compressed bytes | 3.83, in 1,253 stripes | 1.04 to 1.05, in 30 or 31 |
+| The import sends, over the compressed bytes | 8.9 to 9.2 | 2.7 (0.87 of the files' own bytes) |
+| Imported a second | 1,106 to 1,226 | 963 to 1,115 |
+| A `get` sends | 24.6 KB | 9.3 KB |
+| A lone upload of 3 KB sends | 1.0 to 1.5 MB | 0.43 to 0.52 MB |
+| Of 60 KB | 3.0 to 3.3 MB | 2.7, 2.8 and 7.1 MB |
+| Of 256 KiB | 10.9 to 11.0 MB | 10.8, 10.9 and 15.9 MB |
+| Replaced at random, a second | 112 to 119 | 149 to 174 |
+| **1,500 full slots** | | |
+| The import sends | 2.03 times | 2.03 times |
+| Imported a second | 506 to 598 | **313 to 421** |
+| **10,000 full slots,** 60 reads and 10 writes a second | | |
+| Median and p99 | 157 to 180 ms, 324 to 381 | 131 to 173 ms, 220 to 358 |
+| A read sends and receives | 15.1 and 269.4 KB | 15.2 and 271.5 KB |
+| **200,000 texts,** the same load | | 45 to 57 ms, 82 to 106 |
+
+No read was wrong or refused. At ten million texts a query would be 54 to 57 KB, and 72 KB at the worst density above. That is worked out, not run.
+
+Two misses:
+
+- **An import of texts sends 2.7 times their compressed bytes.** Every server gets every manifest, which is about 0.5 of that, and a writer's 256 writes under
+  way make commits of only five layers. It was 5.4 to 5.6 on four busy cores, with commits of whatever happened to be waiting. Lingering for up to 200 ms
+  while writes pour in made that 3.0 to 3.4 by itself, and that import a third quicker. For documents of 60 KB it changed nothing (2.1 and 2.2).
+- **Full slots import about a quarter more slowly.** We have not found which change did it. Suspects: lingering, which large documents do not need; hashing a seat,
+  which now happens inside the commit; the copy that dealing makes; and the digests of signed writes. Try first to linger only below a stripe's worth of bytes.
+
+The 30,000 texts fit the librarian's cache of 256 MB. In a larger library each random replacement reads a stripe back, and we did not measure that.
 
 ## What a review made within the project found
 
