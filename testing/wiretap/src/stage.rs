@@ -17,7 +17,7 @@ use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_
 use lanternfold_protocol::catalog::MAX_EXPANSION;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
 use lanternfold_protocol::timing::KEY_PERIOD;
-use lanternfold_protocol::trust::{OpeningKey, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{OpeningKey, Role, Roster, SealingKey, Signed, SigningKey};
 use lanternfold_scheme::{Scheme, Settings};
 use lanternfold_testbed::generated::Sizes;
 use lanternfold_testbed::local::{Library, Plan, Process};
@@ -226,6 +226,8 @@ impl Stage {
                 }
                 _ => None,
             });
+            // A server whose key came too late gets a query that nobody can open.
+            let sent = sent.filter(|(sealed, ..)| SealingKey::named_in(sealed) != SealingKey::NONE.tag());
             let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span, axes)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
