@@ -227,7 +227,7 @@ impl Stage {
                 _ => None,
             });
             // A server whose key came too late gets a query that nobody can open.
-            let sent = sent.filter(|(sealed, ..)| SealingKey::named_in(sealed) != SealingKey::NONE.tag());
+            let sent = sent.filter(|(sealed, ..)| SealingKey::named_in(sealed) != SealingKey::NONE);
             let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span, axes)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
