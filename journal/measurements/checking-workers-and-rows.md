@@ -7,8 +7,10 @@ A review made within the project, apart from the code. It ran the [audit](../../
 | Commit | Seed | Librarians | Reads | Writes | Faults | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | `6ba3c7f9` | 834037 | 3 | 3,421 | 543 | 274 | 28 writes failed, and 3 outages were reported, with two librarians down. All else was kept. |
+| `8cf588a3` | 284512 | 3 | 10,189 | 1,604 | 578 | The same, for 20 writes and 3 reports. It ran for 420 s, and met 20 kinds of episode. |
 
-The programs were optimised builds for development, on 4 cores, which were starved in that run.
+The programs were optimised builds for development, on 4 cores, which were starved in the first run. From `8cf588a3` to `8118f911` the product changed only by moving one type to a file of its own.
+Neither run had workers, which the recorder cannot start, or the page, or fewer than three librarians.
 
 **With three librarians, P35 is broken.** It says that writes complete while one librarian is up, and now [two must sign](../../docs/librarians.md).
 That is the price of surviving a stolen key, and it is documented. But the list is frozen, and counts a weakened promise as a broken one.
@@ -35,7 +37,7 @@ The other scenarios of `testing/audit/run` were not run.
 These verdicts come from reading. No fault was planted to try them. Of 1,667 tests, 141 had lost their names by `6ba3c7f9`.
 Unit tests of encodings, algebra and packing, and the deleted tests of `tenant publish`, `replicas.rs` and `growth.rs`, were judged by their names alone.
 
-One fault was found. Deleting cells renumbered the requests, and the browser tests' proxy no longer knew news, prepared queries or certificates. It is mended. The review missed a second such number, in `adding.test.js`, which is mended too. No change was seen to hide a fault of the product.
+One fault was found. Deleting cells renumbered the requests, and the browser tests' proxy no longer knew news, prepared queries or certificates. It is mended. The review missed such numbers and bytes in three more browser tests, which are mended too. No change was seen to hide a fault of the product.
 
 Four gaps were closed on the review's word, in `aadd34c1`. No test was left to show that a replaced server refuses to attest. Two of bug 10's stories would have passed if the thief had never got the write.
 Nothing tried who may call `Witness`, or showed the checker that one librarian of three excuses nothing.
@@ -73,12 +75,21 @@ Nothing tried who may call `Witness`, or showed the checker that one librarian o
 | The table in `gather/answers/plan.rs` | It states a policy, exactly, and the policy changed. Three rows expect other plans. One row's input went from 450 to 400 ms, so the old case is no longer stated. |
 | The stories of a moving outage | Two empty 7 disks in place of 6, since 6 now cause no outage. The limits are the same. |
 | `on_a_slow_line_one_set_is_sent_…` | The line's time goes by queries, and not by bytes. The read must still outlast the deadline, and complete. |
+| `the_pause_that_hides_opening_grows_…` | The masks now come off before the pause. The story keeps the pause's length, and `known_answers.rs` asserts that their time puts it off, though not by how much. `unmask` reads no name or slot. |
+| The upgrade's extra documents, and the planted wrong snapshot | Both restore what shared seats took from the setting. No assertion changed. |
+| The wiretap's opening of queries | It passes over only those that are sealed to no key. They are still counted and measured. |
 | `revoked-after-rollback.test.ts` | At `e5c198a7` it let a revocation pass for a loss, which was weaker. Now it demands the tenant's word, as does `going_back.rs`. |
 | The upgrade test's librarian | It is upgraded to release the servers, and then put back, so the same refusals are asserted. |
 | The simulated thief's librarian | Stricter: it lets the thief's servers serve. |
 | The checkers of histories | Stricter: replicas no longer excuse anything. |
 | The simulation's tenant | It runs the real commands in place of a copy. |
 | The planted edits | All are kept, and three are new. |
+
+### Open: a test that can fail by a race
+
+`a_relay_that_withholds_a_newer_roster_…` failed once in a whole run, and is unchanged. By reading, it is no leak: a pin never goes on under a roster that five servers call old.
+But the reader may get the new roster from a server, and its attempt at that relay then starts afresh and sends a query, which the test forbids. This was not reproduced.
+A test as strict would require the relay to see `Pin` and then `GetRoster`, and never `Retrieve` straight after `GetRoster`.
 
 ### Rightly gone
 
