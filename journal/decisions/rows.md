@@ -113,3 +113,7 @@ The 30,000 texts fit the librarian's cache of 256 MB. In a larger library each r
 A sweep looked at every piece twice a second, and choosing a gap to repair looked at every gap. Now a sweep looks only at pieces that the newest
 snapshot lacks, and gaps wait in ordered queues. Each unit of the scan still hands the kernel a slice for each stripe, but takes them from flat
 arrays that snapshots share, and no longer asks each piece. We did not measure these three by themselves.
+
+## Long documents
+
+Wide rows, for documents of up to 256 MiB, are built on the branch `wide`, and are not in the product. They refuse a long read while servers rebuild, and two of their tests fail. Their entry on that branch lists what is left.

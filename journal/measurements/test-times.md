@@ -74,3 +74,11 @@ but it also fires when the thread that started the node ends, which could undo a
 **Not explained.** Why the fetch of `zstd.wasm` failed: 1,214 loads of the old page in Chromium on a busy machine never failed. Other tests' networks are an unlikely cause, since each is
 made inside a namespace of its own. Nor did reading explain the single failures of the export that outlasts its snapshot, the revocation told to one server, and
 `no_slip_in_replacing_a_machine`. Their output was not kept, and none has been seen to fail again.
+
+## Two failures on crowded cores, after rows
+
+A whole run at `1c6bdcbe` took 25.9 minutes on 32 cores. Other work ran on the wiretap's cores, and two of its tests failed. Each then passed three times of three on cores of its own, so the causes come from reading.
+
+- `a_retrieval_leaves_no_trace_of_its_target` could not open a query. A reader that lacks a server's key in time seals to no key, and the wiretap did not allow for that. It now passes over just those queries.
+- `a_relay_that_withholds_a_newer_roster_…` saw a query. A reader whose relay is late asks the servers for the roster, and its first attempt then starts afresh by the same route, under the new roster. The test cannot tell that from a query under the old one.
+  **This is not mended.** An attempt should end when a new roster moves or removes its relay.
