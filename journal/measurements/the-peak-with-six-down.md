@@ -52,3 +52,33 @@ In that earlier run a price of 0.04 gave 347 / 593 at 5.5 MB, and 7 scan threads
 - We took the extra bytes for second round trips. Most were asked for at once, by rules that bought a spare server with a third sum, or spared two crowded ones with six.
 - We expected the bytes to cost the servers. They cost the relays more: each machine's traffic passes through a tunnel with one thread, which is full at about 8 MB a read, and then waits go to seconds. A real network may want a lower price.
 - We expected waiting for all 34 to be best at any size. At 400,000 documents the slowest machine is at its limit, and must be left out of some reads.
+
+## The three libraries, in turn with `4d0bcc67`
+
+`941bffd9` has those rules, [slabs](../decisions/scan-slabs.md), and a pause for decoding that no longer grows with the sums: 5 ms after the masks are off, where it was 8.5 to 24. It also has certified heads, rows and the new retries.
+It ran on a second cluster of the same layout. [The capacity guide](../../docs/capacity.md#the-wait-at-the-peak) has the waits on a caseworker's line. These are of the 38,000 reads a run beside the relays, with 6 paused, and are steadier.
+
+| Documents | `941bffd9` | MB | `4d0bcc67` | MB |
+| --- | --- | --- | --- | --- |
+| 400,000 | 329 / 927, 314 / 505, 377 / 790 | 4.1 to 4.8 | 448 / 1,660, 404 / 1,392, 424 / 1,365 | 5.7 to 7.0 |
+| 200,000 | 177 / 320, 179 / 334, 159 / 296 | 3.4 to 4.1 | 172 / 434, 172 / 1,107, 176 / 510 | 5.1 to 5.6 |
+| 20,000 | 108 / 338, 107 / 230, 105 / 239 | 3.4 to 3.7 | 99 / 255, 100 / 384, 106 / 1,002 | 4.9 to 5.2 |
+
+**All three targets were missed.** On the line they were 300 / 400, 170 / 220 and 125 / 160, and the middle runs gave 390 / 1,136, 235 / 417 and 162 / 330.
+
+- At 400,000 documents the median fell by about a fifth, healthy or not, and the p99 by about a half. At the smaller sizes **the median did not improve**, and at 20,000 it was up to 9 ms worse. There the spare server that the third sum bought is worth as much as its bytes cost.
+- Healthy, the p99 at 200,000 documents is worse: 213 to 248 ms, against 201 to 232. Uploads take about 100 ms longer. We did not trace either.
+- With 20,000 documents and 6 paused, the servers keep 106 cores busy, where they kept 194.
+- We did not count second round trips.
+
+## The roofline, and what is in the way
+
+| | The limit | Now, with 6 paused |
+| --- | --- | --- |
+| A read with no scan | 104 ms: the line, a round trip to the servers, and decoding | 162, and 134 healthy |
+| Bytes into the relays | 3.0 MB | 3.4 to 4.8 |
+| A turn over 4.4 GB on eight cores | About 92 ms, to read it | About 230, from the difference between the rows |
+
+- **The relays' intake.** Even 3.0 MB a read is 112 MB/s for each of 16 relays, and one read's sums take 10 to 15 ms to pass the tunnel. In the first run at full size one relay's intake stood at about 200 MB/s for the seconds in which waits went to 3.9 s.
+  No choice of servers goes below 3.0 MB, so the next trial is more relays.
+- **The slowest of 33 or 34 servers.** With 6 down nearly every machine is waited for, and these differ by up to a factor of 2. Workers with a parity should hide that within a share. That has not been tried across machines.
