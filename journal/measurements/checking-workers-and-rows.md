@@ -24,8 +24,9 @@ The audit had fallen behind the formats: the manifest's fields, and the numbers 
 Both ran at `6ba3c7f9`, on starved cores.
 
 - **`coalition_patterns` flipped no bit in a reply under 10,000 bytes.** It now flips one in every reply to a query, and claims that it did. With slots of 4 KB, all 24 spoiled reads failed for each of 7 kinds of reader, and 986 visits showed no difference by target.
-  **The scenario did not reach its end**, so its check of fresh randomness did not run. With 7 servers down the page said "This device is offline", since the scenario's network has only loopback, and the driver waited for other words until time ran out.
+  That run did not reach its end. With 7 servers down the page said "This device is offline", since the scenario's network has only loopback, and the driver waited for other words until time ran out.
   The driver now tells the page that it is online. A person who uses a library on their own machine, with no network, would be misled in the same way.
+  At `8cf588a3` the scenario then ran to its end and kept every claim, in 1,008 visits.
 - **`wire_of_several` once differed by target** (p = 0.000005), in direct reads that were cut short. Each visit now keeps its calls, times, exit code and message. Three runs (270 visits) showed nothing, but none of their visits was cut short.
   So a new scenario, `wire_cut_short`, does that on purpose. In two runs 279 of 360 visits were refused, and the least p of 8 numbers was 0.27. Over all 29 comparisons it was 0.04, as chance would have it.
   The difference has not come back and **has no known cause**. Runs of this size would miss a small or rare one.
