@@ -165,7 +165,8 @@ impl Stage {
         uploads[1..].iter().try_for_each(|(name, _)| stage.upload(name).map(drop))?;
         let catalog = stage.runtime.block_on(patiently(|| stage.writer.admin().catalog(None)))?;
         let slots = [&stage.names.empty, &stage.names.neighbour].map(|name| catalog.get(name).map(|entry| entry.slot));
-        ensure!(slots[0] == slots[1], "the empty document has its neighbour");
+        // Longer uploads may lead to tidying, which parts the two. They are compared only where there are none.
+        ensure!(long_documents || slots[0] == slots[1], "the empty document has its neighbour");
         Ok(stage)
     }
 
