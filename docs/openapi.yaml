@@ -86,7 +86,7 @@ paths:
       parameters:
         - name: long
           in: query
-          schema: { type: integer, enum: [4, 16] }
+          schema: { type: integer, enum: [4, 16, 64, 256, 1024] }
           description: |
             Makes a long retrieval, which fetches this many slots whether the document is long, short or missing.
             Servers see the number. So pass it only when a person asks, never by yourself after a `long` error,
@@ -285,7 +285,7 @@ components:
                 oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
               can_write: { type: boolean }
               slot_bytes: { type: integer, description: The size of a slot }
-              document_bytes: { type: integer, description: "The size of the largest document: a slot, or with long documents 16" }
+              document_bytes: { type: integer, description: "The size of the largest document that may be stored" }
               test: { type: boolean, description: "A test library, whose shares may all belong to one operator" }
               status:
                 oneOf: [{ $ref: "#/components/schemas/Status" }, { type: "null" }]

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
+from wide import Lodger, WideRow
 
 FORMAT = b"\4"
 NO_TEXT_INDEX = uint(0) + string(b"") + listed([])
@@ -14,36 +15,34 @@ WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")
 
 @dataclass
 class Row:
-    """One slot's worth of a document."""
+    """A document, or the stub of a long one."""
 
     slot: int
     stored: bytes
     length: int
     is_text: bool
     details: str
+    slots: int = 1
 
     def entry(self):
-        return uint(self.slot, len(self.stored), self.length, self.is_text)
+        return uint(self.slot, len(self.stored), self.length, self.slots, self.is_text)
 
     def record(self, name):
         return (2**31 + len(self.stored)).to_bytes(4, "big") + sha256(name.encode()) + self.stored
-
-
-def part_name(name, part):
-    return f"{name}\x01{part:x}" if part else name
 
 
 def block_name(number):
     return "\x02{:016x}{:08x}{:08x}".format(*GENERATION, number)
 
 
-def pack(scheme, document):
-    """What each of a document's slots stores."""
+def pack(scheme, name, document):
+    """What a document's seat stores, and what a wide row does if it is long."""
     compressed = len(zstd(document)) < len(document)
     data = zstd(document) if compressed else document
     count = max(1, ceiling(max(len(data), ceiling(len(document), 4)), scheme.slot_bytes))
-    header = le32(len(document)) + bytes([count, compressed, 0, 0])
-    return [header + data[len(data) * at // count : len(data) * (at + 1) // count] for at in range(count)]
+    header = le32(len(document)) + count.to_bytes(2, "little") + bytes([compressed, 0])
+    lodger = Lodger(name, data, cut(data.ljust(count * scheme.slot_bytes, b"\0"), scheme.slot_bytes))
+    return (header + lodger.stub(), lodger) if count > 1 else (header + data, None)
 
 
 def climb(scheme, seat, padded):
@@ -117,7 +116,7 @@ class Library:
     def __init__(self, scheme):
         self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
         self.manifests, self.changed, self.vacated = [], [], []
-        self.text_index = NO_TEXT_INDEX
+        self.text_index, self.wide, self.new_wide = NO_TEXT_INDEX, [], []
         self.serials, self.last_serial = {}, 0
 
     def delete(self, name):
@@ -129,11 +128,20 @@ class Library:
         if name in self.rows:
             self.delete(name)
         self.documents[name] = document
-        for part, stored in enumerate(pack(self.scheme, document)):
-            slot = stripe * self.scheme.seats + seat + part
-            row = Row(slot, stored, 0, False, "") if part else Row(slot, stored, len(document), is_text, details)
-            self.rows[part_name(name, part)] = row
-            self.changed.append(part_name(name, part))
+        stored, lodger = pack(self.scheme, name, document)
+        slots = len(lodger.ranges) if lodger else 1
+        self.rows[name] = Row(stripe * self.scheme.seats + seat, stored, len(document), is_text, details, slots)
+        self.changed.append(name)
+        return lodger
+
+    def add_wide_row(self, *lodgers):
+        """Of what `put` has returned."""
+        self.new_wide.append(WideRow(self.scheme, lodgers, len(self.manifests) + 1 if self.stripes else 0, len(self.new_wide)))
+        self.wide.append(self.new_wide[-1])
+
+    def longest_plain(self):
+        """No commit here shortens it."""
+        return uint(max(row.length for row in self.rows.values() if row.slots == 1))
 
     def put_block(self, number, block, stripe, seat):
         self.rows[block_name(number)] = Row(stripe * self.scheme.seats + seat, block, 0, False, "")
@@ -152,23 +160,25 @@ class Library:
             *others, last = sorted(own, reverse=True) or [0]
             keys += [word.to_bytes(8, "little") for word in [*(key - 1 for key in others), last]]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
-        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index
+        wide = listed(row.indexed() for row in self.wide) + self.longest_plain()
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index + wide
 
     def sorted_rows(self):
         return sorted((name.encode(), row) for name, row in self.rows.items())
 
     def give_serials(self, names):
-        """A document keeps its serial while it keeps its length. Blocks and further parts have 0."""
+        """A document keeps its serial while it keeps its length. Blocks have 0."""
         for name in names:
             length, serial = self.serials.pop(name, (None, 0))
             if name in self.rows:
-                if length != self.rows[name].length and name >= " " and "\x01" not in name:
+                if length != self.rows[name].length and name >= " ":
                     serial = self.last_serial = self.last_serial + 1
                 self.serials[name] = self.rows[name].length, serial
 
     def listing(self):
         rows = self.sorted_rows()
         lengths, cells = planes([row.length | row.is_text << 31 for _, row in rows]), columns(rows)
+        lengths += planes([row.slots for _, row in rows])
         serials = [self.serials[name.decode()][1] for name, _ in rows]
         steps = [2 * (new - old) if new >= old else 2 * (old - new) - 1 for old, new in zip([0] + serials, serials)]
         steps = planes([step % 2**32 for step in steps]) + planes([step >> 32 for step in steps])
@@ -180,12 +190,13 @@ class Library:
         count = max(row.slot for row in self.rows.values()) // self.scheme.seats + 1
         self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
         summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
+        summary += listed(row.id + row.encode() for row in self.wide) + uint(0) + self.longest_plain()
         summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
         summary += listed([]) + listed([])  # And no history.
         slots = planes([row.slot for _, row in self.sorted_rows()]) + planes([len(row.stored) for _, row in self.sorted_rows()])
         self.sections = [self.index(), self.listing(), summary, slots]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
-        self.changed = []
+        self.changed, self.new_wide = [], []
 
     def archive_changes(self, number, writes):
         """A reader only has to get past these, so their hashes are of nothing that exists."""
@@ -224,7 +235,8 @@ class Library:
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + listed(write + uint(existed) for write, existed in writes)
             + option(text_index)
+            + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
             + self.archive_changes(number, writes)
             + listed([])  # No signatures, with one librarian.
         )
-        self.changed, self.vacated = [], []
+        self.changed, self.vacated, self.new_wide = [], [], []

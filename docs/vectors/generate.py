@@ -10,9 +10,10 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import roots
-from catalog import GENERATION, Library, block_name, climb, hash_of, pack, part_name, root_of
+from catalog import GENERATION, Library, block_name, climb, hash_of, root_of
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
+from wide import fetch_ranges
 
 ROSTER_VERSION, UNTIL = 3, 4_102_444_800
 GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE, GET_ANCESTRY = map(uint, (3, 4, 6, 12, 13, 16, 30))
@@ -30,13 +31,14 @@ def fill(scheme):
     library.put(REPLACED, b"A first draft.", 0, 0, "Marsh v. Lindqvist\t1998")
     library.put(DELETED, b"Filed in error.", 0, 1)
     library.put("empty", b"", 0, 1)
-    library.put(LONG, chosen(LONG, 2 * full + 100), 1, 1, "Transcript")
+    library.add_wide_row(library.put(LONG, chosen(LONG, 2 * full + 100), 1, 1, "Transcript"))
     library.put(LONG + ".txt", b"The text of the transcript.", 3, 1, is_text=True)
     library.put("neighbour", chosen("neighbour", 300), 2, 0)
     library.found()
     library.commit(1, [])
     library.put(REPLACED, b"Wages are owed." + b" " * 2 * full + b"So ordered.", 3, 1, "Lindqvist v. Marsh\t1999")
     library.delete(DELETED)
+    library.add_wide_row(*(library.put(f"scan {at}", chosen(f"scan {at}", (4 - at) * full - 9), 1, 2) for at in range(2)))
     library.commit(2, [(chosen("write 1", 16), True), (chosen("write 2", 16), True)])
     library.put(ADDED, "Asylum is granted to Müller.".encode(), 4, 4, "In re Müller\t\tA-17")
     library.put_block(0, chosen("block 0", scheme.block_width * scheme.lanes - scheme.binding_bytes), 5, 0)
@@ -237,13 +239,14 @@ class World:
 
     def retrieve(self, about, name, slots, most_servers):
         document, steps = self.library.documents.get(name), self.steps(about, most_servers)
-        outcome = "missing" if document is None else "long" if len(pack(self.scheme, document)) > slots else "found"
+        outcome = "missing" if document is None else "long" if self.library.rows[name].slots > slots else "found"
         return {
             "about": about,
             "name": name,
             "outcome": outcome,
             "document": document if outcome == "found" else None,
-            "slots": [self.fetch(f"{about} {part}", [part_name(name, part)], steps) for part in range(slots)],
+            "slots": [self.fetch(f"{about} 0", [name], steps)],
+            "ranges": fetch_ranges(self.scheme, self.library, about, name, slots, steps) if slots > 1 else None,
         }
 
     def vectors(self):
@@ -272,7 +275,7 @@ class World:
                 {
                     "name": name,
                     "bytes": len(document),
-                    "parts": len(pack(scheme, document)),
+                    "parts": rows[name].slots,
                     "is_text": rows[name].is_text,
                     "details": rows[name].details,
                 }
@@ -290,6 +293,7 @@ class World:
                 self.retrieve("a deleted name", DELETED, 1, usual),
                 self.retrieve("a plain retrieval of a long document", LONG, 1, usual),
                 self.retrieve("a long retrieval", LONG, 4, usual),
+                self.retrieve("a long retrieval from a shared row", "scan 1", 4, scheme.servers),
             ],
             "search": self.search([2, 0, 7, 1]),
         }

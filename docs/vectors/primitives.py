@@ -101,7 +101,7 @@ def zstd(data):
 
 
 def blake3(data):
-    """For pieces' labels, which no reader checks. Neither Python nor `cryptography` has it."""
+    """For pieces' labels, and the ranges of long documents. Neither Python nor `cryptography` has it."""
     iv = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
     columns = [(i, 4 + i, 8 + i, 12 + i) for i in range(4)]
     diagonals = [(i, 4 + (i + 1) % 4, 8 + (i + 2) % 4, 12 + (i + 3) % 4) for i in range(4)]

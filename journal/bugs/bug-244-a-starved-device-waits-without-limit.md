@@ -1,5 +1,7 @@
 # Bug 244: on a starved device a long retrieval has no limit, and plain reads wait behind it
 
+**Closed** by the lease of [wide rows](../decisions/wide-rows.md). The story is in `testing/simulation/src/ranges.rs`. What follows is from before that.
+
 **Partly fixed.** It gives no wrong answer.
 
 **How it showed.** In [the check of the promises at `5bf27e3`](../../testing/audit/results/5bf27e3/README.md#the-cause), on overloaded cores, 63 of the TypeScript reader's 1,329 reads broke a promise:

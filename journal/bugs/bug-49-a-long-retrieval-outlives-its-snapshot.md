@@ -1,5 +1,7 @@
 # Bug 49: while writes go on, a retrieval of over 8 s never completed
 
+**Closed** by the lease of [wide rows](../decisions/wide-rows.md). The story is in `testing/simulation/src/ranges.rs`. What follows is from before that.
+
 **Partly fixed.** A slow or busy device now completes it. A line that needs over 8 s for 16 slots still does not, in either reader.
 
 **The cause.** Servers drop a snapshot 8 s after the next is published, and all 16 slots must be of one snapshot. A slow device spent that time on sealing, and began again from nothing.

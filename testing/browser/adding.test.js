@@ -30,7 +30,7 @@ test("no file that will not serve readers is shown as plainly added", async () =
   const [page, sound] = [await enterToWrite(), rulingPdf("Oak v. Elm", "20-1")];
   const locked = `${sound}`.replace("/Root", `/Encrypt << /Filter /Standard /V 1 /R 2 /P -4 /O <${"1".repeat(64)}> /U <${"2".repeat(64)}> >> /ID [<01> <01>] /Root`);
   const files = { "empty.pdf": "", "cut.pdf": sound.subarray(0, 900), "locked.pdf": locked, "brief.docx": "PK\x03\x04\x14\0\x06\0", "Thumbs.db": "x", "~$ief.docx": "x" };
-  const justOver = file("over.txt", "x".repeat(262_145));
+  const justOver = file("over.txt", Buffer.alloc(2 ** 28 + 1));
   await choose(page, "Choose files", [...Object.entries(files).map(([name, bytes]) => file(name, bytes)), justOver]);
   await sees(page, "#batch-count", "1 of 5 changes acknowledged, 4 to look at");
   for (const said of [
@@ -39,7 +39,7 @@ test("no file that will not serve readers is shown as plainly added", async () =
     /locked\.pdfNot stored: this PDF is locked/,
     /brief\.docxAdded.*But .*not shown or searched; save it as a PDF/,
     /Thumbs\.db, ~\$ief\.docxLeft out/,
-    /257 KB, and the limit is 256 KB\. Split it/,
+    /268,435,457 bytes, and the limit is 268,435,456 bytes\. Split it/,
   ])
     await sees(page, "#writes li", said);
   assert.deepEqual(await texts(page, "#writes [data-tone=good]"), []);

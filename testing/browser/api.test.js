@@ -60,7 +60,7 @@ test("every operation answers as the description that the room serves says", asy
     [400, "get", "document?name=%0A"],
     [200, "put", "document?name=a/../b", "text"],
     [409, "put", "document?name=a/../b&replace=false", "text"],
-    [413, "put", "document?name=huge", Buffer.alloc(262_145)],
+    [413, "put", "document?name=huge", Buffer.alloc(2 ** 28 + 1)],
     [200, "delete", "document?name=a/../b"],
     [404, "delete", "document?name=a/../b"],
     [200, "post", "retrievals", names],

@@ -27,7 +27,7 @@ test("a long PDF opens as its text with one retrieval, and its original, 16, com
     await sees(page, label === "Cancel" ? ".sheet" : ".textLayer", "Orchard County");
   };
   assert.equal(await retrievalsDuring(answer("Cancel")), 0);
-  assert.equal(await retrievalsDuring(answer("Get the original")), 16);
+  assert.equal(await retrievalsDuring(answer("Get the original")), 1 + 16);
   assert.deepEqual(await texts(page, "#as-text, #print-label, #save-label"), ["Print", "Save"]);
 });
 
@@ -36,7 +36,7 @@ test("a long document without a text is one retrieval too, and then waits for a 
   assert.equal(await retrievalsDuring(async () => (await open(page, "transcript"), sees(page, ".notice", WARNING))), 1);
   await assertAccessible(page);
   const whole = async () => (await click(page, "Get the whole document"), sees(page, ".sheet", "The transcript."));
-  assert.equal(await retrievalsDuring(whole), 16);
+  assert.equal(await retrievalsDuring(whole), 1 + 16);
 });
 
 test("a long PDF that is uploaded in the page is stored with its text", async () => {
@@ -62,9 +62,9 @@ test("long files go one at a time, and one that is stored without its text says 
   const writes = sent.filter(({ kind }) => kind === "Write");
   assert.ok(writes.length >= 2 && writes.at(-1).began > writes[0].ended);
 
-  writeFileSync(join(library.dir, "over.pdf"), Buffer.alloc(4_204_918));
+  writeFileSync(join(library.dir, "over.pdf"), Buffer.alloc(2 ** 28 + 1));
   await (await page.$("#files")).uploadFile(join(library.dir, "over.pdf"));
-  await sees(page, "#writes li", "it is 4,204,918 bytes, and the limit is 4,194,304 bytes");
+  await sees(page, "#writes li", "it is 268,435,457 bytes, and the limit is 268,435,456 bytes");
 });
 
 test("a long PDF that a short one has replaced since the list was made opens as that, with one retrieval", async () => {

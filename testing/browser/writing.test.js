@@ -100,11 +100,11 @@ test("a writer corrects details without retrieving the document, and they outlas
   assert.deepEqual(await detailsOf(name), { ...corrected, docket: "22-40", guessed: ["docket", "court"] });
 });
 
-test("a taken name is replaced only on request, and a file larger than a slot is refused", async () => {
+test("a taken name is replaced only on request, and a file over the limit is refused", async () => {
   const page = await enterToWrite();
-  await choose(page, "Choose files", [file(TEXT, "amended"), file("huge.txt", "x".repeat(262_145)), file("full.txt", "x".repeat(262_144))]);
+  await choose(page, "Choose files", [file(TEXT, "amended"), file("huge.txt", Buffer.alloc(2 ** 28 + 1)), file("full.txt", "x".repeat(262_144))]);
   await sees(page, "#batch-count", "1 of 3 changes acknowledged, 2 to look at");
-  await sees(page, "#writes li", /huge\.txt.*the limit is 256 KB/);
+  await sees(page, "#writes li", /huge\.txt.*the limit is 268,435,456 bytes/);
   assert.equal(await stored(TEXT), RULINGS[TEXT].toString());
   await assertAccessible(page);
   await click(page, "Replace it");

@@ -12,7 +12,7 @@ use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
 
-use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies};
+use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies, Spooled};
 pub use crate::secret::apart::{Opened, Retrieval, SecretHalf, Wish};
 use crate::state::Mark;
 use crate::threads::Threads;
@@ -57,9 +57,16 @@ impl Apart {
     }
 
     /// Steps 3 to 8 of a retrieval. `aim` posts an order to [`SecretHalf::take_order`], and brings its aim at a moment that
-    /// was set beforehand. Returns what [`Retrieval::take_replies`] takes.
-    pub async fn fetch(&self, class: Class, aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>) -> Result<Vec<u8>, Error> {
-        self.fetch_for(Purpose::Document(class), aim).await
+    /// was set beforehand. Returns what [`Retrieval::take_replies`] takes last. Before that it takes what `spool` was last
+    /// given for each range, in order.
+    pub async fn fetch(
+        &self,
+        class: Class,
+        aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
+        spool: impl Fn(usize, Vec<u8>) + Send + Sync + 'static,
+    ) -> Result<Vec<u8>, Error> {
+        let spool = move |Spooled { range, set, replies }| spool(range, posted([(set, replies)]).unwrap_or_default());
+        self.fetch_for(Purpose::Document(class), aim, spool).await
     }
 
     /// Likewise for blocks of the index of the text that was `switched` to at that snapshot.
@@ -68,7 +75,7 @@ impl Apart {
         switched: u64,
         aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
     ) -> Result<Vec<u8>, Error> {
-        self.fetch_for(Purpose::Search { switched }, aim).await
+        self.fetch_for(Purpose::Search { switched }, aim, drop).await
     }
 
     /// The index of the text. One that is out of date costs a search only a pin, so this sends nothing if it has any.
@@ -96,8 +103,10 @@ impl Apart {
     }
 
     /// Blobs done and blobs in all, of the index and of the listing, while each is being downloaded.
-    pub fn progress(&self) -> [Option<(u64, u64)>; 2] {
-        self.client.network.progress_of_each()
+    /// Then the bytes of long retrievals, and of long uploads.
+    pub fn progress(&self) -> [Option<(u64, u64)>; 4] {
+        let [index, listing] = self.client.network.progress_of_each();
+        [index, listing, self.client.download_progress(), self.client.upload_progress()]
     }
 
     /// The commits that the catalog has taken in since the last call, or the newest of them.
@@ -105,8 +114,13 @@ impl Apart {
         self.client.network.take_recent()
     }
 
-    async fn fetch_for(&self, purpose: Purpose, aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>) -> Result<Vec<u8>, Error> {
-        let (aimer, mut orders) = handover::channel();
+    async fn fetch_for(
+        &self,
+        purpose: Purpose,
+        aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
+        spool: impl Fn(Spooled) + Send + Sync + 'static,
+    ) -> Result<Vec<u8>, Error> {
+        let (aimer, mut orders) = handover::channel(spool);
         let aim_on_order = async move {
             let mut number = 0;
             while let Some((order, aimed)) = orders.recv().await {
@@ -120,17 +134,21 @@ impl Apart {
         let network = &self.client.network;
         let (received, ()) =
             tokio::join!(network.remembering(network.retrieve(&self.client.marks, purpose, aimer)), aim_on_order);
-        let folds = |(set, replies)| match replies {
-            Replies::Fold(fold) => Ok((set, fold)),
-            Replies::Answers(_) => Err(Refusal::Unreachable),
-        };
-        Ok(encode(&received?.replies.into_iter().map(folds).collect::<Result<PostedReplies, _>>()?))
+        posted(received?.replies)
     }
 
-    fn post(&self, Order { part, head, index, scheme, limits, secrets, .. }: Order) -> Vec<u8> {
-        let is_held = secrets.span() == Span::Documents && self.posted_index.lock().replace(head.id) == Some(head.id);
+    fn post(&self, Order { part, head, index, scheme, secrets, .. }: Order) -> Vec<u8> {
+        let is_held = secrets.span() != Span::Blocks && self.posted_index.lock().replace(head.id) == Some(head.id);
         let copy = || index.at(head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
         let index = (!is_held).then(|| copy().into());
-        encode(&PostedOrder { part, head, index, scheme, limits, secrets: secrets.into_bytes().into() })
+        encode(&PostedOrder { part, head, index, scheme, secrets: secrets.into_bytes().into() })
     }
+}
+
+fn posted(replies: impl IntoIterator<Item = (usize, Replies)>) -> Result<Vec<u8>, Error> {
+    let fold = |(set, replies)| match replies {
+        Replies::Fold(fold) => Ok((set, fold)),
+        Replies::Answers(_) => Err(Refusal::Unreachable),
+    };
+    Ok(encode(&replies.into_iter().map(fold).collect::<Result<PostedReplies, _>>()?))
 }

@@ -2,7 +2,7 @@ use std::io;
 use std::path::PathBuf;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{SnapshotId, TextIndex, Unfit, UnpackError};
+use lanternfold_protocol::catalog::{Damaged, SnapshotId, TextIndex, Unfit};
 use lanternfold_protocol::trust::{Epoch, EpochCause, Role};
 
 /// No variant holds a name that was asked for, so errors are safe to log.
@@ -125,7 +125,7 @@ pub enum Mismatch {
     Message(Refusal),
     #[error("the answers do not add up to the document; a server or relay is at fault")]
     Answers,
-    #[error("{}", UnpackError::Damaged)]
+    #[error("{}", Damaged)]
     Packing,
     #[error("a document is not where the catalog has it")]
     Misplaced,

@@ -164,7 +164,9 @@ impl Log {
         let mut earlier = self.entries.iter().rev().filter(|one| one.write.name == *name).peekable();
         let restoring = earlier.next_if(|last| matches!(last.write.action, Action::Restore(Some(_))));
         // If the last version is gone, the one before it is not what was asked for.
-        let displacing = || earlier.find(|one| one.write.existed).filter(|one| one.is_kept);
+        // Unless it was lost with its pieces: then that one is the best that is left.
+        let is_bare_loss = |one: &Logged| one.is_given_up && !one.is_kept;
+        let displacing = || earlier.find(|one| one.write.existed && !is_bare_loss(one)).filter(|one| one.is_kept);
         match restoring.or_else(displacing) {
             None => Undo::NotKept,
             Some(one) if one.number < self.last_lost() => Undo::Untold(one.number),

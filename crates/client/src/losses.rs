@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use lanternfold_net::gather::{Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, scarce_roots};
+use lanternfold_net::gather::{
+    Doubt, Past, Salvaged, is_lost, is_row_spoiled, is_spoiled, is_volume_spoiled, scarce_roots,
+};
 use lanternfold_protocol::catalog::{
-    Catalog, Change, Coded, GenerationId, Name, Receipt, Shelf, SnapshotId, Stripe, unpack,
+    Catalog, Change, Coded, GenerationId, Header, Lodger, Name, NameKey, Receipt, Shelf, SnapshotId, Stripe, WideRow,
 };
 use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::{Digest, Role};
@@ -47,24 +49,31 @@ impl Admin<'_> {
     pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.root);
-        let all: Vec<_> = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.root)).collect();
+        let wide = catalog.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
+        let all: Vec<_> =
+            stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.root)).chain(wide).collect();
         let spoiled: Vec<_> = all.iter().copied().filter(|root| spoiled.contains(root)).collect();
         let (mut roots, doubt) = self.0.ask(|network| lost_among(network.members(), all)).await?;
         roots.extend(spoiled);
 
         let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
+        let rows = catalog.wide().iter().filter(|(_, row)| row.roots.iter().any(|root| roots.contains(root)));
+        let (live, kept): (Vec<_>, Vec<_>) = rows.partition(|(_, row)| row.kept_by.is_none());
+        let long = BTreeSet::from_iter(live.iter().flat_map(|(_, row)| &row.lodgers).map(|lodger| lodger.key));
         for (name, entry) in catalog.iter() {
             let stripe = catalog.stripes().get(scheme.stripe_and_seat(entry.slot).0).and_then(Option::as_ref);
-            if stripe.is_some_and(|stripe| roots.contains(&stripe.root)) {
+            if stripe.is_some_and(|stripe| roots.contains(&stripe.root))
+                || entry.is_long() && long.contains(&NameKey::of(name).short())
+            {
                 match GenerationId::of_block(name) {
                     Some(_) => losses.has_blocks = true,
-                    None => losses.documents.extend(Name::stored(name).map(|part| part.whole())),
+                    None => losses.documents.extend(Name::stored(name)),
                 }
             }
         }
         let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| roots.contains(&volume.coded.root));
         losses.has_log = volumes(Shelf::Log).next().is_some();
-        losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum();
+        losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum::<usize>() + kept.len();
         Ok(Losses { roots: roots.into_iter().take(Lacking::MOST).collect(), ..losses })
     }
 
@@ -73,7 +82,8 @@ impl Admin<'_> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().cloned().collect();
         let volumes = catalog.archive().volumes().map(|volume| volume.coded.clone()).collect();
-        self.0.ask(|network| spoiled_among(network.members(), stripes, volumes)).await
+        let rows = catalog.wide().iter().map(|(_, row)| row.clone()).collect();
+        self.0.ask(|network| spoiled_among(network.members(), stripes, volumes, rows)).await
     }
 
     /// What [giving up](Self::give_up) would find in earlier stripes of documents that cannot be read at `snapshot`.
@@ -97,13 +107,18 @@ impl Admin<'_> {
         doubt: Doubt,
     ) -> Result<BTreeMap<Name, Remnant>, Error> {
         let salvage = |members: Arc<Members>| async move {
-            let found = Past::fetch(&members, snapshot, doubt).await?.documents(&members, &names).await;
-            let open = |(name, salvaged): (Name, Result<Salvaged, _>)| {
-                let Salvaged { version, is_current } = salvaged.ok()?;
-                let bytes = unpack(members.roster.scheme.slot_bytes, &version.parts).ok()?;
-                Some((name, Remnant { bytes, is_current }))
-            };
-            Ok::<_, Refusal>(found.into_iter().filter_map(open).collect())
+            let (past, mut remnants) = (Past::fetch(&members, snapshot, doubt).await?, BTreeMap::new());
+            for (name, salvaged) in past.documents(&members, &names).await {
+                let Ok(Salvaged { version, is_current }) = salvaged else { continue };
+                let Ok(header) = Header::parse(members.roster.scheme.slot_bytes, &version.seat) else { continue };
+                let lodger = header.stub().map(|stub| Lodger::new(&name, stub));
+                let stored =
+                    past.long_documents(&members, lodger.as_slice()).await.unwrap_or_default().into_values().next();
+                remnants.extend(
+                    header.unpack(stored.unwrap_or_default()).map(|bytes| (name, Remnant { bytes, is_current })),
+                );
+            }
+            Ok::<_, Refusal>(remnants)
         };
         Ok(self.0.ask(|network| salvage(network.members())).await??)
     }
@@ -129,7 +144,12 @@ async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Di
     (lost, verdicts.into_iter().find_map(|(_, verdict)| verdict.err()))
 }
 
-async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>, volumes: Vec<Coded>) -> (BTreeSet<Digest>, usize) {
+async fn spoiled_among(
+    members: Arc<Members>,
+    stripes: Vec<Stripe>,
+    volumes: Vec<Coded>,
+    rows: Vec<Arc<WideRow>>,
+) -> (BTreeSet<Digest>, usize) {
     let check = |stripe: Stripe| {
         let members = members.clone();
         async move { is_spoiled(&members, &stripe).await.map(|is_so| is_so.then_some(stripe.root)) }
@@ -140,6 +160,9 @@ async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>, volumes: Vec
     };
     let of_stripes = futures::stream::iter(stripes).map(check).buffered(CHECKED_AT_ONCE);
     let of_volumes = futures::stream::iter(volumes).map(check_volume).buffered(CHECKED_AT_ONCE);
-    let verdicts: Vec<_> = of_stripes.chain(of_volumes).collect().await;
+    let mut verdicts: Vec<_> = of_stripes.chain(of_volumes).collect().await;
+    for row in rows {
+        verdicts.push(is_row_spoiled(&members, &row).await.map(|is_so| row.roots.first().copied().filter(|_| is_so)));
+    }
     (verdicts.iter().flatten().flatten().copied().collect(), verdicts.iter().filter(|it| it.is_err()).count())
 }

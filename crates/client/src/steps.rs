@@ -52,11 +52,6 @@ impl<'a> Steps<'a> {
         Ok(blocks)
     }
 
-    /// Whether [`Client::put`] would take a document of this length.
-    pub async fn admit(self, bytes: u64) -> Result<(), Error> {
-        self.0.admit(bytes).await
-    }
-
     /// Merges the catalog's changes into it, if there are enough to slow the next start. Sends nothing.
     pub async fn tidy(self) {
         _ = self.0.ask(|network| async move { network.tidy().await }).await;

@@ -31,7 +31,10 @@ impl Testing<'_> {
 
     /// Any change, under an id of the caller's that no other write may ever have.
     pub async fn change(self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
-        self.0.change_as(id, name, change).await
+        match change {
+            Change::Put(upload) if upload.document.shelved().is_none() => self.0.store(id, name, upload).await,
+            change => self.0.change_as(id, name, change).await,
+        }
     }
 
     /// Likewise a put, or without a document a delete.

@@ -1,13 +1,14 @@
 //! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{
-    Change, Details, EarlierDetails, Heading, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId,
-};
+use lanternfold_protocol::catalog::{Change, Details, EarlierDetails, Heading, Name, Packed, Receipt, Upload, WriteId};
 use lanternfold_protocol::messages::Write;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Role;
 
+use crate::network::NetworkHalf;
 use crate::vetting::{self, Caution};
 use crate::{Client, Doubt, Error, Mistake};
 
@@ -33,7 +34,7 @@ impl Client {
     /// had do not keep its details.
     pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
         let upload = self.pack(document.into()).await?;
-        self.change(name, Change::Put(upload)).await
+        self.store(WriteId::random(), name, upload).await
     }
 
     /// As [`Self::put`], with details for searching. The librarian guesses those that are absent from the `heading`.
@@ -61,7 +62,7 @@ impl Client {
                 lacks_text = is_pdf.then_some(Caution::TextUnread);
             }
         }
-        Ok(Stored { receipt: self.change(name, Change::Put(upload)).await?, lacks_text })
+        Ok(Stored { receipt: self.store(WriteId::random(), name, upload).await?, lacks_text })
     }
 
     /// Deletes a document, and with a long PDF its text.
@@ -83,6 +84,12 @@ impl Client {
     /// journal/decisions/one-round-trip.md.
     pub fn provisional(&self) -> Self {
         Self { is_provisional: true, ..self.clone() }
+    }
+
+    /// For putting many long documents at once, in the order of their sizes: a client whose long documents wait up to a
+    /// second each for others to share a row with. That spares the servers up to nine tenths of what they would be sent.
+    pub fn importing(&self) -> Self {
+        Self { is_importing: true, ..self.clone() }
     }
 
     /// For writes that were decided on what this snapshot held: a client whose writes are refused as
@@ -108,27 +115,36 @@ impl Client {
     /// Step 2 of a write: the network half sends it to a librarian.
     pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
+        let waiting = match &change {
+            Change::Put(upload) if upload.has_company => Some(upload.document.stored().len()),
+            _ => None,
+        };
         let (is_provisional, seen, warrant) = (self.is_provisional, self.seen, Default::default());
         let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
-        let written = self.ask(|network| async move { network.write(write, &marks).await }).await;
+        let send = |network: Arc<NetworkHalf>| async move {
+            let Some(waiting) = waiting else { return network.write(write, &marks).await };
+            network.when_the_line_is_free(waiting, Box::pin(network.write(write, &marks))).await
+        };
+        let written = self.ask(send).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
-    }
-
-    /// Whether the library takes a document of this length.
-    pub(crate) async fn admit(&self, bytes: u64) -> Result<(), Error> {
-        let is_taken = |limits: Limits| limits.admit(bytes).is_ok();
-        if !is_taken(self.limits()) && is_taken(Limits { parts: MAX_PARTS, ..self.limits() }) {
-            // The tenant may have allowed long documents since our profile was issued.
-            self.ask(|network| async move { network.learn_roster_from_a_librarian().await }).await?;
-        }
-        Ok(self.limits().admit(bytes).map_err(Mistake::Unfit)?)
     }
 
     /// Step 1 of a write.
     pub(crate) async fn pack(&self, document: Bytes) -> Result<Upload, Error> {
-        self.admit(document.len() as u64).await?;
         let limits = self.limits();
         Ok(offload(move || Packed::new(limits, document)).await.map_err(Mistake::Unfit)?.into())
+    }
+
+    /// Sends ahead what is too long for one write, and then makes that write.
+    pub(crate) async fn store(&self, id: WriteId, name: Name, mut upload: Upload) -> Result<Receipt, Error> {
+        self.require(Role::Writer, "writing")?;
+        if upload.document.length() as usize > self.limits().enclosed_bytes() {
+            let (name, stored) = (name.clone(), upload.document.stored().clone());
+            let shelved = self.ask(|network| async move { network.send_chunks(name, stored).await }).await??;
+            upload.document = upload.document.sent_ahead(shelved);
+        }
+        upload.has_company = self.is_importing && upload.document.is_long();
+        self.change_as(id, name, Change::Put(upload)).await
     }
 }

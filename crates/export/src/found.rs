@@ -3,20 +3,22 @@
 //! It is done with no server running, so a library never answers from half an import, and no request exists by which
 //! somebody could write a past into the log. Only the tenant's signature on the genesis can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use lanternfold_node::bad_input;
-use lanternfold_node::genesis::{Founders, code_stripe};
+use lanternfold_node::genesis::{Founders, code_row, code_stripe};
 use lanternfold_protocol::catalog::{
-    self, Archive, Bulk, Catalog, Coded, CommitAttempt, Details, Entry, Filling, Item, KeptVersion, Limits, LogEnd,
-    LogEntry, LogPage, Loss, MAX_STRIPES, Name, NameTag, Packed, Person, Seated, Shelf, Splice,
+    self, Archive, Bulk, Catalog, Coded, CommitAttempt, Details, Entry, Filling, Header, Item, KeptVersion, Limits,
+    Lodger, LogEnd, LogEntry, LogPage, Loss, MAX_STRIPES, Name, NameTag, Packed, Person, Seated, Shelf, Splice,
+    WideRow,
 };
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, Roster};
 use lanternfold_scheme::{Scheme, Slot};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::names::Names;
@@ -25,7 +27,7 @@ use crate::{Document, Export, LogItem, Saved, Version, Write};
 /// So much is read and packed at a time, which bounds the memory that a library of any size takes.
 const BATCH_BYTES: usize = 128 << 20;
 
-/// One part of a document, under its name in the catalog.
+/// A document, or the stub of a long one.
 #[derive(Clone)]
 struct Occupant {
     name: Name,
@@ -51,7 +53,8 @@ impl Export {
         let founding = Founding { export: self, names: Names::of(self)?, scheme, limits, founders, progress };
         progress.set_length((self.documents.len() + self.versions.len()) as u64);
         progress.set_position(0);
-        let catalog = founding.documents()?.with_archive(founding.archive()?);
+        let (catalog, mut rows) = founding.documents()?;
+        let catalog = catalog.with_archive(founding.archive(&mut rows)?).with_wide_rows(rows);
         for (old, new) in &founding.names.renamed {
             progress.suspend(|| eprintln!("Another name is now spelled as {old} is, so that is now {}", new.as_str()));
         }
@@ -60,14 +63,18 @@ impl Export {
 }
 
 impl Founding<'_> {
-    fn documents(&self) -> Result<Catalog> {
+    fn documents(&self) -> Result<(Catalog, Vec<WideRow>)> {
         let (mut documents, mut stripes) = (BTreeMap::new(), Vec::new());
-        let mut waiting = Vec::new();
+        let (mut waiting, mut long, mut wide) = (Vec::new(), Vec::new(), Vec::new());
         // Each is a file to open, so even an empty one is some work.
         let batches = runs(&self.export.documents, BATCH_BYTES, |it| it.saved.bytes.max(BATCH_BYTES >> 16));
         for (at, batch) in batches.iter().enumerate() {
-            let packed: Vec<_> = batch.par_iter().map(|document| self.occupants(document)).collect::<Result<_>>()?;
-            waiting.extend(packed.into_iter().flatten());
+            let packed: Vec<_> = batch.par_iter().map(|document| self.occupant(document)).collect::<Result<_>>()?;
+            for (occupant, stored) in packed {
+                waiting.push(occupant);
+                long.extend(stored);
+            }
+            wide.extend(self.wide_rows(&mut long, at + 1 == batches.len())?);
             let bulks = Vec::from_iter(waiting.iter().map(|one| Bulk::of(&one.name, one.seated.bytes.len())));
             let mut rows = Vec::from_iter((stripes.len()..).zip(Filling::pack(&self.scheme, &bulks)));
             // The last stripe is not full, so its documents wait for the next batch.
@@ -89,30 +96,40 @@ impl Founding<'_> {
             waiting = left.into_iter().map(|nth| waiting[nth].clone()).collect();
             self.progress.inc(batch.len() as u64);
         }
-        Ok(Catalog::founding(documents, stripes))
+        Ok((Catalog::founding(documents, stripes), wide))
     }
 
-    fn occupants(&self, document: &Document) -> Result<Vec<Occupant>> {
+    /// Codes long documents. Those that may yet find others to share a row with are left `waiting`.
+    fn wide_rows(&self, waiting: &mut Vec<(Lodger, Bytes)>, is_last: bool) -> Result<Vec<WideRow>> {
+        let is_ready =
+            |row: &Vec<(Lodger, _)>| is_last || row.len() == self.scheme.seats || row[0].0.stub.size_group().is_none();
+        let rows = WideRow::arrange(&self.scheme, std::mem::take(waiting));
+        let (ready, rest): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_ready);
+        *waiting = rest.concat();
+        ready.par_iter().map(|row| code_row(&self.scheme, row, &|pieces| self.founders.keep(pieces))).collect()
+    }
+
+    /// With its stored bytes, if it is long.
+    fn occupant(&self, document: &Document) -> Result<(Occupant, Option<(Lodger, Bytes)>)> {
         let (name, is_text) = (self.names.get(&document.name), document.is_text());
         let (packed, details) = (self.pack(&document.name, &document.saved, is_text)?, document.described.details()?);
-        let occupant = |(number, bytes): (usize, Bytes)| {
-            let (length, details) = if number == 0 { (packed.length(), details.clone()) } else { Default::default() };
-            let (name, entry) =
-                (name.part(number), Entry { slot: Slot(0), stored: bytes.len() as u32, length, is_text });
-            Occupant { seated: Seated { name: name.key(), bytes }, name, entry, details }
-        };
-        Ok(packed.slots().enumerate().map(occupant).collect())
+        let (bytes, length) = (packed.seat(), packed.length());
+        let entry =
+            Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots: Header::slots_of(&bytes), is_text };
+        let long = packed.stub().map(|stub| (Lodger::new(name, stub), packed.stored().clone()));
+        Ok((Occupant { seated: Seated { name: name.key(), bytes }, name: name.clone(), entry, details }, long))
     }
 
     fn pack(&self, name: &str, saved: &Saved, is_text: bool) -> Result<Packed> {
-        let advice = "the new library must take long documents, and have slots as large as the old one's";
+        let advice = "the new library must have slots as large as the old one's";
         let packed = Packed::new(self.limits, saved.read(&self.export.dir)?.into());
         let packed = packed.map_err(|unfit| bad_input!("{name}: {unfit}; {advice}"))?;
         ensure!(!is_text || !packed.is_long(), bad_input!("{name}: a PDF's text must fit one slot; {advice}"));
         Ok(packed)
     }
 
-    fn archive(&self) -> Result<Archive> {
+    /// Adds to the `rows` those of the versions that are long.
+    fn archive(&self, rows: &mut Vec<WideRow>) -> Result<Archive> {
         let (mut archive, full) = (Archive::default(), Archive::full_volume_bytes(&self.scheme));
         let mut items: Vec<_> = self.export.log.iter().map(|item| self.log_item(item, &mut archive.log)).collect();
         if !items.is_empty() {
@@ -127,8 +144,19 @@ impl Founding<'_> {
         let of_one_age = self.export.versions.chunk_by(|one, next| one.since_ms == next.since_ms);
         let versions: Vec<_> = of_one_age.flat_map(|run| runs(run, full, |it| it.saved.bytes + 1024)).collect();
         ensure!(self.export.versions.is_sorted_by(|one, next| one.entry < next.entry), "the versions are out of order");
+        // A name may have had the same bytes several times, and then has one row for them.
+        let housed = Mutex::new(BTreeSet::from_iter(rows.iter().flat_map(|row| row.lodgers.iter().copied())));
+        let (kept, last_entries) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::<_, u64>::new()));
+        let keep = |entry: u64, lodger: Lodger, stored: Bytes| {
+            last_entries.lock().entry(lodger).and_modify(|last| *last = entry.max(*last)).or_insert(entry);
+            if housed.lock().insert(lodger) {
+                let row = code_row(&self.scheme, &[(lodger, stored)], &|pieces| self.founders.keep(pieces))?;
+                kept.lock().insert(lodger, row);
+            }
+            Ok(())
+        };
         let code = |(nth, run): (usize, &&[Version])| {
-            let items: Vec<_> = run.iter().map(|version| self.version(version)).collect::<Result<_>>()?;
+            let items: Vec<_> = run.iter().map(|version| self.version(version, keep)).collect::<Result<_>>()?;
             self.progress.inc(run.len() as u64);
             self.volume(pages.len() + nth, &items)
         };
@@ -141,6 +169,8 @@ impl Founding<'_> {
             archive.age_ms = run[0].since_ms;
             append(&mut archive, Shelf::Versions, coded, run.iter().map(kept).collect());
         }
+        let last_entries = last_entries.into_inner();
+        rows.extend(kept.into_inner().into_iter().map(|(it, row)| WideRow { kept_by: Some(last_entries[&it]), ..row }));
         archive.age_ms = self.export.cover.age_ms;
         Ok(archive)
     }
@@ -166,22 +196,29 @@ impl Founding<'_> {
         }
     }
 
-    fn version(&self, Version { entry, name, saved, described, text, is_text, .. }: &Version) -> Result<Item> {
+    fn version(
+        &self,
+        Version { entry, name, saved, described, text, is_text, .. }: &Version,
+        keep_long: impl Fn(u64, Lodger, Bytes) -> Result<()>,
+    ) -> Result<Item> {
         let (packed, text) = (self.pack(name, saved, *is_text)?, text.as_ref().map(|text| self.pack(name, text, true)));
+        if let Some(stub) = packed.stub() {
+            keep_long(*entry, Lodger::new(self.names.get(name), stub), packed.stored().clone())?;
+        }
         let version = catalog::Version {
             name: self.names.get(name).clone(),
             details: described.details()?,
             length: packed.length(),
             is_text: *is_text,
-            parts: packed.slots().collect(),
-            text: text.transpose()?.and_then(|text| Some((text.length(), text.slots().next()?))),
+            seat: packed.seat(),
+            text: text.transpose()?.map(|text| (text.length(), text.seat())),
         };
         Ok(Item { entry: *entry, bytes: encode(&version).into() })
     }
 
     fn volume(&self, nth: usize, items: &[Item]) -> Result<Coded> {
         let (coded, pieces) = Coded::encode(&self.scheme, CommitAttempt::default(), nth as u32, items);
-        self.founders.keep_volume(&pieces)?;
+        self.founders.keep(&pieces)?;
         Ok(coded)
     }
 }

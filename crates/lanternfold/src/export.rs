@@ -104,7 +104,9 @@ impl Export {
         match saved.iter().filter(|it| it.saved.bytes > client.limits().slot_bytes).count() {
             0 => {}
             long => {
-                println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to import them.")
+                println!(
+                    "{long} are longer than a slot. A library needs `tenant allow-long-documents` to hand them out."
+                )
             }
         }
         let damaged = BTreeSet::from_iter(documents.damaged().chain(history.damaged()));

@@ -4,13 +4,14 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use indicatif::HumanBytes;
 use lanternfold_client::{Cause, Class, Client, Delivery, Error, FixedDelay, Name, Retrieved, Wanted};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::Refusal;
 
 use crate::exit::{self, Failure};
 use crate::session::{Session, online};
-use crate::terminal::with_catalog_bar;
+use crate::terminal::{with_bar, with_catalog_bar};
 
 /// Allowed for writing and syncing one file.
 const SAVING: Duration = Duration::from_millis(25);
@@ -26,11 +27,10 @@ pub struct Get {
     /// Ask the servers themselves instead of a relay
     #[arg(long)]
     direct: bool,
-    // Fetches what does not fit a slot. Off because peers can tell that it is used, and 16 slots bring 4.2 MB
-    // whatever the document. Turn it on when the text of a long document is not enough. See
-    // journal/decisions/long-documents.md.
-    /// Fetch 16 slots, whatever the document, so that a long one comes whole. Servers see that this was asked for.
-    /// --long=4 fetches 4, which is enough for any document of up to 4 slots
+    // Fetches what does not fit a slot. Off because peers see the number, and 16 slots bring 4.2 MB whatever the
+    // document. Turn it on when the text of a long document is not enough. See journal/decisions/wide-rows.md.
+    /// Fetch 16 slots, whatever the document, so that a long one comes whole; or with =SLOTS 4, 64, 256 or 1024.
+    /// Servers see the number. A plain `get` of a long document says how many documents share each
     #[arg(long, value_name = "SLOTS", num_args = 0..=1, require_equals = true, default_missing_value = "16", value_parser = long_class)]
     long: Option<Class>,
     /// Print a line of JSON about each retrieval
@@ -39,7 +39,7 @@ pub struct Get {
 }
 
 fn long_class(slots: &str) -> Result<Class, &'static str> {
-    slots.parse().ok().and_then(Class::long).ok_or("a long retrieval fetches 4 slots or 16")
+    slots.parse().ok().and_then(Class::long).ok_or(Class::CHOICES)
 }
 
 struct Fetched {
@@ -75,7 +75,9 @@ impl Get {
         let client = session.reader(self.direct)?;
         // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
         // size, or whether liars had spoiled it.
-        let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names, self.long.unwrap_or_default())))?;
+        let fetching = with_catalog_bar(&client, fetch_all(&client, &names, self.long.unwrap_or_default()));
+        let fetched =
+            online(with_bar("Fetching", "{bytes} of {total_bytes}", || client.download_progress(), fetching))?;
         online(client.steps().tidy())?;
         client.steps().disconnect();
 
@@ -86,7 +88,7 @@ impl Get {
             .iter()
             .zip(paths)
             .zip(fetched)
-            .map(|((name, path), fetched)| self.deliver(name, path, fetched))
+            .map(|((name, path), fetched)| self.deliver(&client, name, path, fetched))
             .collect();
         std::thread::sleep(delay.rest());
         if outcomes.len() == 1 {
@@ -110,11 +112,18 @@ impl Get {
 
     fn deliver(
         &self,
+        client: &Client,
         name: &Name,
         path: Option<PathBuf>,
         Fetched { outcome, sent_bytes, received_bytes }: Fetched,
     ) -> Result<()> {
-        let Retrieved { snapshot, bytes, liars, .. } = outcome?.open()?;
+        let delivery = outcome?;
+        let opened = delivery.open();
+        if let Err(Error::Long { .. }) = opened {
+            eprint!("{}", choices(client, delivery.slots().unwrap_or(0)));
+        }
+        drop(delivery);
+        let Retrieved { snapshot, bytes, liars, .. } = opened?;
         if !liars.is_empty() {
             eprintln!(
                 "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",
@@ -135,6 +144,27 @@ impl Get {
         }
         Ok(())
     }
+}
+
+/// What a person must know to choose a class for a document of so many slots.
+fn choices(client: &Client, slots: usize) -> String {
+    let Some(classes) = client.classes() else {
+        return "This library does not hand out the originals of long documents. Its tenant can allow that, with \
+`lanternfold tenant allow-long-documents` or `up --long-documents`.\n"
+            .into();
+    };
+    let line = |&(class, documents): &(Class, usize)| {
+        let bytes = HumanBytes((class.slots() * client.limits().slot_bytes) as u64);
+        format!(
+            "  --long={:<4}  fetches {:>10}, and is the least for {documents} of the documents\n",
+            class.slots(),
+            bytes.to_string()
+        )
+    };
+    let lines = String::from_iter(classes.iter().filter(|(class, _)| class.slots() >= slots).map(line));
+    format!(
+        "Each of these brings it. The servers see which you choose, and may guess that it is the least that would do:\n{lines}"
+    )
 }
 
 async fn fetch_all(client: &Client, names: &[Name], class: Class) -> Vec<Fetched> {

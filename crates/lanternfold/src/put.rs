@@ -10,14 +10,14 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold_client::vetting::{Caution, Vetted, is_litter};
-use lanternfold_client::{Client, Details, EarlierDetails, Error, MAX_PARTS, Name};
+use lanternfold_client::{Client, Details, EarlierDetails, Error, Mistake, Name};
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::WRITES_UNDER_WAY;
 use lanternfold_protocol::catalog::{Limits, Packed};
 use lanternfold_protocol::timing::CLOSING_LIMIT;
 use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{WRITERS_MIB, WRITES_UNDER_WAY};
 use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
 
@@ -26,9 +26,11 @@ use self::remarks::Remarks;
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
-use crate::terminal::bar;
+use crate::terminal::{bar, showing};
 
 const PDFS_AT_ONCE: usize = 8;
+/// A librarian sets aside memory for a writer by the byte.
+const BYTES_AT_ONCE: usize = (WRITERS_MIB << 20) / 8 * 7;
 /// What to do with an exported text that cannot go with its document.
 const ALONE: &str = "to store it as a document of its own, add this file to the command";
 
@@ -97,20 +99,25 @@ impl Put {
         let mut total = uploads.len() + codes.len();
         // Documents of one size share stripes, so in this order each stripe is written about once.
         uploads.sort_by_key(|upload| upload.bytes);
+        let limits = client.limits();
+        let may_share =
+            |upload: &&Upload| (limits.slot_bytes + 1..=limits.enclosed_bytes()).contains(&(upload.bytes as usize));
+        // Fewer would get a row each anyway.
+        let client = if uploads.iter().filter(may_share).count() > 2 { client.importing() } else { client };
 
         let rate = profile.credential.open(&profile.library)?.retrievals_per_second;
         let at_once = writes_at_once(rate);
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
-        let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
+        let (room, mut stored, done) = (Semaphore::new(BYTES_AT_ONCE), 0, Cell::new(0));
         let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
         let mut texts = Vec::new();
         let send_all = async {
             let mut outcomes = futures::stream::iter(&uploads)
-                .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots, &prospects).await))
+                .map(async |upload| (upload, upload.send(&client, &pdfs, &room, &prospects).await))
                 .buffer_unordered(at_once);
             while let Some((upload, outcome)) = outcomes.next().await {
-                progress.inc(upload.bytes);
+                done.set(done.get() + upload.bytes);
                 match outcome {
                     Ok(Sent { snapshot, has_text, exported_text, cautions }) => {
                         stored += 1;
@@ -133,8 +140,11 @@ impl Put {
             Ok(())
         };
         let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
+        let show = || {
+            progress.set_position(progress.position().max(done.get() + client.upload_progress().unwrap_or_default().0))
+        };
         let runtime = runtime()?;
-        let sent = runtime.block_on(async { tokio::try_join!(biased; send_all, settle) });
+        let sent = runtime.block_on(showing(show, async { tokio::try_join!(biased; send_all, settle) }));
         drop(progress);
         let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts, &mut remarks)));
         remarks.print();
@@ -144,14 +154,6 @@ impl Put {
         codes.extend(left_out);
         if stored > 0 || total == 0 {
             eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
-        }
-        let (limits, longest) = (client.limits(), Limits { parts: MAX_PARTS, ..client.limits() });
-        let needs_long = |upload: &&Upload| limits.admit(upload.bytes).is_err() && longest.admit(upload.bytes).is_ok();
-        if let count @ 1.. = uploads.iter().filter(needs_long).count() {
-            eprintln!(
-                "lanternfold: {count} of the files would fit if the library took long documents. The tenant can run \
-                 `lanternfold tenant allow-long-documents`, `tenant sign` and `tenant publish`; then repeat this command"
-            );
         }
         exit::summary(&codes, total)
     }
@@ -236,19 +238,14 @@ fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool 
 }
 
 impl Upload<'_> {
-    async fn send(
-        &self,
-        client: &Client,
-        pdfs: &Sandbox,
-        free_slots: &Semaphore,
-        prospects: &Prospects,
-    ) -> Result<Sent> {
-        let slot_bytes = client.limits().slot_bytes;
-        client.steps().admit(self.bytes).await?;
-        // A librarian sets aside memory for a writer by the byte.
-        let _slots = free_slots.acquire_many(self.bytes.div_ceil(slot_bytes as u64).max(1) as u32).await?;
+    async fn send(&self, client: &Client, pdfs: &Sandbox, room: &Semaphore, prospects: &Prospects) -> Result<Sent> {
+        let limits = client.limits();
+        limits.admit(self.bytes).map_err(|unfit| Error::from(Mistake::Unfit(unfit)))?;
+        // With room for its text, and for the reply.
+        let _room =
+            room.acquire_many(BYTES_AT_ONCE.min(self.bytes as usize + limits.slot_bytes * 3 / 2) as u32).await?;
         prospects.check()?;
-        let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), slot_bytes)?);
+        let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), limits)?);
         let details = Details::new(&self.row.map(|row| row.fields.clone()).unwrap_or_default())?;
         let (details, Vetted { heading, caution }, earlier) = match self.row.and_then(|row| row.guessed.as_ref()) {
             // Exactly as they were exported: a detail that somebody had removed is not guessed again.
@@ -286,7 +283,7 @@ impl Upload<'_> {
     fn exported_text(&self, limits: Limits) -> Result<Option<String>> {
         let Some((path, row)) = &self.text else { return Ok(None) };
         let sha256 = row.sha256.ok_or_else(|| bad_input!("the export's index has no SHA-256 of it"))?;
-        let text = read_checked(path, Some(sha256), limits.slot_bytes)?;
+        let text = read_checked(path, Some(sha256), limits)?;
         require!(fits(limits, &text), "it is too long for a text in this library; {ALONE}");
         Ok(Some(String::from_utf8(text).map_err(|_| bad_input!("it is not Unicode; {ALONE}"))?))
     }
@@ -320,12 +317,12 @@ async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Rem
     codes
 }
 
-/// Reads a file, up to a byte more than any library with such slots takes.
-fn read_checked(path: &Path, sha256: Option<Digest>, slot_bytes: usize) -> Result<Vec<u8>> {
+/// Reads a file, up to a byte more than the library takes.
+fn read_checked(path: &Path, sha256: Option<Digest>, limits: Limits) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     // A pipe has no size to check beforehand.
     let read = std::fs::File::open(path).and_then(|file| {
-        let most = (MAX_PARTS * slot_bytes) as u64 + 1;
+        let most = limits.document_bytes() as u64 + 1;
         bytes.reserve_exact(file.metadata()?.len().min(most) as usize);
         file.take(most).read_to_end(&mut bytes)
     });

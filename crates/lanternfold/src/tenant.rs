@@ -73,7 +73,7 @@ enum Action {
         #[command(flatten)]
         count: RecoveryCount,
     },
-    /// Let writers store documents of up to 16 slots, from the next roster on. It cannot be undone
+    /// Let readers fetch documents that are longer than a slot, from the next roster on. It cannot be undone
     AllowLongDocuments,
     /// Sign a roster from the description and the operators' cards, and show what it changes
     Sign {

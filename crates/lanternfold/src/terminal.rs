@@ -14,15 +14,33 @@ pub fn bar(doing: &str, counts: &str, length: u64) -> ProgressBar {
 
 /// Shows the catalog's download, if `work` comes to need one.
 pub async fn with_catalog_bar<T>(client: &Client, work: impl Future<Output = T>) -> T {
+    with_bar("Fetching the catalog", "{percent}%", || client.progress(), work).await
+}
+
+/// Shows a bar during `work`, whenever there is any `progress` to show.
+pub async fn with_bar<T>(
+    doing: &str,
+    counts: &str,
+    progress: impl Fn() -> Option<(u64, u64)>,
+    work: impl Future<Output = T>,
+) -> T {
+    let mut shown: Option<ProgressBar> = None;
+    let show = || {
+        shown = progress().map(|(done, total)| {
+            let bar = shown.take().unwrap_or_else(|| bar(doing, counts, total));
+            bar.set_position(done);
+            bar
+        });
+    };
+    showing(show, work).await
+}
+
+/// Calls `show` several times a second during `work`.
+pub async fn showing<T>(mut show: impl FnMut(), work: impl Future<Output = T>) -> T {
     let show = async {
-        let mut shown = None;
         loop {
             tokio::time::sleep(Duration::from_millis(200)).await;
-            shown = client.progress().map(|(done, total)| {
-                let bar = shown.take().unwrap_or_else(|| bar("Fetching the catalog", "{percent}%", total));
-                bar.set_position(done);
-                bar
-            });
+            show();
         }
     };
     tokio::select! {

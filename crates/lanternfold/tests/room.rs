@@ -47,7 +47,10 @@ impl Library for Recorder {
         let document = |(name, bytes): (_, &[u8])| {
             (
                 Name::new(name).unwrap(),
-                (Entry { slot: Slot(0), stored: 0, length: bytes.len() as u32, is_text: false }, Details::default()),
+                (
+                    Entry { slot: Slot(0), stored: 0, length: bytes.len() as u32, slots: 1, is_text: false },
+                    Details::default(),
+                ),
             )
         };
         let usual = || Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into();
@@ -66,7 +69,7 @@ impl Library for Recorder {
         true
     }
     fn limits(&self) -> Limits {
-        Limits { slot_bytes: 16, parts: 1 }
+        Limits { slot_bytes: 16 }
     }
     fn is_test(&self) -> bool {
         true
@@ -314,7 +317,7 @@ async fn before_the_first_catalog_a_search_says_so_rather_than_finding_nothing()
 #[tokio::test]
 async fn a_write_that_is_too_large_or_would_replace_unasked_is_not_sent() {
     let mut visit = Visit::start(true, 0).await;
-    assert_eq!(visit.ask("PUT", "document?name=new", &"x".repeat(17)).await.json()["error"], "too_large");
+    assert_eq!(visit.ask("PUT", "document?name=new", &"x".repeat(16 * 1024 + 1)).await.json()["error"], "too_large");
     assert_eq!(visit.ask("PUT", "document?name=spoiled.txt&replace=false", "x").await.json()["error"], "exists");
     visit.expect(&["refresh"]).await;
     visit.expect_no_more().await;
@@ -395,7 +398,7 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
     let first = visit.library.listing().unwrap();
     for (name, commits) in [("forged.txt", 3), ("other.txt", 3), ("genuine.txt", 1)] {
         let (mut listing, entry) =
-            (Listing::clone(&first), Entry { slot: Slot(0), stored: 0, length: 1, is_text: false });
+            (Listing::clone(&first), Entry { slot: Slot(0), stored: 0, length: 1, slots: 1, is_text: false });
         for number in 1..=commits {
             let (names, parent) = (vec![(Name::new(name).unwrap(), Some(entry))], listing.id().manifest);
             listing.apply(&Manifest::new(Commit { number, parent, names, ..Commit::default() })).unwrap();

@@ -27,6 +27,7 @@ mod stripes;
 mod subject;
 mod text_index;
 mod watch;
+mod wide;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +54,7 @@ use crate::register::Register;
 use crate::rounds::Rounds;
 use crate::settling::Settling;
 use crate::subject::Subject;
+use crate::wide::{Company, Supply};
 use crate::witness::{Known, Testimonies, Witnessed};
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
@@ -67,6 +69,7 @@ pub struct Librarian {
     membership: Arc<Membership>,
     /// Bounded by the places that each writer has, and by the memory that all people together may reserve.
     queue: mpsc::UnboundedSender<Pending>,
+    company: Company<Pending>,
     status: Mutex<Status>,
     calendar: Calendar,
     settling: Settling,
@@ -124,6 +127,7 @@ impl Librarian {
             key,
             membership,
             queue,
+            company: Company::default(),
             status: Mutex::default(),
             calendar,
             settling: Settling::default(),
@@ -193,9 +197,19 @@ impl Librarian {
         let (members, passed_on) = (let_in_by.clone(), self.pass_on(&let_in_by, witness.clone()));
         let check = move || Ok((Known::new(members.library, &witness)?, Subject::new(&members.roster, witness)?));
         let (testimonies, (known, subject)) = tokio::try_join!(biased; passed_on, account.offload(check))?;
+        // Or its commit would fail, and with it everybody else's writes.
+        if let Some(Supply::Shelved(roots)) = subject.long().map(|long| &long.supply) {
+            let lacking = |refusal| Refusal::Unavailable(format!("too few servers have all of the upload: {refusal}"));
+            wide::see_that_they_are_shelved(&let_in_by, roots).await.map_err(lacking)?;
+        }
+        let size = subject.long().filter(|long| long.has_company).and_then(|long| long.stub.size_group());
         let (reply, outcome) = oneshot::channel();
-        let (in_doubt, turned_down) = (false, None);
-        _ = self.queue.send(Pending { known, subject, testimonies, let_in_by, in_doubt, turned_down, place, reply });
+        let (in_doubt, turned_down, seats) = (false, None, let_in_by.roster.scheme.seats);
+        let pending = Pending { known, subject, testimonies, let_in_by, in_doubt, turned_down, place, reply };
+        match size {
+            Some(size) => self.company.join(size, pending, seats, &self.queue),
+            None => _ = self.queue.send(pending),
+        }
         let receipt = outcome.await.unwrap_or(Err(Refusal::Broken))?;
         if is_settled {
             self.settle(receipt.snapshot).await?;
@@ -218,6 +232,9 @@ impl Service for Librarian {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Write(mut write) => Write::reply(self.write(account, write.by.take(), write.into()).await),
             Request::WriteIndex(write) => WriteIndex::reply(self.write(account, None, AnyWrite::Index(write)).await),
+            Request::StoreChunk(chunk) => {
+                StoreChunk::reply(wide::store_chunk(&self.membership.members(), account, chunk).await)
+            }
             Request::GetClearance(_) => GetClearance::reply(self.clear().await),
             Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),

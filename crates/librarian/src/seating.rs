@@ -12,12 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated,
-    TextIndex, Upload,
+    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Header, Manifest, Name, NameKey, Packed, Part, Seated, Stub,
+    TextIndex, Unfit, Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
 
 use self::space::{Sketch, Space};
+use crate::wide::{Long, Supply, WidePlan};
 
 /// A catalog that can also be asked who is in a slot.
 pub struct Seating {
@@ -28,9 +29,6 @@ pub struct Seating {
     space: Space,
     /// What the readers' index holds of each name.
     keys: BTreeSet<u64>,
-    /// By stripe, the names that have left the catalog and whose bytes are still in it, as when it had to wait for its turn
-    /// to be given up. Only manifests tell of these, so no checkpoint is made while there are any.
-    abandoned: BTreeMap<usize, BTreeSet<Name>>,
 }
 
 /// What an entry says of a document's room in its stripe.
@@ -54,9 +52,11 @@ pub struct SeatingPlan<'a> {
     described: BTreeMap<Name, Details>,
     /// The index of the text that it switches readers to.
     pub switched_to: Option<TextIndex>,
+    pub wide: WidePlan<'a>,
 }
 
 /// A writer's change, checked and ready to be planned.
+#[allow(clippy::large_enum_variant, reason = "most are puts")]
 pub enum Edit {
     Delete,
     Put(Put),
@@ -65,10 +65,12 @@ pub enum Edit {
     Purge,
 }
 
-/// What a put seats: each part under its name in the catalog, hashed.
+/// What a put stores.
 #[derive(Clone)]
 pub struct Put {
-    parts: Vec<Occupant>,
+    document: Occupant,
+    /// If that is only a stub, and new.
+    long: Option<Box<Long>>,
     text: Option<Occupant>,
     details: Details,
     /// Whether they are laid over those that the name has, or might be: see [`SeatingPlan::rival_of`].
@@ -98,8 +100,14 @@ impl Place {
 impl Occupant {
     /// One that has no seat yet.
     fn new(name: Name, bytes: Bytes, length: u32, is_text: bool) -> Self {
-        let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, is_text };
+        let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots: 1, is_text };
         Self { document: Some(Seated { name: name.key(), bytes }), name, entry }
+    }
+
+    /// The same for a document that may be long.
+    fn of_seat(name: Name, seat: Bytes, length: u32, is_text: bool) -> Self {
+        let (slots, new) = (Header::slots_of(&seat), Self::new(name, seat, length, is_text));
+        Self { entry: Entry { slots, ..new.entry }, ..new }
     }
 
     pub fn key(&self) -> NameKey {
@@ -113,16 +121,28 @@ impl Occupant {
 
 impl Put {
     /// `upload` must have been checked against the library's limits.
-    pub fn new(name: &Name, upload: &Upload) -> Self {
-        let occupants = |name: &Name, packed: &Packed, is_text| -> Vec<_> {
-            let occupant = |(number, bytes)| {
-                Occupant::new(name.part(number), bytes, if number == 0 { packed.length() } else { 0 }, is_text)
+    pub fn new(scheme: &Scheme, name: &Name, upload: &Upload) -> Result<Self, Unfit> {
+        let occupant =
+            |name, packed: &Packed, is_text| Occupant::of_seat(name, packed.seat(), packed.length(), is_text);
+        let long = |stub: Stub| {
+            let supply = match upload.document.shelved() {
+                Some(chunks) => Supply::Shelved(chunks.roots(scheme, name, stub).ok_or(Unfit::Inconsistent)?),
+                None => Supply::Enclosed(upload.document.stored().clone()),
             };
-            packed.slots().enumerate().map(occupant).collect()
+            Ok(Long { stub, supply, has_company: upload.has_company }.into())
         };
-        let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
-        let parts = occupants(name, &upload.document, false);
-        Self { parts, text, details: upload.details.clone(), earlier: upload.earlier, is_alone: false }
+        Ok(Self {
+            document: occupant(name.clone(), &upload.document, false),
+            long: upload.document.stub().map(long).transpose()?,
+            text: name.of_text().zip(upload.text.as_ref()).map(|(name, text)| occupant(name, text, true)),
+            details: upload.details.clone(),
+            earlier: upload.earlier,
+            is_alone: false,
+        })
+    }
+
+    pub fn long(&self) -> Option<&Long> {
+        self.long.as_deref()
     }
 }
 
@@ -136,7 +156,7 @@ impl Seating {
             }
         }
         let keys = catalog.iter().map(|(name, _)| NameKey::of(name).short()).collect();
-        let mut seating = Self { scheme, catalog, names, space: Space::new(scheme), keys, abandoned: BTreeMap::new() };
+        let mut seating = Self { scheme, catalog, names, space: Space::new(scheme), keys };
         seating.measure(0..seating.names.len());
         seating
     }
@@ -159,12 +179,7 @@ impl Seating {
         for (name, (stripe, _)) in vacated {
             self.names[stripe].remove(name);
             changed.insert(stripe);
-            if self.catalog.get(name).is_none() {
-                self.abandoned.entry(stripe).or_default().insert(name.whole());
-            }
         }
-        manifest.stripes.iter().for_each(|&(stripe, _)| _ = self.abandoned.remove(&(stripe as usize)));
-        self.abandoned.retain(|&stripe, _| self.catalog.stripes().get(stripe).is_some_and(Option::is_some));
         self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
         for (name, _) in &manifest.names {
             let Some(entry) = self.catalog.get(name) else {
@@ -200,6 +215,7 @@ impl Seating {
             keys: BTreeMap::new(),
             described: BTreeMap::new(),
             switched_to: None,
+            wide: WidePlan::new(self.scheme, &self.catalog),
         }
     }
 
@@ -247,20 +263,40 @@ impl<'a> SeatingPlan<'a> {
 
 impl SeatingPlan<'_> {
     /// Puts a document, or with `None` deletes one. All of the old one goes, with its text. Returns whether it existed.
-    pub fn write(&mut self, name: &Name, new: Option<Put>) -> bool {
+    /// `entry` is the number that the write has in the log.
+    pub fn write(&mut self, name: &Name, new: Option<Put>, entry: u64) -> bool {
         let old_details = self.details_of(name);
-        let old_parts = (0..MAX_PARTS).take_while(|&number| self.remove(&name.part(number))).count();
+        let existed = self.displace(name, entry);
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { parts, text, details, earlier, .. }) = new {
+        if let Some(Put { document, long, text, details, earlier, .. }) = new {
             let details = if earlier == EarlierDetails::Keep { details.over(&old_details) } else { details };
             self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
-            parts.into_iter().chain(text).for_each(|occupant| self.seat(occupant));
+            [document].into_iter().chain(text).for_each(|occupant| self.seat(occupant));
+            long.into_iter().for_each(|long| self.wide.seat(name, *long));
         }
-        old_parts > 0
+        existed
+    }
+
+    /// Removes a document, but not its text. Returns whether there was one.
+    pub fn displace(&mut self, name: &Name, entry: u64) -> bool {
+        if self.is_long(name) {
+            self.wide.displace(name, entry);
+        }
+        self.remove(name)
+    }
+
+    /// Whether an edit must wait for a commit that has fewer wide rows to code.
+    pub fn is_too_wide_for(&self, name: &Name, edit: &Edit) -> bool {
+        let new = if let Edit::Put(put) = edit { put.long() } else { None };
+        (new.is_some() || self.is_long(name)) && !self.wide.has_room_for(new)
+    }
+
+    fn is_long(&self, name: &Name) -> bool {
+        self.entry(name).is_some_and(|entry| entry.is_long())
     }
 
     /// Replaces a document's details. Returns whether it exists. The text of a long PDF has no details, and gets none.
@@ -296,7 +332,7 @@ impl SeatingPlan<'_> {
     /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.
     pub fn clashes(&self, put: &Put) -> bool {
         let mut own = BTreeSet::new();
-        put.parts.iter().chain(&put.text).any(|Occupant { name, .. }| {
+        put.occupants().any(|Occupant { name, .. }| {
             let key = name.key().short();
             self.seating.keys.contains(&key) && self.seating.catalog.get(name).is_none()
                 || self.keys.get(&key).is_some_and(|other| other != name)

@@ -9,8 +9,10 @@ use lanternfold_protocol::warrant::AnyWrite;
 use crate::guessing;
 use crate::seating::{Edit, Put};
 use crate::text_index::IndexWrite;
+use crate::wide::Long;
 
 /// What a write asks for, checked and hashed.
+#[allow(clippy::large_enum_variant, reason = "most are of documents")]
 pub enum Subject {
     Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
     Index(IndexWrite),
@@ -34,8 +36,8 @@ impl Subject {
                 if let Some(heading) = upload.heading.take() {
                     upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
                 }
-                let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-                Edit::Put(Put::new(&name, &upload))
+                let put = upload.afresh(Limits::of(roster)).and_then(|upload| Put::new(&roster.scheme, &name, &upload));
+                Edit::Put(put.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
         Ok(Self::Document { by, name, edit, seen })
@@ -43,6 +45,11 @@ impl Subject {
 
     pub fn version_to_restore(&self) -> Option<u64> {
         if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
+    }
+
+    /// The long document that it puts, if any.
+    pub fn long(&self) -> Option<&Long> {
+        if let Self::Document { edit: Edit::Put(put), .. } = self { put.long() } else { None }
     }
 
     pub fn seen(&self) -> Option<u64> {

@@ -13,10 +13,12 @@ use futures::future::join_all;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Manifest, Name, Piece, Seated, Seats, Stripe,
+    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Lodger, Manifest, Name, Piece, Seated, Seats,
+    Stripe, WideRow,
 };
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
@@ -89,6 +91,17 @@ pub fn code_stripe(scheme: &Scheme, number: usize, width: u32, seats: &[Vec<Seat
     sink(&pieces).map(|()| stripe)
 }
 
+/// Likewise a wide row of these documents. No other row may have the first of them.
+pub fn code_row(scheme: &Scheme, documents: &[(Lodger, Bytes)], sink: &Sink) -> Result<WideRow> {
+    let attempt = CommitAttempt::standing_for(&encode(&documents[0].0));
+    let code = |(nth, ranges): (u32, Vec<Bytes>)| {
+        let pieces = WideRow::encode(scheme, attempt, nth, &ranges);
+        sink(&pieces).map(|()| pieces[0].label.root())
+    };
+    let roots = (0..).zip(WideRow::lay_out(scheme, documents)).map(code).collect::<Result<_>>()?;
+    Ok(WideRow { lodgers: documents.iter().map(|(lodger, _)| *lodger).collect(), roots, kept_by: None })
+}
+
 /// The nodes of one machine that are to begin a library.
 pub struct Founders {
     /// With each one's share.
@@ -150,15 +163,7 @@ impl Founders {
 
     /// Writes the pieces of one stripe, given by share, into the folders of the servers that hold it.
     pub fn keep(&self, pieces: &[Piece]) -> Result<()> {
-        self.keep_as(File::Piece, pieces)
-    }
-
-    /// The same for one of the archive's volumes.
-    pub fn keep_volume(&self, pieces: &[Piece]) -> Result<()> {
-        self.keep_as(File::Volume, pieces)
-    }
-
-    fn keep_as(&self, file: fn(Digest) -> File, pieces: &[Piece]) -> Result<()> {
+        let file = if pieces[0].label.is_scanned() { File::Piece } else { File::Volume };
         let name = file(pieces[0].label.root()).to_string();
         for (share, folder) in &self.servers {
             folder.write_unsynced(&name, &piece_file(&pieces[*share])).context("cannot write a piece")?;

@@ -15,6 +15,8 @@ const LARGEST_ACCOUNT_MIB: usize = 2048;
 const ALL_KEPT_MIB: usize = 1024;
 /// The writes that a librarian takes from one writer at a time. They are enough to keep the commits full.
 pub const WRITES_UNDER_WAY: usize = 256;
+/// What a writer may have set aside at least: enough long documents to fill a row, and their texts.
+pub const WRITERS_MIB: usize = 128;
 /// Enough for one writer to upload faster than a librarian commits.
 const COMPUTATIONS_AT_ONCE: usize = 4;
 /// A library's only relay sends each server about 1,500 at 600 retrievals a second.
@@ -55,6 +57,7 @@ pub struct Reservation {
 pub(crate) enum Holder {
     Person {
         retrievals_per_second: u32,
+        is_writer: bool,
     },
     Server,
     Relay,
@@ -82,9 +85,12 @@ struct Common {
 
 impl Account {
     fn new(id: AccountId, holder: Holder, common: Common) -> Arc<Self> {
-        let rate = if let Holder::Person { retrievals_per_second: rate } = holder { rate as usize } else { 0 };
+        let rate = if let Holder::Person { retrievals_per_second: rate, .. } = holder { rate as usize } else { 0 };
         let (connections, call_mebibytes) = match holder {
-            Holder::Person { .. } => (rate.saturating_mul(4).clamp(32, 1 << 16), Self::mebibytes_at(rate)),
+            Holder::Person { is_writer, .. } => {
+                let least = if is_writer { WRITERS_MIB } else { 0 };
+                (rate.saturating_mul(4).clamp(32, 1 << 16), Self::mebibytes_at(rate).max(least))
+            }
             // Some servers may be hostile, and an honest one asks its peers for little at a time.
             Holder::Server => (64, 64),
             Holder::Relay | Holder::Trusted => (256, LARGEST_ACCOUNT_MIB),
@@ -132,7 +138,7 @@ impl Account {
 
     /// For a person, the rate that the tenant allows them. It is the measure of their share of anything else.
     pub fn retrievals_per_second(&self) -> Option<u32> {
-        if let Holder::Person { retrievals_per_second } = self.holder { Some(retrievals_per_second) } else { None }
+        if let Holder::Person { retrievals_per_second, .. } = self.holder { Some(retrievals_per_second) } else { None }
     }
 
     /// Sets memory aside for something that a service keeps for this caller after the call. Refuses with `Throttled`
@@ -156,13 +162,17 @@ impl Account {
     /// As [`offload`](crate::offload), a few at a time for each account. Work that has begun cannot be stopped, so it
     /// keeps its turn even if this future is dropped.
     pub async fn offload<T: Send + 'static>(self: &Arc<Self>, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.computations.clone().acquire_owned().await.expect("it is never closed");
-        let turn = self.reservation(turn, None);
+        let turn = self.take_turn().await;
         crate::offload(move || {
             let _turn = turn;
             work()
         })
         .await
+    }
+
+    /// Waits until this account has only a few other computations under way.
+    pub async fn take_turn(self: &Arc<Self>) -> Reservation {
+        self.reservation(self.computations.clone().acquire_owned().await.expect("it is never closed"), None)
     }
 
     pub(crate) fn take_connection(self: &Arc<Self>) -> Result<Reservation, Refusal> {
@@ -250,7 +260,7 @@ fn take_memory(kibibytes: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphor
 mod tests {
     use super::*;
 
-    const PERSON: Holder = Holder::Person { retrievals_per_second: 10 };
+    const PERSON: Holder = Holder::Person { is_writer: false, retrievals_per_second: 10 };
 
     fn key(number: u16) -> PublicKey {
         PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]))

@@ -74,8 +74,6 @@ pub struct Choices {
     pub room_bytes: usize,
     /// Whether it also empties sparse stripes, and erases unused blocks and purged versions.
     pub housekeeping: bool,
-    /// Whether it rids a stripe of the bytes of documents that were given up.
-    pub sweeps: bool,
     /// Whether it leaves old volumes unread, since two librarians may differ over which can be read.
     pub is_cautious: bool,
     /// The roots of what the servers have lost, and the librarians still have in memory.

@@ -1,11 +1,12 @@
 //! A set of queries, from its making to a server's opening of one. Readers and relays' probes make theirs alike.
 
 use bytes::Bytes;
-use lanternfold_scheme::{Pads, Query, Scheme, Slot};
+use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Manifest, SnapshotId};
 use crate::messages::Ask;
+use crate::ranges::Range;
 use crate::trust::encoding::{Malformed, decode, encode};
 use crate::trust::{Digest, Mask, MaskSeed, OpeningKey, PublicKey, SealingKey, SealingKeys};
 use crate::{Members, Refusal};
@@ -19,6 +20,8 @@ pub enum Span {
     /// Only those that hold blocks of the index of the text, numbered from 0 in their order. They are narrow, so each
     /// share's query is a bundle of several, whose answers lie side by side.
     Blocks,
+    /// The wide rows, for one range of a long retrieval.
+    Range(Range),
 }
 
 /// How many factors a set of queries is sent as. Every peer sees it, so it follows from the servers' state alone.
@@ -48,6 +51,14 @@ pub struct Secrets {
     seeds: Vec<MaskSeed>,
 }
 
+/// What the masks of a set of queries follow from, once it has been aimed.
+pub struct Masks {
+    seeds: Vec<MaskSeed>,
+    snapshot: SnapshotId,
+    axes: Axes,
+    aim: Bytes,
+}
+
 /// All that the servers are sent for one answer.
 #[derive(Clone)]
 pub struct Aimed {
@@ -67,7 +78,7 @@ impl Span {
     /// The slots that one set of queries fetches.
     pub fn slots(self) -> usize {
         match self {
-            Self::Documents => 1,
+            Self::Documents | Self::Range(_) => 1,
             Self::Blocks => Scheme::BLOCKS_IN_AN_ANSWER,
         }
     }
@@ -76,6 +87,37 @@ impl Span {
     pub fn narrowed(self, scheme: &Scheme) -> Result<Scheme, Refusal> {
         let narrow = if self == Self::Blocks { scheme.for_blocks() } else { Some(*scheme) };
         narrow.ok_or_else(|| Refusal::Invalid("this library's slots are too small for an index".into()))
+    }
+
+    /// Each share's queries, end to end, and their pads. Here and below, a range goes by its own numbers of rows.
+    pub fn prepare(self, scheme: &Scheme, stripes: usize) -> (Vec<Query>, Vec<Pads>) {
+        match self {
+            Self::Range(range) => range.prepare(scheme),
+            _ => scheme.prepare_bundle(self.slots(), stripes, &mut rand::rng()),
+        }
+    }
+
+    /// Adds the aim to each of one share's queries.
+    pub fn finish(
+        self,
+        scheme: &Scheme,
+        share: usize,
+        prepared: &Query,
+        aim: &[u8],
+        stripes: usize,
+    ) -> Result<Vec<Query>, QueryLengthError> {
+        match self {
+            Self::Range(range) => range.finish(scheme, share, prepared, aim),
+            _ => scheme.finish_bundle(self.slots(), share, prepared, aim, stripes),
+        }
+    }
+
+    /// An empty slot for each of the queries.
+    pub fn nowhere(self, scheme: &Scheme, stripes: usize) -> Vec<Slot> {
+        match self {
+            Self::Range(range) => Range::targets(scheme, range.rows, 0),
+            _ => vec![scheme.slot(stripes, 0); self.slots()],
+        }
     }
 
     /// How many stripes it has at the snapshot that a manifest makes.
@@ -110,7 +152,7 @@ impl Prepared {
     /// The same with these axes.
     pub fn with_axes(members: &Members, keys: &SealingKeys, span: Span, axes: Axes, stripes: usize) -> Self {
         let scheme = axes.scheme(&members.roster.scheme);
-        let (queries, pads) = scheme.prepare_bundle(span.slots(), axes.stripes(stripes), &mut rand::rng());
+        let (queries, pads) = span.prepare(&scheme, axes.stripes(stripes));
         let (sealed, seeds) = seal(&members.library, &keys.by_share(members), &queries);
         Self { sealed, secrets: Secrets { scheme, span, axes, pads, seeds } }
     }
@@ -124,9 +166,15 @@ impl Prepared {
 impl Secrets {
     /// The aim at these slots of the span, and for each share the mask that its answers will wear.
     pub fn aim(self, snapshot: SnapshotId, slots: &[Slot]) -> (Bytes, Vec<Mask>) {
-        let aim = self.scheme.aim_bundle(self.pads, slots);
-        let aimed = digest_of_aim(snapshot, self.span, self.axes, &aim);
-        (aim.into(), self.seeds.iter().map(|seed| seed.mask(&aimed)).collect())
+        let span = self.span;
+        let (aim, masks) = self.aim_for_any_range(snapshot, slots);
+        (aim, masks.of(span))
+    }
+
+    /// The same for queries that are sent once for each range.
+    pub fn aim_for_any_range(self, snapshot: SnapshotId, slots: &[Slot]) -> (Bytes, Masks) {
+        let aim = Bytes::from(self.scheme.aim_bundle(self.pads, slots));
+        (aim.clone(), Masks { seeds: self.seeds, snapshot, axes: self.axes, aim })
     }
 
     /// Takes as long as hiding the slots does in [`Self::aim`], and involves no secret.
@@ -150,6 +198,14 @@ impl Secrets {
         let (scheme, span, axes, pads, seeds): (_, _, _, Vec<_>, Vec<[u8; 16]>) = decode(bytes)?;
         let seeds = seeds.into_iter().map(|seed| MaskSeed(seed.into())).collect();
         Ok(Self { scheme, span, axes, pads: pads.into_iter().map(Pads::from_parts).collect(), seeds })
+    }
+}
+
+impl Masks {
+    /// For each share, the mask that its answers wear. No two ranges have the same, so a relay can pass off none as another.
+    pub fn of(&self, span: Span) -> Vec<Mask> {
+        let aimed = digest_of_aim(self.snapshot, span, self.axes, &self.aim);
+        self.seeds.iter().map(|seed| seed.mask(&aimed)).collect()
     }
 }
 

@@ -167,6 +167,12 @@ pub const RETENTION: Duration = ms(8000);
 /// A server keeps the pieces of a snapshot that an export reads for this long after it was last asked to.
 pub const HOLD_LIFETIME: Duration = ms(600_000);
 
+/// How long a server goes on answering from a wide row of so many ranges that a commit has dropped, for the retrievals that
+/// were under way. Those go from the first range to the last, and have time to change their route a few times.
+pub const fn lease(ranges: usize) -> Duration {
+    QUERY_LIFETIME.saturating_mul(ranges as u32).saturating_add(READ_PATIENCE)
+}
+
 fit!(QUEUE_WAIT + SERVER_ROUND, within QUERY_LIFETIME);
 fit!(CATCH_UP_WAIT, within QUERY_LIFETIME);
 // A pinned snapshot outlasts a retrieval of one slot, and leaves as long for the queries as catching up may take.

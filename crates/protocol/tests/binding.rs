@@ -71,6 +71,7 @@ impl Library {
                 slot: *slot,
                 stored: bytes.len() as u32,
                 length: bytes.len() as u32,
+                slots: 1,
                 is_text: false,
             })
         };

@@ -16,7 +16,7 @@ fn name(text: &str) -> Name {
 }
 
 fn entry(number: u32) -> Entry {
-    Entry { slot: Slot(number), stored: number ^ 5, length: number / 2, is_text: number.is_multiple_of(3) }
+    Entry { slot: Slot(number), stored: number ^ 5, length: number / 2, slots: 1, is_text: number.is_multiple_of(3) }
 }
 
 fn stripe(number: u32) -> Stripe {
@@ -122,7 +122,7 @@ proptest! {
 fn a_serial_is_kept_through_a_move_and_a_checkpoint_and_is_never_given_again() {
     let mut catalog = empty();
     let mut commit = |changes: &[(&str, Option<(u32, u32)>)]| {
-        let entry = |(slot, length)| Entry { slot: Slot(slot), stored: 0, length, is_text: false };
+        let entry = |(slot, length)| Entry { slot: Slot(slot), stored: 0, length, slots: 1, is_text: false };
         let names = changes.iter().map(|(text, new)| (name(text), new.map(entry))).collect();
         catalog.apply(&after(&catalog, Commit { names, ..Commit::default() })).unwrap();
         // What has been given must be remembered by a device that starts here too.
@@ -281,13 +281,14 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01 00",                               // stripes, and how many of them hold blocks
-        "02 01 61 01 02 07 01 00",             // two names: "a" with its slot and lengths, not a text,
+        "02 01 61 01 02 07 01 01 00",          // two names: "a" with its slot and lengths, of one slot, not a text,
         "01 62 00",                            // and "b" deleted
         "01 06 782061 09 09 37",               // the details of "a"
         "01 09",                               // one slot vacated
         "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
         "01", &write, "01",                    // one write, whose name existed
         "01", text_index,                      // a switch to an index with a header and one generation
+        "00 00",                               // no wide rows dropped or added
         "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
         "01", tag,                             // one name purged
         "01 01 00 00", "01 08", &root,         // one splice, at the start of the versions: a volume of 8 bytes,
@@ -302,11 +303,13 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "55000000", &digest,                   // widths, digests
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
         text_index,
+        "00 01",                               // no wide rows, and the longest plain document
     ]));
     assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
         "04 0100000000000000", &id, "01000000",                   // format, snapshot, names
         "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
         "01 00 00 00",                                            // lengths
+        "01 00 00 00",                                            // numbers of slots
         "0100000000000000", "02 00 00 00 00 00 00 00",            // the last serial, and a step forward to it
         "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
     ]));
@@ -315,6 +318,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 01 55", &digest, &root,            // stripes
         "01", &write, "01 01 00",              // receipts, and none forgotten
         text_index,
+        "00 00 01",                            // no wide rows, none dropped, and the longest plain document
         "09 01", &Digest::of(&bytes(&[&zeros, &digest])).to_string(),  // age, and the end of the log
         "00", "01 08", &root,                  // no volume of the log, and one of versions,
         "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged

@@ -20,16 +20,19 @@ pub struct Parked(Mutex<BTreeMap<(AccountId, ParkingId), Set>>);
 
 struct Set {
     sealed: Vec<Bytes>,
+    /// Only a set for ranges is kept after it has been aimed.
+    aim: Bytes,
     wanted_at: Instant,
     memory: Vec<Reservation>,
 }
 
 impl Parked {
-    pub fn keep(&self, account: &Arc<Account>, id: ParkingId, sealed: &[Bytes]) -> Result<(), Refusal> {
-        let memory = account.keep(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
+    pub fn keep(&self, account: &Arc<Account>, id: ParkingId, sealed: &[Bytes], aim: &[u8]) -> Result<(), Refusal> {
+        let memory = account.keep(sealed.iter().map(Bytes::len).sum::<usize>() + aim.len() + OVERHEAD_BYTES)?;
         // Copies, since a part of a request keeps the whole of its buffer alive.
         let sealed = sealed.iter().map(|query| Bytes::copy_from_slice(query)).collect();
-        self.0.lock().insert((account.id(), id), Set { sealed, wanted_at: Instant::now(), memory: vec![memory] });
+        let aim = Bytes::copy_from_slice(aim);
+        self.0.lock().insert((account.id(), id), Set { sealed, aim, wanted_at: Instant::now(), memory: vec![memory] });
         Ok(())
     }
 
@@ -41,7 +44,8 @@ impl Parked {
         let memory = account.reserve(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
         let sealed = Vec::from_iter(sealed.iter().map(|query| Bytes::copy_from_slice(query)));
         let (mut sets, now) = (self.0.lock(), Instant::now());
-        let empty = || Set { sealed: vec![Bytes::new(); shares], wanted_at: now, memory: Vec::new() };
+        let empty =
+            || Set { sealed: vec![Bytes::new(); shares], aim: Bytes::new(), wanted_at: now, memory: Vec::new() };
         let set = sets.entry((account.id(), id)).or_insert_with(empty);
         set.sealed.iter_mut().skip(first.into()).zip(sealed).for_each(|(place, query)| *place = query);
         set.memory.push(memory);
@@ -56,6 +60,15 @@ impl Parked {
 
     pub fn take(&self, account: &Account, id: ParkingId) -> Result<Vec<Bytes>, Refusal> {
         Ok(self.0.lock().remove(&(account.id(), id)).ok_or(Refusal::Missing)?.sealed)
+    }
+
+    /// A set for ranges, and its aim. It stays unless this is its `last` range.
+    pub fn reuse(&self, account: &Account, id: ParkingId, is_last: bool) -> Result<(Vec<Bytes>, Bytes), Refusal> {
+        let mut sets = self.0.lock();
+        let set = sets.remove(&(account.id(), id)).ok_or(Refusal::Missing)?;
+        let kept = (set.sealed.clone(), set.aim.clone());
+        sets.extend((!is_last).then(|| ((account.id(), id), Set { wanted_at: Instant::now(), ..set })));
+        Ok(kept)
     }
 
     /// Drops the sets of readers who have left, for ever.

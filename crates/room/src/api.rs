@@ -78,7 +78,7 @@ struct Document {
 async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
     let Document { name, long, .. } = document.0;
     let class = long.map_or(Some(Class::Plain), Class::long);
-    let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
+    let class = class.ok_or_else(|| Problem::new(Kind::BadInput, Class::CHOICES))?;
     let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
     Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())

@@ -77,8 +77,7 @@ impl Room {
         let listener = TcpListener::bind(listen).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
-        // With long documents or without, since the tenant may allow them while the room is open.
-        let body_bytes = lanternfold_client::MAX_PARTS * library.limits().slot_bytes;
+        let body_bytes = library.limits().document_bytes();
         let backend = backend::Backend::new(library, pdf::Sandbox::new(pdf_command, PDFS_AT_ONCE));
         let guard = Arc::new(guard::Guard { local, token });
         let routes = api::router(&root, backend.clone(), body_bytes)

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail};
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use clap::ValueEnum;
-use lanternfold_protocol::catalog::{Details, Fields, Name};
+use lanternfold_protocol::catalog::{Details, Fields, Limits, Name};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub enum Sizes {
     Full,
     /// Texts as long as published opinions, with a median of 8 KB, which compress threefold. None is longer than a slot.
     Texts,
+    /// Nine such texts to each PDF. Those have a median of 200 KB, go up to 200 MB, and do not compress.
+    Real,
 }
 
 impl Sizes {
@@ -48,8 +50,13 @@ impl Sizes {
         match self {
             Self::Mixed => draws[1] as usize % (slot_bytes + 1),
             Self::Full => slot_bytes,
-            Self::Texts => texts::length(draws).min(slot_bytes),
+            Self::Real if self.is_pdf(draws) => texts::length_of_pdf(draws).min(Limits { slot_bytes }.document_bytes()),
+            Self::Texts | Self::Real => texts::length(draws).min(slot_bytes),
         }
+    }
+
+    fn is_pdf(self, draws: [u32; 2]) -> bool {
+        self == Self::Real && draws[1].is_multiple_of(10)
     }
 }
 
@@ -72,8 +79,16 @@ impl Generated {
 
     /// Its length in bytes.
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
+        self.sizes.length(scheme.slot_bytes, self.draws(index))
+    }
+
+    fn draws(&self, index: usize) -> [u32; 2] {
         let secret = self.secret(index).0;
-        self.sizes.length(scheme.slot_bytes, [6, 7].map(|at| u32::from_le_bytes(secret.as_chunks().0[at])))
+        [6, 7].map(|at| u32::from_le_bytes(secret.as_chunks().0[at]))
+    }
+
+    fn is_text(&self, index: usize) -> bool {
+        matches!(self.sizes, Sizes::Texts | Sizes::Real) && !self.sizes.is_pdf(self.draws(index))
     }
 
     /// Its bytes.
@@ -82,7 +97,7 @@ impl Generated {
         let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);
         key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
             .expect("AES-CTR takes any length");
-        if self.sizes == Sizes::Texts { texts::text(&bytes) } else { bytes }
+        if self.is_text(index) { texts::text(&bytes) } else { bytes }
     }
 
     fn secret(&self, index: usize) -> Digest {
@@ -119,6 +134,7 @@ impl fmt::Display for Sizes {
             Self::Mixed => "mixed",
             Self::Full => "full",
             Self::Texts => "texts",
+            Self::Real => "real",
         })
     }
 }

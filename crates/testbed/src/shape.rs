@@ -12,7 +12,7 @@ pub struct Shape {
     documents: usize,
     // Off, as in a tenant's library: servers can tell that a long document is fetched. Turn it on for documents over
     // a slot, which 131 of 598 real opinions were. See journal/decisions/long-documents.md.
-    /// Take documents of up to 16 slots, which `get --long` retrieves
+    /// Let `get --long` fetch documents that are longer than a slot
     #[arg(long)]
     pub long_documents: bool,
     /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first

@@ -162,7 +162,13 @@ impl Front {
         let transfer = async {
             let (pass, request) = call.map(|(pass, request)| (pass.into(), request.into())).unzip();
             // All other calls are made for a relay to see.
-            let sent = self.line.surroundings.send(url, cancel.signal(), pass, request, kind == "Write");
+            let sent = self.line.surroundings.send(
+                url,
+                cancel.signal(),
+                pass,
+                request,
+                matches!(kind, "Write" | "StoreChunk"),
+            );
             let arriving: Arriving = sent.await.ok()?.unchecked_into();
             self.hear();
             patience.set(LINK_PATIENCE);

@@ -24,8 +24,8 @@ pub struct Half {
 struct Told {
     about: Value,
     since: u64,
-    /// Of the index and of the listing.
-    progress: [Option<(u64, u64)>; 2],
+    /// Of the index, the listing, long retrievals and long uploads.
+    progress: [Option<(u64, u64)>; 4],
 }
 
 impl Half {
@@ -87,7 +87,9 @@ impl Half {
         if now.since != told.since || !commits.is_empty() {
             self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it))) }));
         }
-        for ((of, new), old) in ["index", "listing"].into_iter().zip(now.progress).zip(told.progress) {
+        for ((of, new), old) in
+            ["index", "listing", "download", "upload"].into_iter().zip(now.progress).zip(told.progress)
+        {
             // A download that has ended has no more to wait for.
             if let Some((done, total)) = new.or(old.map(|(_, total)| (total, total))).filter(|_| new != old) {
                 self.tell(json!({ "progress": { "of": of, "done": done, "total": total } }));

@@ -130,17 +130,25 @@ impl NetworkHalf {
         self.half.line.pace.note_drawing_elsewhere();
     }
 
-    /// Fetches the replies to queries that the secret half aims, a set for each slot, and has them opened.
+    /// Fetches the replies to queries that the secret half aims, and has them opened.
     pub async fn retrieve(&self, retrieval: u32, slots: usize) -> Outcome<()> {
         // Only an opening ends the drawing of the last document. A search leaves that on the desk.
         self.latest.set(Some(retrieval));
         self.half.line.pace.end_own_quiet();
         let (class, aim) = (Class::long(slots).unwrap_or_default(), async |order| self.aim(retrieval, order).await);
-        let replies = self.half.run(self.half.apart.fetch(class, aim)).await;
+        let line = SendWrapper::new(self.half.line.clone());
+        let spool = move |range, replies: Vec<u8>| line.surroundings.spool(retrieval, range, replies[..].into());
+        let replies = self.half.run(self.half.apart.fetch(class, aim, spool)).await;
         self.finish(retrieval, replies, || self.latest.get() == Some(retrieval)).await
     }
 
-    /// Likewise for the blocks of a search.
+    /// The `LongClass`es of `types.ts`. Sends nothing.
+    pub fn classes(&self) -> JsValue {
+        let plain = |(class, documents): (Class, usize)| json!({ "slots": class.slots(), "documents": documents });
+        to_js(&Vec::from_iter(self.client().classes().into_iter().flatten().map(plain)))
+    }
+
+    /// As `retrieve`, for the blocks of a search.
     #[wasm_bindgen(js_name = retrieveBlocks)]
     pub async fn retrieve_blocks(&self, retrieval: u32, switched: f64) -> Outcome<()> {
         let fetch = self.half.apart.fetch_blocks(switched as u64, async |order| self.aim(retrieval, order).await);

@@ -2,7 +2,7 @@
 
 use js_sys::{Array, Uint8Array};
 use lanternfold_client::apart::{self, Opened};
-use lanternfold_client::{BlockNumber, Class, Generation, Limits, MAX_PARTS, TextIndex};
+use lanternfold_client::{BlockNumber, Class, Generation, Limits, TextIndex};
 use lanternfold_protocol::catalog::{Packed, unpack};
 use serde::Deserialize;
 use serde_json::json;
@@ -33,10 +33,10 @@ impl SecretHalf {
     /// the first one that is compressed would take longer than others.
     #[wasm_bindgen(constructor)]
     pub fn start() -> Self {
-        let limits = Limits { slot_bytes: 1 << 16, parts: MAX_PARTS };
+        let limits = Limits { slot_bytes: 1 << 16 };
         let sample = Vec::from_iter((0..1 << 16).map(|at: u64| ((at * at) >> 5) % 61).map(|byte| byte as u8));
-        let slots = Vec::from_iter(Packed::new(limits, sample.into()).expect("it fits a slot").slots());
-        (0..8).for_each(|_| drop(std::hint::black_box(unpack(limits.slot_bytes, &slots))));
+        let seat = Packed::new(limits, sample.into()).expect("it fits a slot").seat();
+        (0..8).for_each(|_| drop(std::hint::black_box(unpack(limits.slot_bytes, &seat))));
         Self(apart::SecretHalf::default())
     }
 
@@ -76,8 +76,8 @@ impl Retrieval {
 
     /// Returns the `keys` of the keystreams, end to end, and the `length` of each keystream.
     #[wasm_bindgen(js_name = takeReplies)]
-    pub fn take_replies(&mut self, replies: &[u8]) -> Outcome<JsValue> {
-        let (keys, length) = self.0.take_replies(replies).map_err(Problem::input)?;
+    pub fn take_replies(&mut self, replies: &[u8], is_range: bool) -> Outcome<JsValue> {
+        let (keys, length) = self.0.take_replies(replies, is_range).map_err(Problem::input)?;
         Ok(with_field(&json!({ "length": length }), "keys", Uint8Array::from(keys.as_flattened())))
     }
 
@@ -86,7 +86,7 @@ impl Retrieval {
     }
 
     /// A failure is a value here, so that nothing but the caller can learn of it.
-    pub fn open(&self, wish: &Wish) -> JsValue {
+    pub fn open(&mut self, wish: &Wish) -> JsValue {
         match self.0.open(&wish.0) {
             Ok(Opened::Found { snapshot, bytes, is_text }) => {
                 let found = json!({ "outcome": "found", "snapshot": snapshot, "isText": is_text });

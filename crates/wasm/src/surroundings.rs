@@ -20,7 +20,10 @@ extern "C" {
     /// Posts an order to the secret half, and resolves to its aim at a moment that was fixed beforehand.
     #[wasm_bindgen(method, catch)]
     pub async fn aim(this: &Surroundings, retrieval: u32, order: Uint8Array) -> Result<JsValue, JsValue>;
-    /// Likewise has the replies opened, if there are any, and given to the caller.
+    /// Puts the replies to a range by, for `finish`. This module's memory would never shrink again.
+    #[wasm_bindgen(method)]
+    pub fn spool(this: &Surroundings, retrieval: u32, range: usize, replies: Uint8Array);
+    /// As `aim`, has the replies opened, if there are any, and given to the caller.
     #[wasm_bindgen(method, catch)]
     pub async fn finish(this: &Surroundings, retrieval: u32, replies: Option<Uint8Array>) -> Result<JsValue, JsValue>;
     /// Resolves to the text of the document that this put is storing, if it has any.

@@ -74,8 +74,8 @@ pub fn files() -> Vec<Vec<u8>> {
     });
     let record = b"\x09\0\0\0\x26\x39\xf4\xcb123456789".to_vec();
     let binary = [encode(&FOUNDING.roster), encode(&FOUNDING.profile.roster), encode(&FOUNDING.genesis), record];
-    let packed = Packed::new(Limits { slot_bytes: 4096, parts: 1 }, "So ordered. ".repeat(99).into()).unwrap();
-    files.into_iter().chain(staged).chain(binary).chain(packed.slots().map(Vec::from)).collect()
+    let packed = Packed::new(Limits { slot_bytes: 4096 }, "So ordered. ".repeat(99).into()).unwrap();
+    files.into_iter().chain(staged).chain(binary).chain([packed.seat().into()]).collect()
 }
 
 /// What servers and readers keep on disk, and what is decoded once a hash or a signature has vouched for it.
@@ -84,7 +84,7 @@ pub fn file(input: &[u8]) {
     black_box((parse_head(input), parse_piece(input, &Digest::default(), 0), split_record(input)));
     _ = Blob { digest: Digest::default(), compressed: bytes.clone() }.open();
     _ = OpeningKey::from_seed(&[0; 32]).open(b"", input);
-    _ = lanternfold_protocol::catalog::unpack(4096, &[input]);
+    _ = lanternfold_protocol::catalog::unpack(4096, input);
     round_trip::<Head>(input);
     round_trip::<Genesis>(input);
     round_trip::<Credential>(input);

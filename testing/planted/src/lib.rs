@@ -117,6 +117,12 @@ pub const SLEEP_IN_THE_PAUSE: &str = "sleep-in-the-pause";
 pub const ONLY_NEEDED_BLOCKS: &str = "only-needed-blocks";
 /// A search does not verify the blocks that only make up the number.
 pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
+/// A long retrieval fetches no ranges for a document that is short or missing.
+pub const RANGES_ONLY_IF_LONG: &str = "ranges-only-if-long";
+/// A long retrieval does not verify the ranges past its document's end.
+pub const UNCHECKED_EMPTY_RANGES: &str = "unchecked-empty-ranges";
+/// The masks do not depend on a range's number, so a relay can pass one range off as another.
+pub const ONE_MASK_FOR_ALL_RANGES: &str = "one-mask-for-all-ranges";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 

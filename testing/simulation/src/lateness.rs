@@ -32,7 +32,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const PACKET: usize = 1400;
 
 /// A reader's line, on which the replies take turns packet by packet.
-struct Line {
+pub struct Line {
     network: Arc<dyn Network>,
     bytes_a_second: AtomicU64,
     wire: tokio::sync::Mutex<()>,
@@ -42,6 +42,8 @@ struct Line {
     is_cheated: AtomicBool,
     /// Which replies the first relay replaces by filler, at how many bytes a second, and for how long. The line stays free.
     drip: Mutex<Option<(&'static str, u64, Duration)>>,
+    /// So many such calls are first answered honestly.
+    spared: AtomicU64,
 }
 
 struct OverLine(Arc<Line>);
@@ -65,6 +67,7 @@ impl Link for LinkOverLine {
         let drip = line.drip.lock().filter(|&(name, ..)| address == "relay-0" && name == kind.name());
         // It does say that it has a long roster.
         let drip = drip.filter(|_| !matches!(&kind, Request::GetRoster(wanted) if wanted.if_short));
+        let drip = drip.filter(|_| line.spared.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err());
         line.requests.lock().push(kind);
         if let Some((_, bytes_a_second, span)) = drip {
             // A second's worth comes at once.
@@ -91,20 +94,28 @@ impl Link for LinkOverLine {
     }
 }
 
-fn reader_on_a_line(load: &Load, kilobits: u64) -> (Client, Arc<Line>) {
+pub fn reader_on_a_line(load: &Load, kilobits: u64) -> (Client, Arc<Line>) {
     device_on_a_line(load, Role::Reader, kilobits)
 }
 
 fn device_on_a_line(load: &Load, role: Role, kilobits: u64) -> (Client, Arc<Line>) {
     let (profile, network) = load.library.network_of(role);
-    let (wire, received, requests, is_cheated, drip) = Default::default();
-    let line =
-        Arc::new(Line { network, bytes_a_second: (kilobits * 125).into(), wire, received, requests, is_cheated, drip });
+    let (wire, received, requests, is_cheated, drip, spared) = Default::default();
+    let line = Arc::new(Line {
+        network,
+        bytes_a_second: (kilobits * 125).into(),
+        wire,
+        received,
+        requests,
+        is_cheated,
+        drip,
+        spared,
+    });
     let options = Options { home: 0, ..Options::default() };
     (load.library.open_at_home(&profile, options, Arc::new(OverLine(line.clone()))), line)
 }
 
-fn full_slots(relays: usize) -> Shape {
+pub fn full_slots(relays: usize) -> Shape {
     let (lanes, axes, slot_bytes) = (3, 2, 256 << 10);
     let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slot_bytes };
     Shape { scheme: settings.try_into().unwrap(), relays, documents: 4, long_documents: true, ..Shape::small() }
@@ -113,7 +124,7 @@ fn full_slots(relays: usize) -> Shape {
 #[test]
 fn no_second_try_begins_while_the_first_is_filling_a_slow_line() {
     for (relays, class, slots, kilobits) in
-        [(1, Class::Plain, 1, 600), (3, Class::Plain, 1, 500), (1, Class::Sixteen, 16, 5000)]
+        [(1, Class::Plain, 1, 600), (3, Class::Plain, 1, 500), (1, Class::Sixteen, 1 + 16, 5000)]
     {
         holds_once(full_slots(relays), async |load| {
             let (reader, line) = reader_on_a_line(load, kilobits);
@@ -182,14 +193,19 @@ fn a_relay_that_poses_as_a_slow_line_is_waited_for_only_until_a_fold_should_have
 /// At that pace the folds of a long retrieval would be awaited for longer than the deadline ever waits.
 #[test]
 fn a_relay_that_poses_as_a_slow_line_cannot_use_up_a_long_retrieval() {
-    for (class, at_once) in [(Class::Four, 4), (Class::Sixteen, 8)] {
+    // The stub and the first range are each asked for alone, and the other ranges together.
+    let alone = [Class::Four, Class::Sixteen].into_iter().flat_map(|class| [(class, 0, 1), (class, 1, 1)]);
+    for (class, spared, at_once) in alone.chain([(Class::Four, 2, 3), (Class::Sixteen, 2, 8)]) {
         for seconds in [10, 60] {
             holds_once(full_slots(2), async |load| {
                 let (reader, line) = reader_on_a_line(load, 50_000);
                 *line.drip.lock() = Some(("Retrieve", 56_000 / at_once, seconds * SECOND));
+                line.spared.store(spared, Relaxed);
                 let started = Instant::now();
                 reader.get_as(&load.name(0), class).await.unwrap();
-                assert!(started.elapsed() > 5 * SECOND, "the first relay was meant to be taken for a slow line");
+                // At that pace the stub alone would have come in under 5 s.
+                let least = if spared == 0 { 3 } else { 5 };
+                assert!(started.elapsed() > least * SECOND, "the first relay was meant to be taken for a slow line");
             });
         }
     }
@@ -328,7 +344,7 @@ fn a_relay_that_falsely_reports_an_outage_spoils_no_read_on_a_slow_line() {
 
 #[test]
 fn a_long_read_and_eight_plain_ones_complete_at_a_megabit_with_no_query_sent_twice() {
-    for (reads, class, slots) in [(1, Class::Sixteen, 16), (8, Class::Plain, 8)] {
+    for (reads, class, slots) in [(1, Class::Sixteen, 1 + 16), (8, Class::Plain, 8)] {
         holds_once(full_slots(2), async |load| {
             let ((reader, line), name) = (reader_on_a_line(load, 1000), load.name(0));
             for read in join_all((0..reads).map(|_| reader.get_as(&name, class))).await {

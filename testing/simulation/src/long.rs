@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use lanternfold_client::{Class, Client, Options};
 use lanternfold_history::{Action, Digest, Outcome};
-use lanternfold_protocol::catalog::{Limits, MAX_PARTS, Name, Packed, Upload};
+use lanternfold_protocol::catalog::{Limits, Name, Packed, Upload};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::{BEAT, READ_PATIENCE};
 use lanternfold_protocol::trust::Role;
@@ -26,7 +26,7 @@ pub fn draw_document(library: &Library) -> Vec<u8> {
     if !library.shape.long_documents || !dice::one_in(3) {
         return dice::bytes(dice::within(8..=slot_bytes));
     }
-    let length = dice::within(8..=dice::pick(&[2, 4, MAX_PARTS]) * slot_bytes);
+    let length = dice::within(8..=dice::pick(&[2, 4, 16]) * slot_bytes);
     let period = if dice::one_in(3) { dice::within(8..=length) } else { length };
     dice::bytes(period).into_iter().cycle().take(length).collect()
 }
@@ -64,7 +64,7 @@ fn shape(relays: usize) -> Shape {
 
 /// Stores a document of 16 slots under the first name.
 async fn put_longest(load: &Load) -> Vec<u8> {
-    let (writer, document) = (load.person(Role::Writer), dice::bytes(MAX_PARTS * load.library.shape.scheme.slot_bytes));
+    let (writer, document) = (load.person(Role::Writer), dice::bytes(16 * load.library.shape.scheme.slot_bytes));
     let called = report::now();
     let receipt = writer.client.put(load.name(0), document.clone()).await.unwrap();
     let outcome = Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed };
@@ -90,14 +90,14 @@ fn slowed(load: &Load, relay: &'static str, each: Duration) -> Client {
 }
 
 #[test]
-fn a_credential_whose_burst_is_less_than_16_slots_gets_them_at_its_rate() {
+fn sixteen_slots_count_as_one_retrieval_against_a_credentials_rate() {
     for (direct, rate) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
         holds(shape(1), async |load| {
             let (document, started) = (put_longest(load).await, Instant::now());
             let (profile, network) = load.library.network_at_rate(Role::Reader, rate);
             let client = load.library.open(&profile, Options { direct, ..Options::default() }, network);
             assert_eq!(client.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
-            assert!(started.elapsed().as_secs_f64() >= 16.0 / f64::from(rate) - 5.0);
+            assert!(started.elapsed() < Duration::from_secs(3));
         });
     }
 }

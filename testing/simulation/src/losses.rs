@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::{Cause, Change, Class, Client, Error, Name, Since, Testing, Undo};
-use lanternfold_net::gather::read_stripe;
-use lanternfold_protocol::catalog::WriteId;
+use lanternfold_protocol::catalog::{Arrival, WriteId};
 use lanternfold_protocol::messages::{GetPiece, State, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
@@ -552,11 +551,11 @@ fn a_stripe_that_the_librarian_remembers_is_written_anew() {
 }
 
 #[test]
-fn many_lost_stripes_with_long_documents_across_them_are_all_given_up() {
+fn many_lost_stripes_are_all_given_up_and_cost_no_long_document_whose_stub_they_had() {
     holds_once(Shape { long_documents: true, ..small() }, async |load| {
         let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
         let document = |at: usize| (0..50 + at % 4 * 100).map(|_| dice::below(256) as u8).collect::<Vec<_>>();
-        let documents: Vec<_> = (0..120).map(|at| (name(&format!("{at:03}")), document(at))).collect();
+        let documents: Vec<_> = (0..480).map(|at| (name(&format!("{at:03}")), document(at))).collect();
         for some in documents.chunks(10) {
             let receipts = join_all(some.iter().map(|(name, bytes)| writer.put(name.clone(), bytes.clone()))).await;
             assert!(receipts.iter().all(Result::is_ok));
@@ -571,107 +570,10 @@ fn many_lost_stripes_with_long_documents_across_them_are_all_given_up() {
         assert!(files.len() > 24 && gone.len() < documents.len());
         for (name, bytes) in documents {
             let is_lost = admin.admin().stripes_of(&catalog, name.as_str()).iter().any(|it| digests.contains(it));
+            let is_lost = is_lost && bytes.len() <= 100;
             assert_eq!(gone.iter().any(|it| it == name.as_str()), is_lost);
             assert_eq!(admin.get_as(&name, Class::Four).await.unwrap().bytes, (!is_lost).then_some(bytes));
         }
-    });
-}
-
-#[test]
-fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_commit_can_name() {
-    holds_once(Shape { long_documents: true, ..small() }, async |load| {
-        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
-        // Every document after this one ends in the stripe in which the next begins.
-        put(load, "first", 1).await;
-        for at in 0..270 {
-            writer.put(name(&format!("{at:03}")), dice::bytes(1550)).await.unwrap();
-        }
-        rest().await;
-        let catalog = admin.admin().catalog(None).await.unwrap();
-        let files: Vec<_> = catalog.stripes().iter().flatten().map(|it| File::Piece(it.root)).collect();
-        assert!(catalog.iter().count() > 4096);
-        lose(load, &load.library.servers()[..7], &files).await;
-
-        assert_eq!(give_up(load).await.unwrap().len(), 271);
-        assert_eq!(admin.admin().catalog(None).await.unwrap().iter().count(), 0);
-        assert_eq!(admin.admin().log().await.unwrap().0.entries.len(), 2 * 271);
-        put(load, "new", 2).await;
-        assert_eq!(read(&admin, "new").await, Some(vec![2; 50]));
-    });
-}
-
-/// Gives up the first part of a long chain of lost stripes. Returns the documents that went, and what brings a disk back.
-async fn cut_a_chain(load: &Load) -> (Vec<Name>, impl FnOnce()) {
-    let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
-    let (servers, names) = (load.library.servers(), Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
-    put(load, "first", 1).await;
-    for name in &names {
-        writer.put(name.clone(), dice::bytes(1550)).await.unwrap();
-    }
-    rest().await;
-    let (catalog, disk) = (admin.admin().catalog(None).await.unwrap(), servers[0].drive.files());
-    let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.root));
-    lose(load, &servers[..7], &Vec::from_iter(roots.iter().copied().map(File::Piece))).await;
-    admin.admin().give_up(roots).await.unwrap();
-    let catalog = admin.admin().catalog(None).await.unwrap();
-    let bring_back = move || {
-        inject(&load.library, &servers[0], MachineFault::Kill);
-        servers[0].drive.replace(disk);
-        restore(&load.library, &servers[0]);
-    };
-    (names.into_iter().filter(|name| catalog.get(name).is_none()).collect(), bring_back)
-}
-
-/// How many seats hold bytes that no name leads to.
-async fn abandoned_parts(admin: &Client) -> usize {
-    let (catalog, mut seated) = (admin.admin().catalog(None).await.unwrap(), 0);
-    for stripe in catalog.stripes().iter().flatten() {
-        seated += read_stripe(&admin.members(), stripe).await.unwrap().documents().count();
-    }
-    seated - catalog.iter().count()
-}
-
-#[test]
-fn a_purge_erases_what_was_given_up_of_a_stripe_that_then_came_back() {
-    holds_once(Shape { long_documents: true, ..small() }, async |load| {
-        let (admin, (gone, bring_back)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
-        bring_back();
-        rest().await;
-        for name in gone {
-            admin.admin().purge(name).await.unwrap();
-        }
-        assert_eq!(abandoned_parts(&admin).await, 0, "purged bytes are left in free seats");
-    });
-}
-
-/// The librarians forget all that they knew.
-#[test]
-fn what_was_given_up_of_a_stripe_that_then_came_back_goes_without_a_purge() {
-    holds_once(Shape { long_documents: true, ..small() }, async |load| {
-        let (admin, (_, bring_back)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
-        let librarians = load.library.machines_of(&load.library.roster().librarians);
-        librarians.iter().for_each(|librarian| inject(&load.library, librarian, MachineFault::Kill));
-        bring_back();
-        rest().await;
-        librarians.iter().for_each(|librarian| restore(&load.library, librarian));
-        rest().await;
-        assert_eq!(abandoned_parts(&admin).await, 0);
-    });
-}
-
-#[test]
-fn a_purge_is_refused_while_a_part_of_the_document_waits_in_a_stripe_that_may_come_back() {
-    holds_once(Shape { long_documents: true, ..small() }, async |load| {
-        let (admin, (gone, _)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
-        let mut refused = Vec::new();
-        for name in gone {
-            refused.extend(admin.admin().purge(name.clone()).await.is_err().then_some(name));
-            sleep(SECOND).await;
-        }
-        assert_eq!(refused.len(), 1, "one document lies across the cut");
-        give_up(load).await.unwrap();
-        admin.admin().purge(refused.remove(0)).await.unwrap();
-        assert_eq!(abandoned_parts(&admin).await, 0);
     });
 }
 
@@ -681,11 +583,11 @@ fn the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself() {
         holds_once(Shape { long_documents: true, ..small() }, async |load| {
             let (admin, text) = (load.person(Role::Admin).client, name("ruling.pdf.txt"));
             let writer = load.person(Role::Writer).client;
-            // Its four parts fill a stripe, and its text begins the next.
+
             let pdf = [vec![2; 8], dice::bytes(340)].concat();
             let upload = Change::Put(long::pack(&load.library, &pdf));
             Testing(&writer).change(WriteId(dice::array()), name("ruling.pdf"), upload).await.unwrap();
-            let mut lost = last_written(load).0[..1].to_vec();
+            let mut lost = last_wide_row(load);
             rest().await;
             put(load, "beside", 1).await;
             lost.extend(last_written(load).0.into_iter().filter(|_| is_text_lost));
@@ -707,7 +609,11 @@ fn the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself() {
     }
 }
 
-/// Replaces a long PDF, whose four parts fill a stripe and whose text begins the next, and gives up these of the two.
+fn last_wide_row(load: &Load) -> Vec<File> {
+    load.library.truth.lock().newest().wide.roots(Arrival::Staged).map(File::Volume).collect()
+}
+
+/// Replaces a long PDF, and gives up these of two stripes: its wide row, and that of its text.
 async fn replace_a_pdf_and_lose(load: &Load, stripes: std::ops::Range<usize>) -> Vec<u8> {
     let writer = load.person(Role::Writer).client;
     let pdfs = [2, 4].map(|text| [vec![text; 8], dice::bytes(340)].concat());
@@ -716,7 +622,7 @@ async fn replace_a_pdf_and_lose(load: &Load, stripes: std::ops::Range<usize>) ->
         let upload = Change::Put(long::pack(&load.library, pdf));
         Testing(&writer).change(WriteId(dice::array()), name("ruling.pdf"), upload).await.unwrap();
     }
-    lose(load, &load.library.servers()[..7], &last_written(load).0[stripes]).await;
+    lose(load, &load.library.servers()[..7], &[last_wide_row(load), last_written(load).0].concat()[stripes]).await;
     give_up(load).await.unwrap();
     pdfs[0].clone()
 }

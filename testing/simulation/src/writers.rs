@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_client::{Change, Testing};
 use lanternfold_history::Outcome;
-use lanternfold_protocol::catalog::{Details, Fields, MAX_PARTS, Name, Packed, WriteId};
+use lanternfold_protocol::catalog::{Details, Fields, Name, Packed, WriteId};
 use lanternfold_protocol::messages::{Call, GetStatus, Request, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -47,17 +47,20 @@ fn a_write_waits_for_no_more_than_the_commit_under_way_however_many_others_have_
     }
 }
 
-/// A change of details is a few bytes to send, and the librarian archives the whole document for each.
+/// A change of details is a few bytes to send, and the librarian archives a version for each.
 #[test]
 fn changes_of_details_make_no_commit_larger_than_replacements_can() {
     holds_once(Shape { long_documents: true, librarians: 1, ..Shape::small() }, async |load| {
         let (writer, name) = (load.person(Role::Writer).client, Name::new("long").unwrap());
-        writer.put(name.clone(), dice::bytes(MAX_PARTS * load.library.shape.scheme.slot_bytes)).await.unwrap();
+        writer.put(name.clone(), dice::bytes(16 * load.library.shape.scheme.slot_bytes)).await.unwrap();
         let receipts = join_all((0..200).map(|_| writer.describe(name.clone(), Details::default()))).await;
-        let mut snapshots = Vec::from_iter(receipts.into_iter().map(|receipt| receipt.unwrap().snapshot));
-        snapshots.sort_unstable();
-        let most_slots = snapshots.chunk_by(u64::eq).map(|writes| writes.len() * MAX_PARTS).max().unwrap();
-        assert!(most_slots <= 512, "one commit archived {most_slots} slots");
+        let committed = load.library.truth.lock().committed.clone();
+        for receipt in receipts {
+            let manifest = &committed[receipt.unwrap().snapshot as usize - 1];
+            let slots = manifest.archive.written().map(|it| it.bytes as usize).sum::<usize>()
+                / load.library.shape.scheme.slot_bytes;
+            assert!(slots <= 512 && manifest.wide.added.is_empty(), "one commit archived {slots} slots");
+        }
     });
 }
 
@@ -65,11 +68,11 @@ fn changes_of_details_make_no_commit_larger_than_replacements_can() {
 #[test]
 fn a_document_that_does_not_expand_is_refused_and_never_meets_a_reader() {
     holds(Shape::small(), async |load| {
-        let (length, is_compressed, parts) = (90u32, true, vec![Bytes::from_static(b"no frame")]);
-        let packed: Packed = decode(&encode(&(length, is_compressed, parts))).unwrap();
+        let (length, is_compressed, stored) = (90u32, true, Bytes::from_static(b"no frame"));
+        let packed: Packed = decode(&encode(&(length, is_compressed, stored, [None::<()>; 2]))).unwrap();
         let writer = load.person(Role::Writer).client;
         let written = Testing(&writer).change(WriteId([1; 16]), load.name(0), Change::Put(packed.into())).await;
-        assert!(written.unwrap_err().to_string().contains("do not agree with its declared length"));
+        assert!(written.unwrap_err().to_string().contains("does not agree with its declared length"));
     });
 }
 

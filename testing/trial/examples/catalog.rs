@@ -28,7 +28,10 @@ fn main() -> anyhow::Result<()> {
         let name = docket.map_or(Ok(generated.name(index)), |docket| Name::new(&format!("{docket}.pdf")))?;
         Ok((
             name,
-            (Entry { slot, stored: 0, length: generated.length(&scheme, index) as u32, is_text: false }, details),
+            (
+                Entry { slot, stored: 0, length: generated.length(&scheme, index) as u32, slots: 1, is_text: false },
+                details,
+            ),
         ))
     };
     let rows: BTreeMap<_, _> = timed("inventing", || (0..documents).map(document).collect::<anyhow::Result<_>>())?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use lanternfold_client::{Cause, Class, Client, Course, Error, MAX_PARTS, Options, Profile, Testing, Traffic};
+use lanternfold_client::{Cause, Class, Client, Course, Error, Limits, Options, Profile, Testing, Traffic};
 use lanternfold_history::{Action, Digest, Micros, Operation, Outcome, Refusal};
 use lanternfold_node::cores;
 use rand::Rng;
@@ -192,7 +192,7 @@ async fn perform(
         Verb::Put { size } => {
             let slot_bytes = writer.limits().slot_bytes;
             // One byte too many is refused like any more.
-            document.resize(size.min(MAX_PARTS * slot_bytes + 1), 0);
+            document.resize(size.min(Limits { slot_bytes }.document_bytes() + 1), 0);
             rand::rng().fill_bytes(&mut document);
             let digest = Digest::of(&document);
             if size > slot_bytes { Action::PutLong(digest) } else { Action::Put(digest) }

@@ -191,7 +191,9 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
         seconds,
         clients: run.clients,
         slot_bytes,
-        long_sizes: run.long_documents.then_some(slot_bytes + 1..=lanternfold_client::MAX_PARTS * slot_bytes),
+        long_sizes: run
+            .long_documents
+            .then_some(slot_bytes + 1..=lanternfold_client::Class::Sixteen.slots() * slot_bytes),
         generated,
         seed,
     }))

@@ -7,7 +7,8 @@ use lanternfold_client::Class;
 use lanternfold_field::{inv, mul};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Answer, Ask, Fold, Request, Retrieve};
-use lanternfold_protocol::queries::Axes;
+use lanternfold_protocol::queries::{Axes, Span};
+use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_scheme::Scheme;
 
@@ -51,9 +52,11 @@ pub enum Condition {
     RelayAimsAtSeat,
     /// The relay alters the aim, in a way that would spare the retrievals of one row if the masks stayed the same.
     RelayAltersTheAim,
-    /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document, or the fourth
+    /// The relay spoils the third range of a long retrieval, which is empty for a short document, or the fourth
     /// set of a search, whose blocks are empty for few words.
     RelaySpoilsOneSlot,
+    /// The relay passes the fourth range off as the third, which makes no difference where both are empty.
+    RelayRepeatsARange,
     /// The reader disconnects as soon as `get` returns, so the time that it took to expand the document could show.
     HastyReader,
     /// The relay, or without one a server, hangs up just after the last byte of its reply, and times the reader's
@@ -70,6 +73,7 @@ impl Condition {
                         self,
                         Self::RelayTakesEverySum
                             | Self::RelaySpoilsOneSlot
+                            | Self::RelayRepeatsARange
                             | Self::RelayAltersTheAim
                             | Self::OpenReader
                     )
@@ -82,7 +86,10 @@ impl Condition {
         match self {
             // Their queries are for the same slot, so only damage could tell them apart.
             _ if pair == Pair::Neighbours => matches!(self, Self::ServersAimAtPadding | Self::RelayAimsAtPadding),
+            // Its ranges are as the others', and four times as many.
+            _ if pair.class() == Class::SixtyFour => self == Self::Healthy,
             Self::RelaySpoilsOneSlot => pair.class() != Class::Plain || pair.is_of_words(),
+            Self::RelayRepeatsARange => pair.class() == Class::Four,
             Self::HastyReader => pair.needs_long_documents() || pair.is_of_words(),
             Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,
             // The answer that is held back and the cue are for one query a visit.
@@ -118,6 +125,12 @@ impl Condition {
             (Self::RelayTakesEverySum, ..) if let Request::Retrieve(retrieve) = request => Move::TakeEverySum(retrieve),
             (Self::RelayAltersTheAim, ..) if let Request::Retrieve(retrieve) = request => {
                 Move::pass(Retrieve { aim: alter(&scheme, &retrieve.aim), ..retrieve }.into())
+            }
+            (Self::RelayRepeatsARange, ..) if let Request::Retrieve(mut retrieve) = request => {
+                if let Span::Range(Range { number: number @ 2, .. }) = &mut retrieve.span {
+                    *number = 3;
+                }
+                Move::pass(retrieve.into())
             }
             _ => {
                 let is_aimed_at = self == Self::RelaySpoilsOneSlot && post == Post::Relay && earlier == 3;

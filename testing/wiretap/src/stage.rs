@@ -63,10 +63,13 @@ pub struct Names {
     pub neighbour: Name,
     pub busy: Name,
     pub missing: Name,
-    /// These three exist only where the library takes long documents. This lies in one slot, and expands to four.
+    /// These exist only where the library hands out long documents. This lies in one slot, and expands to four.
     pub compressed: Name,
     pub four_slots: Name,
     pub sixteen_slots: Name,
+    /// Of two slots, in a shared row. Each of the others has a row of its own.
+    pub sharer: Name,
+    pub forty_slots: Name,
 }
 
 impl Stage {
@@ -121,15 +124,21 @@ impl Stage {
             compressed: "compressed".parse()?,
             four_slots: "four slots".parse()?,
             sixteen_slots: "sixteen slots".parse()?,
+            sharer: "sharer 7".parse()?,
+            forty_slots: "forty slots".parse()?,
         };
         let mut documents: BTreeMap<_, _> =
             (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
         let mut uploads = vec![(names.empty.clone(), Vec::new())];
         uploads.push((names.neighbour.clone(), rand::random_iter().take(slot_bytes * 3 / 4).collect()));
+        let sharers = (0..scheme.seats).filter(|_| long_documents).map(|seat| Name::new(&format!("sharer {seat}")));
+        let sharers = sharers.collect::<Result<Vec<_>, _>>()?;
         if long_documents {
             let noise = |slots| rand::random_iter().take(slots * slot_bytes).collect();
             uploads.push((names.compressed.clone(), words(MAX_EXPANSION * slot_bytes)));
             uploads.extend([(names.four_slots.clone(), noise(4)), (names.sixteen_slots.clone(), noise(16))]);
+            uploads.push((names.forty_slots.clone(), noise(40)));
+            documents.extend(sharers.iter().map(|name| (name.clone(), noise(2))));
         }
         documents.extend(uploads.iter().cloned());
 
@@ -163,6 +172,9 @@ impl Stage {
         stage.upload(&stage.names.empty)?;
         stage.take_the_free_seats()?;
         uploads[1..].iter().try_for_each(|(name, _)| stage.upload(name).map(drop))?;
+        let importer = stage.writer.importing();
+        let import = async |name: &Name| patiently(|| importer.put(name.clone(), stage.documents[name].clone())).await;
+        stage.runtime.block_on(try_join_all(sharers.iter().map(import)))?;
         let catalog = stage.runtime.block_on(patiently(|| stage.writer.admin().catalog(None)))?;
         let slots = [&stage.names.empty, &stage.names.neighbour].map(|name| catalog.get(name).map(|entry| entry.slot));
         // Longer uploads may lead to tidying, which parts the two. They are compared only where there are none.
@@ -181,8 +193,8 @@ impl Stage {
 
     /// Whether a retrieval failed. It is an error if it came to anything else than it should.
     pub fn has_failed(&self, name: &Name, class: Class, outcome: &Result<Retrieved, Error>) -> Result<bool> {
-        let is_too_long = *name == self.names.sixteen_slots && class != Class::Sixteen
-            || *name == self.names.four_slots && class == Class::Plain;
+        let slots = self.document(name).map_or(0, <[u8]>::len).div_ceil(self.scheme.slot_bytes);
+        let is_too_long = *name != self.names.compressed && slots > class.slots();
         match outcome {
             Ok(found) => ensure!(found.bytes.as_deref() == self.document(name), "a retrieval returned wrong bytes"),
             Err(Error::Long { .. }) => ensure!(is_too_long, "a document that was fetched whole was called too long"),
@@ -235,7 +247,7 @@ impl Stage {
                 let scheme = axes.scheme(&self.scheme);
                 let side = prepared.as_bytes().len() / (span.slots() * scheme.lanes * scheme.axes);
                 let stripes = side.pow(scheme.axes as u32);
-                let queries = scheme.finish_bundle(span.slots(), share, &prepared, aim, stripes);
+                let queries = span.finish(&scheme, share, &prepared, aim, stripes);
                 queries.expect("a reader's aim fits its queries").into_iter().map(|query| query.as_bytes().to_vec())
             });
             (share, opened.collect())
@@ -283,7 +295,9 @@ impl Stage {
 /// One share's query of a retrieval, which may have come ahead of it.
 fn sealed_of<'a>(queries: &'a Queries, share: usize, events: &'a [Event]) -> Option<&'a Bytes> {
     match queries {
-        Queries::Enclosed(sealed) => sealed.get(share),
+        Queries::Enclosed(sealed) | Queries::ToKeep(_, sealed) => sealed.get(share),
+        // They came with an earlier range.
+        Queries::Kept(_) => None,
         Queries::Parked(id) => events.iter().find_map(|event| match event.request()? {
             Request::Prepare(prepare) if prepare.id == *id => prepare.sealed.get(share),
             Request::Park(part) if part.id == *id => part.sealed.get(share.checked_sub(part.first.into())?),

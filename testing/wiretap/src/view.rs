@@ -8,6 +8,7 @@ use std::time::Instant;
 use itertools::Itertools;
 use lanternfold_field::{inv, mul};
 use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::queries::Span;
 use lanternfold_scheme::Scheme;
 
 use crate::conditions::{alpha, axes_of, beta, vanishing};
@@ -93,7 +94,13 @@ impl View {
             Request::Retrieve(retrieve) => Some((&retrieve.aim, retrieve.span)),
             _ => None,
         });
-        bundles.flat_map(|(aims, span)| aims.chunks(aims.len() / span.slots()))
+        bundles.filter(|(aims, _)| !aims.is_empty()).flat_map(|(aims, span)| {
+            let (first, each) = match span {
+                Span::Range(range) => range.bundles(&self.scheme).map(|(_, rows)| self.scheme.aim_bytes(rows)).into(),
+                _ => (aims.len() / span.slots(), aims.len() / span.slots()),
+            };
+            [&aims[..first]].into_iter().chain(aims[first..].chunks(each))
+        })
     }
 
     fn times(&self, is_wanted: fn(&What) -> bool) -> impl Iterator<Item = Instant> {

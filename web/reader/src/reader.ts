@@ -23,6 +23,7 @@ import type {
   GetOptions,
   LibraryStatus,
   Listed,
+  LongClass,
   Progress,
   PutOptions,
   Receipt,
@@ -157,7 +158,9 @@ export class Reader {
    */
   async get(name: string, { slots = 1, orText = false }: GetOptions = {}): Promise<Retrieved> {
     checkName(name);
-    if (![1, 4, 16].includes(slots)) throw new ReaderError("input", "a retrieval fetches 1, 4 or 16 slots");
+    if (![1, 4, 16, 64, 256, 1024].includes(slots)) {
+      throw new ReaderError("input", "a retrieval fetches 1, 4, 16, 64, 256 or 1024 slots");
+    }
     const number = this.#retrievals++;
     const [, { opened }] = await Promise.all([
       this.#network.retrieve(number, slots),
@@ -165,6 +168,14 @@ export class Reader {
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened as Retrieved;
+  }
+
+  /**
+   * What a person should be told before choosing `slots`, as of the last `get` or `refresh`. It is empty if the tenant allows
+   * no long retrievals: `get` then fetches one slot, whatever it is asked for. It sends nothing.
+   */
+  classes(): Promise<LongClass[]> {
+    return this.#network.classes();
   }
 
   /**

@@ -16,8 +16,8 @@ export interface Handover {
   takeOrder(retrieval: number, order: Bytes): Promise<number>;
   /** Points the order's queries at the wanted slot. */
   aim(retrieval: number): Promise<Uint8Array>;
-  /** Takes the masks off the replies. */
-  unmask(retrieval: number, replies: Uint8Array): Promise<void>;
+  /** Takes the masks off the replies to the next range, or after all of those off the others. */
+  unmask(retrieval: number, replies: Uint8Array, isRange: boolean): Promise<void>;
   /** Decodes, verifies and expands. It succeeds whatever it finds. */
   open(retrieval: number): Promise<void>;
   /** Gives the caller what was opened, if anything was, and forgets the retrieval. */
@@ -78,9 +78,9 @@ export class SecretHalf implements Handover {
     return steps.aim(await wish);
   }
 
-  async unmask(number: number, replies: Uint8Array): Promise<void> {
+  async unmask(number: number, replies: Uint8Array, isRange: boolean): Promise<void> {
     const { steps } = this.#retrieval(number);
-    const { keys, length }: { keys: Bytes; length: number } = steps.takeReplies(replies);
+    const { keys, length }: { keys: Bytes; length: number } = steps.takeReplies(replies, isRange);
     const zeros = new Uint8Array(length);
     const keystream = async (_: unknown, at: number) => {
       const key = await crypto.subtle.importKey("raw", keys.slice(16 * at, 16 * at + 16), "AES-CTR", false, [

@@ -36,7 +36,13 @@ export interface SignInSettings {
 export type Role = "reader" | "writer";
 
 /** How many slots a retrieval fetches. Peers see it, so it is the person's choice, and never follows from the name. */
-export type Slots = 1 | 4 | 16;
+export type Slots = 1 | 4 | 16 | 64 | 256 | 1024;
+
+/** A long retrieval of so many slots, and how many documents it brings that no smaller one does. */
+export interface LongClass {
+  slots: Slots;
+  documents: number;
+}
 
 /** A retrieval that was verified. */
 export type Retrieved = { snapshot: number } & (
@@ -175,13 +181,13 @@ export interface About {
   /** Marks a library that makes no claim to privacy, such as one whose shares are all on one machine. */
   test: boolean;
   slotBytes: number;
-  /** The longest document that may be stored. It is above `slotBytes` if the tenant allows long documents. */
+  /** The longest document that may be stored. */
   documentBytes: number;
 }
 
-/** Blobs done and blobs in all, while a whole index or listing is being downloaded. */
+/** Blobs while a whole index or listing is being downloaded, and bytes while long retrievals or uploads are under way. */
 export interface Progress {
-  of: "index" | "listing";
+  of: "index" | "listing" | "download" | "upload";
   done: number;
   total: number;
 }

@@ -18,10 +18,10 @@ test("a reader takes a newer roster from a relay, and keeps it", async () => {
   await library.pause();
   assert.ok(await library.resume("--long-documents"));
   const { reader } = await library.reader("reader", { ...profile, state });
-  assert.equal(reader.about.documentBytes, SLOT);
+  assert.equal((await reader.classes()).length, 0);
   assert.equal((await reader.get("nothing")).outcome, "missing");
-  assert.equal(reader.about.documentBytes, 16 * SLOT);
-  assert.equal((await library.reader("reader", { ...profile, state })).reader.about.documentBytes, 16 * SLOT);
+  assert.equal((await reader.classes()).length, 5);
+  assert.equal((await (await library.reader("reader", { ...profile, state })).reader.classes()).length, 5);
 });
 
 test("a device that has seen a snapshot accepts neither an older one nor another of its number", async () => {

@@ -44,7 +44,7 @@ async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {})
 for (const slots of [1, 4] as const) {
   test(`a retrieval of ${slots} sends the same for any name, and when verification fails`, async () => {
     const expected = (await traffic("full", slots)).sent;
-    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots);
+    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots === 1 ? 1 : 1 + slots);
     const outcomes = [];
     for (const name of names) {
       const [honest, spoiled] = [await traffic(name, slots), await traffic(name, slots, { Retrieve: spoiling(0) })];
@@ -58,7 +58,7 @@ for (const slots of [1, 4] as const) {
   test(`so does a retrieval of ${slots} whose relay withholds four keys`, async () => {
     const Pin = withholding([3, 11, 20, 31]);
     const expected = (await traffic("full", slots, { Pin })).sent;
-    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots);
+    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots === 1 ? 1 : 1 + slots);
     assert.notDeepEqual(expected, (await traffic("full", slots)).sent);
     const outcomes = [];
     for (const name of names) {

@@ -139,7 +139,7 @@ test("a caller's mistake is refused, and sends no query and no write", async () 
     () => reader.get("two\nlines"),
     () => reader.get("x".repeat(1025)),
     () => reader.get("x", { slots: 2 as 1 }),
-    () => reader.put("x", noise(16 * SLOT + 1)),
+    () => reader.put("x", new Uint8Array(1024 * SLOT + 1)),
     () => reader.put("x", noise(1), { details: { date: "2011-02-29" } }),
     () => reader.put("x", noise(1), { details: { title: "x".repeat(401) } }),
   ]) {

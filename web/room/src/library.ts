@@ -98,7 +98,10 @@ export class Library {
   }
 
   async #connect(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
-    const onProgress = (download: Progress) => download.of === "listing" && this.#note({ download });
+    const onProgress = (progress: Progress) => {
+      if (progress.of === "listing") this.#note({ download: progress });
+      if (progress.of === "download") this.onDownload(progress);
+    };
     this.#reader = await openReader({ config, session, onProgress, quietMs: QUIET_MS }, programs);
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
@@ -127,6 +130,14 @@ export class Library {
   /** Resolves once a document may be asked for or drawn. It sends nothing. */
   async noteDesk(isTaken: boolean) {
     if (IS_WEBKIT) await this.connected.then(() => this.#reader.holdClock(isTaken)).catch(() => {});
+  }
+
+  /** Told how many bytes of the long retrievals under way have come. */
+  onDownload: (progress: Progress) => void = () => {};
+
+  /** It sends nothing. */
+  classes() {
+    return this.#reader.classes();
   }
 
   async retrieve(name: string, slots: Slots, orText: boolean): Promise<Retrieved | ReaderError> {

@@ -4,6 +4,7 @@
  */
 
 import { type Details, ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
+import { classChooser } from "./classes.ts";
 import { announce, button, byId, confirm, make, number, onClick, setText, showView, size, sleep } from "./dom.ts";
 import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
@@ -17,13 +18,12 @@ import type { Form } from "./viewer/layout.ts";
 import type { OnCitation } from "./viewer/nodes.ts";
 import { isScan, pagesOf } from "./viewer/source.ts";
 
-/** The same for every long document, or the number would tell of its length. */
-const LONG_SLOTS = 16;
 /** A link's retrieval leaves this long after its name is looked up, so that the lookup's own time does not show. */
 const LINK_DELAY_MS = 150;
 const WHAT_THE_ORIGINAL_SHOWS =
   "The library’s servers will be able to tell that you asked for a long document, though not which one. " +
   "Long documents are a small part of most libraries, so that narrows down what you may be reading.";
+const NOT_ALLOWED = "This library keeps long documents, but its owner has not allowed fetching them.";
 const CHANGED = "This document has changed since the list of names was made. Check that it is the one that you wanted.";
 const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
 const UNSURE_TEXT = "The list of names is out of date, so this may be another upload and not the PDF’s own text.";
@@ -34,7 +34,7 @@ const LEARNING_MS = 10_000;
 /** As in read.css. */
 const PHONE = "(max-width: 44rem), (max-height: 26rem)";
 
-/** So many documents stay open for Back and Forward. Each has at most 16 slots. */
+/** So many documents stay open for Back and Forward. */
 const MOST_OPEN = 12;
 
 /** What is known of a document before it is retrieved. */
@@ -95,8 +95,14 @@ export class Openings {
     onClick("back", () => history.back());
     onClick("original", async () => {
       const opening = this.#current!;
+      const classes = await library.classes();
+      if (opening !== this.#current) return;
+      if (classes.length === 0) return void (setText("caution", NOT_ALLOWED), (byId("caution").hidden = false));
+      const { field, slots } = classChooser(classes);
+      byId("confirm-detail").after(field);
       const agrees = await confirm("Get the original PDF?", WHAT_THE_ORIGINAL_SHOWS, "Get the original", "primary");
-      if (agrees && opening === this.#current) this.#again(opening, LONG_SLOTS);
+      field.remove();
+      if (agrees && opening === this.#current) this.#again(opening, slots());
     });
   }
 
@@ -184,9 +190,15 @@ export class Openings {
     const hasNoText = retrieved.outcome === "long" || opening.isOtherUpload;
     if (hasNoText || (retrieved.isText && isScan(pagesOf(new TextDecoder().decode(retrieved.bytes))))) {
       const why = hasNoText ? "It has no text of its own" : "It is a scan, with almost no text";
-      const detail = `${why} to read instead. You can get the whole of it. ${WHAT_THE_ORIGINAL_SHOWS}`;
-      const whole = button("Get the whole document", () => this.#again(opening, LONG_SLOTS), "primary");
-      return notify({ symbol: "split", title: "This is a long document", detail, actions: [whole] });
+      const classes = await this.#library.classes();
+      if (signal.aborted) return;
+      const title = "This is a long document";
+      if (classes.length === 0) return notify({ symbol: "split", title, detail: NOT_ALLOWED });
+      const next = slots > 1 ? "It is longer than the size that you asked for." : "You can get the whole of it.";
+      const detail = `${why} to read instead. ${next} ${WHAT_THE_ORIGINAL_SHOWS}`;
+      const chooser = classChooser(classes);
+      const whole = button("Get the whole document", () => this.#again(opening, chooser.slots()), "primary");
+      return notify({ symbol: "split", title, detail, actions: [chooser.field, whole] });
     }
 
     const { bytes, snapshot, isText } = retrieved;
@@ -301,12 +313,9 @@ export class Openings {
 
   #showWaiting() {
     const detail = "Every server is working through its share. None of them knows what for.";
-    notify({
-      symbol: "split",
-      title: "Retrieving privately",
-      detail,
-      actions: [make("progress", { "aria-label": "Retrieving" })],
-    });
+    const bar = make("progress", { "aria-label": "Retrieving" });
+    notify({ symbol: "split", title: "Retrieving privately", detail, actions: [bar] });
+    this.#library.onDownload = ({ done, total }) => total > 0 && Object.assign(bar, { max: total, value: done });
   }
 
   /** A refusal is taken back once a later status shows that it is past. Only the person tries again. */

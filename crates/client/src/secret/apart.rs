@@ -7,16 +7,16 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{
-    BlockNumber, Index, Location, Name, Part, TextIndex, UnpackError, parts_of, unpack,
-};
+use lanternfold_protocol::catalog::{BlockNumber, Class, Index, Location, Name, NameKey, Part, Ranges, TextIndex};
 use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_protocol::trust::encoding::{Malformed, decode};
+use lanternfold_scheme::Slot;
 
+use super::assembly::{Outcome, assemble};
 use super::opener::{MaskedSum, Opener, PlainFold};
-use super::query::{Wanted, aim};
-use crate::handover::{Class, Order, PostedOrder, PostedReplies};
-use crate::{Error, Mismatch};
+use super::query::Wanted;
+use crate::Error;
+use crate::handover::{Order, PostedOrder, PostedReplies};
 
 /// What lasts from one retrieval to the next.
 #[derive(Default)]
@@ -33,13 +33,19 @@ pub struct Retrieval {
     are_texts: Vec<bool>,
     replies: PostedReplies,
     plain: Vec<PlainFold>,
+    /// If `replies` are a range's, its opener.
+    of_range: Option<Opener>,
+    /// The folds of the ranges so far, unmasked and end to end. The document is decoded into their place.
+    spool: Vec<u8>,
+    /// For each of those, the shares in each step, and a slot with its seat.
+    ranges: Vec<(Vec<Vec<usize>>, Slot)>,
 }
 
 /// What a retrieval is to bring. It has been hashed, in a time that depends on the name's length.
 pub struct Wish {
     own: Wanted,
-    /// For a document: its second part, and what to bring instead if it has one.
-    if_long: Option<(Wanted, Wanted)>,
+    /// For a document: its name, and what to bring instead if it is long.
+    if_long: Option<(NameKey, Wanted)>,
 }
 
 /// A retrieval that was verified.
@@ -56,7 +62,7 @@ impl Wish {
     /// The work is the same either way.
     pub fn document(name: &Name, class: Class, or_text: bool) -> Self {
         let text = name.of_text().filter(|_| or_text).unwrap_or_else(|| name.clone());
-        let if_long = (Wanted::new(&name.part(1), Class::Plain), Wanted::new(&text, Class::Plain));
+        let if_long = (name.key(), Wanted::new(&text, Class::Plain));
         Self { own: Wanted::new(name, class), if_long: Some(if_long) }
     }
 
@@ -69,14 +75,14 @@ impl Wish {
 impl SecretHalf {
     /// Gives a retrieval its next order. Orders must come in the order in which they were made, and each only once.
     pub fn take_order(&mut self, retrieval: &mut Retrieval, posted: &[u8]) -> Result<(), Malformed> {
-        let PostedOrder { part, head, index, scheme, limits, secrets } = decode(posted)?;
+        let PostedOrder { part, head, index, scheme, secrets } = decode(posted)?;
         let secrets = Secrets::from_bytes(&secrets)?;
         let index = index.map(|index| Index::parse(&[index]).map(Arc::new)).or(self.index.clone().map(Ok));
         let (index, narrow) = (index.ok_or(Malformed)??, secrets.span().narrowed(&scheme).map_err(|_| Malformed)?);
-        if secrets.span() == Span::Documents {
+        if secrets.span() != Span::Blocks {
             self.index = Some(index.clone());
         }
-        retrieval.order = Some(Order { part, head, index, scheme, narrow, limits, secrets });
+        retrieval.order = Some(Order { part, head, index, scheme, narrow, secrets });
         Ok(())
     }
 }
@@ -95,27 +101,31 @@ impl Retrieval {
     pub fn aim(&mut self, wish: &Wish) -> Result<Bytes, Malformed> {
         let order = self.order.take().ok_or(Malformed)?;
         let (mut locations, mut is_text) = (wish.own.find(&order), false);
-        if let Some((second_part, text)) = wish.if_long.as_ref().filter(|_| order.part == 0) {
+        if let Some((name, text)) = &wish.if_long {
             let stripes = order.index.stripes_at(order.head.id).ok().flatten().ok_or(Malformed)?;
             let is_present = |location: Location| location.slot.0 < order.scheme.slot(stripes, 0).0;
             let (own, text) = (locations[0], text.find(&order)[0]);
-            let wants_text = is_present(second_part.find(&order)[0]) & is_present(text);
+            let wants_text = order.index.wide().has(name, order.head.number()) & is_present(text);
             locations[0] = Location::select(wants_text, text, own);
             is_text = wants_text & !text.is_for_the_name_of(&own);
         }
-        let (aim, opener) = aim(order, locations);
+        let (aim, opener) = wish.own.aim(order, locations);
         self.openers.push(opener);
         self.are_texts.push(is_text);
         Ok(aim)
     }
 
-    /// Takes the replies. Returns the [key](lanternfold_protocol::trust::Mask::key) of each keystream that they wear, and
+    /// Takes the replies to the next range, or after all of those the others.
+    ///
+    /// Returns the [key](lanternfold_protocol::trust::Mask::key) of each keystream that they wear, and
     /// the length of one, since a browser's own AES is several times as fast as any in WebAssembly.
-    pub fn take_replies(&mut self, posted: &[u8]) -> Result<(Vec<[u8; 16]>, usize), Malformed> {
+    pub fn take_replies(&mut self, posted: &[u8], is_range: bool) -> Result<(Vec<[u8; 16]>, usize), Malformed> {
         self.replies = decode(posted)?;
+        let of_range = || self.openers.get(self.replies.first()?.0)?.of_range(self.ranges.len());
+        self.of_range = is_range.then(|| of_range().ok_or(Malformed)).transpose()?;
         let mut keys = Vec::new();
         for (set, fold) in &self.replies {
-            let opener = self.openers.get(*set).ok_or(Malformed)?;
+            let opener = self.of_range.as_ref().or(self.openers.get(*set)).ok_or(Malformed)?;
             let sums = opener.sums_in(fold).ok_or(Malformed)?.concat();
             keys.extend(sums.iter().map(|sum| sum.mask.key(sum.width, sum.nonce)));
         }
@@ -126,25 +136,40 @@ impl Retrieval {
     pub fn unmask(&mut self, fill: impl Fn(usize, &mut [u8])) {
         let position = Cell::new(0);
         let fill = |_: MaskedSum, keystream: &mut [u8]| fill(position.replace(position.get() + 1), keystream);
-        self.plain = self.replies.iter().map(|(set, fold)| self.openers[*set].unmask(fold, fill)).collect();
+        let Some(opener) = self.of_range.take() else {
+            self.plain = self.replies.iter().map(|(set, fold)| self.openers[*set].unmask(fold, fill)).collect();
+            return;
+        };
+        let (set, fold) = &self.replies[0];
+        let (shares, plain) = opener.unmask(fold, fill).expect("its shape was checked");
+        let all = self.openers[*set].ranges.as_ref().map_or(0, |(first, ..)| first.class.slots());
+        self.spool.reserve_exact((all - self.ranges.len()) * plain.len());
+        self.spool.extend_from_slice(&plain);
+        self.ranges.push((shares, opener.locations[0].slot));
     }
 
     /// Step 9 of a retrieval: decodes, verifies and decompresses.
-    pub fn open(&self, wish: &Wish) -> Result<Opened, Error> {
+    pub fn open(&mut self, wish: &Wish) -> Result<Opened, Error> {
+        let (scheme, mut decoded) = (self.openers[0].scheme, std::mem::take(&mut self.spool));
+        let mut ranges = Ranges::new(scheme);
+        for (number, (shares, slot)) in self.ranges.iter().enumerate() {
+            let lanes =
+                scheme.unfold(shares, &decoded[number * scheme.padded_bytes()..][..scheme.padded_bytes()], *slot);
+            ranges.take(&lanes, &mut decoded[number * scheme.slot_bytes..][..scheme.slot_bytes]);
+        }
+        decoded.truncate(self.ranges.len() * scheme.slot_bytes);
         let openers = || self.replies.iter().map(|(set, _)| &self.openers[*set]);
-        // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
+        // A search's absent blocks count too, or damage aimed at one would find out how many there are.
         let opened: Vec<_> = openers().zip(&self.plain).flat_map(|(opener, plain)| opener.open_plain(plain)).collect();
         let opened = opened.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (snapshot, is_found) = (opened[0].snapshot, opened[0].bytes.is_some());
-        let slots: Vec<_> = opened.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect();
         if wish.if_long.is_none() {
-            return Ok(Opened::Blocks(slots));
+            return Ok(Opened::Blocks(opened.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect()));
         }
-        match is_found.then(|| unpack(self.openers[0].scheme.slot_bytes, &slots)) {
-            None => Ok(Opened::Missing { snapshot }),
-            Some(Ok(bytes)) => Ok(Opened::Found { snapshot, bytes, is_text: self.are_texts[self.replies[0].0] }),
-            Some(Err(UnpackError::Long)) => Ok(Opened::Long { snapshot, parts: parts_of(&slots[0]) }),
-            Some(Err(UnpackError::Damaged)) => Err(Error::Verification(Mismatch::Packing)),
-        }
+        let (snapshot, is_text) = (opened[0].snapshot, self.are_texts[self.replies[0].0]);
+        Ok(match assemble(&scheme, opened[0].bytes.as_deref(), &ranges, decoded)? {
+            Outcome::Document(bytes) => Opened::Found { snapshot, bytes, is_text },
+            Outcome::Missing => Opened::Missing { snapshot },
+            Outcome::Long(parts) => Opened::Long { snapshot, parts },
+        })
     }
 }

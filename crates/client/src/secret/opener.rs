@@ -3,8 +3,10 @@
 use std::fmt;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Head, Limits, Location};
+use lanternfold_protocol::catalog::{Berth, Head, Location};
 use lanternfold_protocol::messages::{Fold, Folded, Sum};
+use lanternfold_protocol::queries::{Masks, Span};
+use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::{Mask, MaskNonce};
 use lanternfold_scheme::{OfWidth, Scheme};
 
@@ -16,12 +18,15 @@ pub struct Opener {
     pub scheme: Scheme,
     /// The scheme as wide as each slot that was fetched.
     pub narrow: Scheme,
-    pub limits: Limits,
+    /// No document of one slot is longer at that snapshot.
+    pub longest_plain: usize,
     pub head: Head,
     /// One for a document, and several for blocks, whose answers lie side by side.
     pub locations: Vec<Location>,
     /// One for each share.
     pub masks: Vec<Mask>,
+    /// For a set that fetches ranges, from which each one's [own opener](Self::of_range) follows.
+    pub ranges: Option<(Range, Berth, Masks)>,
 }
 
 /// Some shares, each with its sum of one width, unmasked.
@@ -51,19 +56,35 @@ pub struct Retrieved {
 }
 
 impl Opener {
+    /// What unmasks and unfolds one range. `None` unless the set has it.
+    pub fn of_range(&self, number: usize) -> Option<Self> {
+        let (first, berth, masks) = self.ranges.as_ref().filter(|(first, ..)| number < first.class.slots())?;
+        let mut location = self.locations[0];
+        location.slot = berth.slot_of(&self.scheme, number);
+        let masks = masks.of(Span::Range(Range { number: number as u16, ..*first }));
+        Some(Self { locations: vec![location], masks, ranges: None, ..*self })
+    }
+
     /// Each slot's outcome, from all the sums, of which the spare ones correct any that are wrong.
-    pub fn open_answers(&self, (sums, addresses): &Answers) -> Vec<Result<Retrieved, Error>> {
+    pub fn open_answers(&self, answers: &Answers) -> Vec<Result<Retrieved, Error>> {
+        let open = |(corrected, location): (Option<(Vec<u8>, _)>, _)| {
+            let (lanes, liars) = corrected.ok_or(Refusal::Malformed)?;
+            Ok(Retrieved { liars, ..self.verify(location, &lanes)? })
+        };
+        self.corrected(answers).into_iter().zip(&self.locations).map(open).collect()
+    }
+
+    /// Each slot's lanes, and the addresses of those whose sums were wrong. Until the lanes have verified, liars could be
+    /// blaming honest servers for one seat alone.
+    pub fn corrected(&self, (sums, addresses): &Answers) -> Vec<Option<(Vec<u8>, Vec<String>)>> {
         let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
         let plain = Vec::from_iter(widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, w, &sums.of_width(w)))));
-        let open = |(position, location): (usize, &Location)| {
-            let (lanes, wrong) = self.correct(&plain, position).ok_or(Refusal::Malformed)?;
-            // Until the document has verified, liars could be blaming honest servers for one seat alone.
-            let retrieved = self.verify(location, &lanes)?;
-            let liars =
-                addresses.iter().zip(wrong).filter(|&(_, is_wrong)| is_wrong).map(|(address, _)| address.clone());
-            Ok(Retrieved { liars: liars.collect(), ..retrieved })
+        let of_slot = |position| {
+            let (lanes, wrong) = self.correct(&plain, position)?;
+            let liars = addresses.iter().zip(wrong).filter(|&(_, is_wrong)| is_wrong);
+            Some((lanes, liars.map(|(address, _)| address.clone()).collect()))
         };
-        self.locations.iter().enumerate().map(open).collect()
+        (0..self.locations.len()).map(of_slot).collect()
     }
 
     /// The lanes of the slot in this position, and by share whose sums were wrong.

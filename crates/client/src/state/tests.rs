@@ -23,7 +23,7 @@ impl Fixture {
     fn new(snapshots: u64) -> Self {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 1..=snapshots {
-            let entry = Entry { slot: Slot(number as u32), stored: 0, length: 0, is_text: false };
+            let entry = Entry { slot: Slot(number as u32), stored: 0, length: 0, slots: 1, is_text: false };
             let names = vec![(Name::new(&number.to_string()).unwrap(), Some(entry))];
             let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
             manifests.push(Arc::new(Manifest::new(Commit { number, parent, names, ..Commit::default() })));

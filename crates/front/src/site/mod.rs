@@ -84,7 +84,7 @@ impl Site {
             config: json!({ "library": library, "roster": STANDARD.encode(encode(signed)), "signIn": sign_in }),
             connect: provider.into_iter().collect(),
             fronts: web.fronts,
-            call_bytes: request_limit(Role::Writer, &scheme, true) + Pass::MOST_BYTES + FRAMING_BYTES,
+            call_bytes: request_limit(Role::Writer, &scheme) + Pass::MOST_BYTES + FRAMING_BYTES,
         })
     }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use lanternfold_client::{Client, Error, Log, Mismatch};
 use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
-use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, NameTag, Shelf, Volume, unpack};
+use lanternfold_protocol::catalog::{self, Catalog, Header, Item, KeptVersion, NameTag, Shelf, Volume, unpack};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::decode;
 
@@ -22,11 +22,20 @@ pub struct History<'a> {
     versions: BTreeMap<u64, Version>,
     /// What stands for each version that does not expand, by entry.
     damaged: BTreeMap<u64, String>,
+    /// Long versions of which only the stub is left.
+    given_up: BTreeSet<u64>,
 }
 
 impl<'a> History<'a> {
     pub fn new(client: &'a Client, writer: &'a Writer) -> Self {
-        Self { client, writer, pages: BTreeMap::new(), versions: BTreeMap::new(), damaged: BTreeMap::new() }
+        Self {
+            client,
+            writer,
+            pages: BTreeMap::new(),
+            versions: BTreeMap::new(),
+            damaged: BTreeMap::new(),
+            given_up: BTreeSet::new(),
+        }
     }
 
     /// Takes from an earlier export the versions that are still kept in the same volumes, if their files there are sound.
@@ -76,7 +85,9 @@ impl<'a> History<'a> {
                 (Shelf::Log, Ok(items)) => _ = self.pages.insert(root(volume), items),
                 // A volume may still have the bytes of purged versions, which it no longer lists.
                 (Shelf::Versions, Ok(items)) => {
-                    volume.versions.iter().try_for_each(|&kept| self.add(volume, kept, &items))?;
+                    for &kept in &volume.versions {
+                        failure = self.add(catalog, volume, kept, &items).await?.or(failure);
+                    }
                 }
             }
             progress.inc(1);
@@ -85,22 +96,42 @@ impl<'a> History<'a> {
     }
 
     fn has(&self, entry: u64) -> bool {
-        self.versions.contains_key(&entry) || self.damaged.contains_key(&entry)
+        self.versions.contains_key(&entry) || self.damaged.contains_key(&entry) || self.given_up.contains(&entry)
     }
 
-    fn add(&mut self, volume: &Volume, KeptVersion { entry, tag }: KeptVersion, items: &[Item]) -> Result<()> {
+    /// Returns why a long version could not be read, if it could not.
+    async fn add(
+        &mut self,
+        catalog: &Catalog,
+        volume: &Volume,
+        KeptVersion { entry, tag }: KeptVersion,
+        items: &[Item],
+    ) -> Result<Option<Error>> {
         if self.has(entry) {
-            return Ok(());
+            return Ok(None);
         }
         let slot_bytes = self.client.limits().slot_bytes;
-        let open = |item: &Item| {
-            let version: catalog::Version = decode(&item.bytes).ok()?;
-            let text = version.text.as_ref().map(|(_, slot)| unpack(slot_bytes, &[slot])).transpose().ok()?;
-            Some((unpack(slot_bytes, &version.parts).ok()?, text, version))
+        let version: Option<catalog::Version> =
+            items.iter().find(|item| item.entry == entry).and_then(|item| decode(&item.bytes).ok());
+        let header = version.as_ref().and_then(|version| Header::parse(slot_bytes, &version.seat).ok());
+        let mut stored = Vec::new();
+        if let Some((version, stub)) = version.as_ref().zip(header.as_ref().and_then(Header::stub)) {
+            match self.client.admin().read_long_version(catalog, &version.name, stub).await {
+                Ok(Some(found)) => stored = found,
+                Ok(None) => {
+                    self.given_up.insert(entry);
+                    return Ok(None);
+                }
+                Err(error) => return Ok(Some(error)),
+            }
+        }
+        let open = |version: &catalog::Version| {
+            let text = version.text.as_ref().map(|(_, seat)| unpack(slot_bytes, seat)).transpose().ok()?;
+            Some((header?.unpack(stored).ok()?, text))
         };
-        let Some((bytes, text, version)) = items.iter().find(|item| item.entry == entry).and_then(open) else {
+        let Some(((bytes, text), version)) = version.as_ref().and_then(open).zip(version.as_ref()) else {
             self.damaged.insert(entry, format!("the version of entry {entry}"));
-            return Ok(());
+            return Ok(None);
         };
         let version = Version {
             entry,
@@ -114,7 +145,7 @@ impl<'a> History<'a> {
             volume: root(volume),
         };
         self.versions.insert(entry, version);
-        Ok(())
+        Ok(None)
     }
 
     pub fn damaged(&self) -> impl Iterator<Item = &str> {

@@ -107,7 +107,9 @@ async fn strangers_who_hold_connections_open_keep_nobody_out() {
 #[tokio::test]
 async fn garbage_and_huge_requests_from_those_who_belong_get_an_error() {
     let attack = async |tenancy: &Tenancy, node: &Node| {
-        for caller in [Role::Writer, Role::Server, Role::Relay].map(|role| tenancy.caller(role)) {
+        // A writer may send a chunk of 6 MiB.
+        for (role, too_long) in [(Role::Writer, 9 << 20), (Role::Server, 3 << 20), (Role::Relay, 3 << 20)] {
+            let caller = tenancy.caller(role);
             let link = caller.link(node);
             for kind in 0..20 {
                 // The last two claim a list of a million empty items, and one of more items than there are bytes.
@@ -117,7 +119,7 @@ async fn garbage_and_huge_requests_from_those_who_belong_get_an_error() {
                     assert!(matches!(refusal, Refusal::Malformed | Refusal::Denied(_)), "{kind}: {refusal}");
                 }
             }
-            for length in [3 << 20, u32::MAX] {
+            for length in [too_long, u32::MAX] {
                 let mut stream = caller.greet(node).await;
                 stream.write_all(&call_header(length)).await.unwrap();
                 assert_eq!(refusal(&mut stream).await, Refusal::Malformed);

@@ -43,12 +43,12 @@ fn a_long_retrieval_brings_any_document_and_a_plain_one_says_that_it_is_long() {
     assert!(!user.path("out").exists());
     user.run(&["get", "sixteen", "--long=4"]).fails(8, &[]);
     user.run(&["get", "missing", "--long"]).fails(3, &[]);
-    user.run(&["get", "short", "--long=5"]).fails(2, &["4 slots or 16"]);
+    user.run(&["get", "short", "--long=5"]).fails(2, &["256 or 1024"]);
     let received = user.run(&["get", "short", "--long", "--json", "-o", "out"]).json()["received_bytes"].as_u64();
     assert!(received > Some(16 * SLOT_BYTES as u64));
 
-    user.write("huge", vec![0; 16 * SLOT_BYTES + 1]);
-    user.run(&["put", "huge"]).fails(2, &["4194305", "4194304"]);
+    std::fs::File::create(user.path("huge")).unwrap().set_len(1024 * SLOT_BYTES as u64 + 1).unwrap();
+    user.run(&["put", "huge"]).fails(2, &["268435457", "268435456"]);
 }
 
 #[test]
@@ -91,14 +91,15 @@ fn put_names_a_long_pdf_that_it_stores_without_its_text() {
 }
 
 #[test]
-fn a_writer_whose_profile_is_older_than_the_setting_can_put_a_long_document() {
+fn somebody_whose_profile_is_older_than_the_setting_can_get_a_long_document() {
     let mut user = User::with_library(0);
     user.write("old.toml", user.read(&user.library("writer.toml")));
     user.write("long", random_bytes(SLOT_BYTES + 1));
-    user.run(&["put", "long", "--profile", "old.toml"]).fails(2, &["262145", "262144"]);
+    user.run(&["put", "long", "--profile", "old.toml"]).succeeds();
+    user.run(&["get", "long", "--long", "--profile", "old.toml"]).fails(8, &["allow-long-documents"]);
     user.stop(Signal::TERM);
     user.up(&["--long-documents"]);
-    user.run(&["put", "long", "--profile", "old.toml"]).succeeds();
+
     assert!(user.run(&["get", "long", "--long", "--profile", "old.toml"]).bytes() == user.read("long"));
 }
 

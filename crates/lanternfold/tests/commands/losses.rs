@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
-use lanternfold_protocol::catalog::{Limits, Packed};
 use rustix::process::Signal;
 
 use crate::long::pdf;
@@ -66,11 +65,7 @@ fn the_text_of_a_lost_pdf_is_named_and_can_be_restored() {
     user.up(&["--documents", "0", "--long-documents", "--port", &free_ports()]);
     let admin = user.library("admin.toml");
     fill_seats(&user, 22);
-    // It fills the other two.
-    let limits = Limits { slot_bytes: SLOT_BYTES, parts: 16 };
-    let fits = |pdf: &Vec<u8>| Packed::new(limits, pdf.clone().into()).unwrap().slots().count() <= 2;
-    let too_long = Vec::from_iter(0..3 * SLOT_BYTES).partition_point(|&bytes| fits(&pdf("Dismissed.", bytes)));
-    user.write("ruling.pdf", (0..too_long).rev().map(|bytes| pdf("Dismissed.", bytes)).find(fits).unwrap());
+    user.write("ruling.pdf", pdf("Dismissed.", 2 * SLOT_BYTES));
     let fillers = String::from_iter((0..22).map(|seat| format!("lost\tfiller-{seat:02}\n")));
     let named = fillers + "lost\truling.pdf\nolder\truling.pdf.txt\n";
     user.run(&["put", "ruling.pdf"]).succeeds();

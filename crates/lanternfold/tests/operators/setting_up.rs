@@ -122,12 +122,13 @@ fn a_folder_from_an_old_backup_publishes_nothing_however_often_it_has_signed() {
 }
 
 #[test]
-fn importing_long_documents_into_a_library_without_them_says_what_to_do() {
+fn long_documents_are_stored_at_once_and_fetched_once_the_tenant_allows_it() {
     let mut shell = Shell::with_library();
     shell.run("head -c 300000 /dev/urandom >cases/long");
-    shell.refuses("--profile clerk.toml put cases", 2, "tenant allow-long-documents");
-    shell.run("for step in allow-long-documents sign publish; do lanternfold tenant $step; done");
     shell.run("lanternfold --profile clerk.toml put cases");
+    shell.refuses("--profile clerk.toml get --long=4 long", 8, "allow-long-documents");
+    shell.run("for step in allow-long-documents sign publish; do lanternfold tenant $step; done");
+    shell.run("lanternfold --profile clerk.toml get --long=4 long | cmp - cases/long");
     shell.prints("lanternfold --profile registrar.toml export backup", "tenant allow-long-documents");
 }
 

@@ -75,6 +75,7 @@ impl Deeds {
         if new.as_ref().is_some_and(|put| plan.clashes(put)) {
             return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));
         }
+        new.as_ref().and_then(Put::long).map_or(Ok(()), |long| plan.wide.check(name, long))?;
         let old = plan.standing(name);
         // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
         for owner in old.iter().chain(&new).map(Put::owner) {
@@ -88,16 +89,15 @@ impl Deeds {
 
         let existed = match edit {
             Edit::Describe(details) => plan.describe(name, details.clone()),
-            _ => plan.write(name, new),
+            _ => plan.write(name, new, self.next_entry()),
         };
         // What changes nothing costs a writer nothing, so it must not lengthen the log.
         if !existed && matches!(action, Action::Delete | Action::Describe) {
             return Ok(false);
         }
-        let entry = self.first_entry + self.entries.len() as u64;
+        let entry = self.next_entry();
         self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
         if action == Action::Purge {
-            plan.erase_abandoned(name);
             let tags = NameTag::purged_with(name);
             self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
             self.purged.extend(tags);
@@ -107,9 +107,14 @@ impl Deeds {
         Ok(existed)
     }
 
+    /// The number that the next write will have in the log.
+    pub fn next_entry(&self) -> u64 {
+        self.first_entry + self.entries.len() as u64
+    }
+
     /// Logs a document that was given up as deleted, and keeps the `earlier` version of it that was found.
     pub fn note_lost(&mut self, by: &Person, name: Name, earlier: Option<Put>) {
-        let number = self.first_entry + self.entries.len() as u64;
+        let number = self.next_entry();
         let by = Person { key: by.key, holder: format!("{}{}", by.holder, LogEntry::GIVEN_UP) };
         self.entries.push(LogEntry { by, name, action: Action::Delete, existed: true });
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));

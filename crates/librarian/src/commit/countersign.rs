@@ -185,7 +185,7 @@ impl Committer {
         let (applied, turned_down) = writes.split_at(choices.applied.len());
         let subjects = Vec::from_iter(applied.iter().map(|write| &write.subject));
         let gives_up = subjects.iter().any(|subject| subject.roots_to_give_up().is_some());
-        require(!gives_up || subjects.len() == 1 && !choices.housekeeping && !choices.sweeps)?;
+        require(!gives_up || subjects.len() == 1 && !choices.housekeeping)?;
         let mut draft =
             Draft::begin(members, parent, &mut self.stripe_cache, &self.archivist, choices, &subjects).await;
         for write in applied {

@@ -10,11 +10,11 @@ use lanternfold_protocol::{Members, Refusal};
 use super::Current;
 use crate::archiving::{Archivist, Deeds};
 use crate::delivery::Parcel;
-use crate::losses::{self, Losses};
+use crate::losses::Losses;
 use crate::seating::{Edit, SeatingPlan};
 use crate::stripes::{self, Sources, StripeCache};
 use crate::subject::Subject;
-use crate::{checkpoints, text_index};
+use crate::{checkpoints, text_index, wide};
 
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
@@ -31,8 +31,8 @@ pub(super) struct Draft<'a> {
     sources: Sources,
     applied: Vec<(WriteId, bool)>,
     pub turned_down: Vec<WriteId>,
-    pub has_swept: bool,
-    /// Whether it moves documents out of sparse stripes, or erases unused blocks or abandoned parts.
+
+    /// Whether it moves documents out of sparse stripes, or erases unused blocks.
     tidied: bool,
 }
 
@@ -63,7 +63,7 @@ impl<'a> Draft<'a> {
 
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
         plan.avoid(&choices.avoided);
-        let has_swept = choices.sweeps && losses::sweep(members, seating, &mut plan).await;
+
         let is_half_full = |plan: &SeatingPlan| is_half_full(plan) || 2 * coded_bytes(members, plan) >= room_bytes;
         // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
         let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
@@ -78,8 +78,7 @@ impl<'a> Draft<'a> {
             sources: Sources::new(seating.scheme),
             applied: Vec::new(),
             turned_down: Vec::new(),
-            has_swept,
-            tidied: has_swept || has_erased,
+            tidied: has_erased,
         }
     }
 
@@ -92,6 +91,7 @@ impl<'a> Draft<'a> {
             || self.deeds.displaced_slots() >= Choices::MOST_WRITES
             || self.applied.len() + self.turned_down.len() >= Choices::MOST_WRITES
             || self.has(id)
+            || matches!(subject, Subject::Document { name, edit, .. } if self.plan.is_too_wide_for(name, edit))
             || subject.version_to_restore().is_some_and(|entry| !self.deeds.has_fetched(entry))
     }
 
@@ -150,6 +150,7 @@ impl<'a> Draft<'a> {
             stripes::encode(&sources, stripe_cache, choices.attempt, &plan),
             archivist.write(members, &seating.catalog, choices, deeds, &sources),
         );
+        let widened = wide::write(members, choices.attempt, &plan.wide, &archived.changes).await?;
         let erases = choices.housekeeping && seating.catalog.archive().holds_purged();
         let tidied = self.tidied || erases && !archived.changes.splices.is_empty();
         if members.roster.checks_commits() {
@@ -170,13 +171,14 @@ impl<'a> Draft<'a> {
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes: applied,
             text_index: plan.switched_to,
+            wide: widened.changes,
             archive: archived.changes,
             ..seating.catalog.next_commit()
         };
         let pieces = encoded
             .into_iter()
             .map(|stripe| stripe.pieces)
-            .chain(archived.pieces.into_iter().map(Parcel::from))
+            .chain(archived.pieces.into_iter().chain(widened.pieces).map(Parcel::from))
             .collect();
         Ok(Drafted { commit, pieces, tidied })
     }

@@ -14,7 +14,7 @@ use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::time::timeout;
 
 use super::Committer;
-use crate::delivery;
+use crate::{delivery, wide};
 
 impl Committer {
     /// Returns once a write quorum holds the pieces of `manifest`, or its head is out anyway.
@@ -23,8 +23,11 @@ impl Committer {
         if is_fresh || is_staged(members, manifest).await {
             return Ok(());
         }
-        let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(|root| every_piece(members, root)))).await
-        {
+        let pieces = async {
+            wide::see_that_they_are_shelved(members, &Vec::from_iter(manifest.shelved())).await?;
+            try_join_all(Vec::from_iter(manifest.coded().map(|root| every_piece(members, root)))).await
+        };
+        let outcome = match pieces.await {
             Ok(pieces) => {
                 delivery::stage(&self.librarian, members, manifest, &Vec::from_iter(pieces.into_iter().map(Into::into)))
                     .await
@@ -55,7 +58,7 @@ async fn is_staged(members: &Members, manifest: &Manifest) -> bool {
 }
 
 /// Every share's piece under `root`, rebuilt from those that the servers have.
-async fn every_piece(members: &Members, root: Digest) -> Result<Vec<Piece>, Refusal> {
+pub async fn every_piece(members: &Members, root: Digest) -> Result<Vec<Piece>, Refusal> {
     let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, root).await?);
     let rebuild = move || {
         let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();

@@ -10,12 +10,12 @@ use proptest::prelude::*;
 use super::density::manifest_of;
 use super::*;
 
-const LIMITS: Limits = Limits { slot_bytes: 2304, parts: MAX_PARTS };
+const LIMITS: Limits = Limits { slot_bytes: 2304 };
 
 struct Model {
     seating: Seating,
-    /// What each slot of a document holds.
-    documents: BTreeMap<Name, Vec<Bytes>>,
+    /// What is seated of each document.
+    documents: BTreeMap<Name, Bytes>,
     details: BTreeMap<Name, Details>,
     /// By stripe.
     stored: BTreeMap<usize, Seats>,
@@ -36,15 +36,15 @@ impl Model {
             self.versions += 1;
             let name = Name::new(&number.to_string()).unwrap();
             let upload = length.map(|length| upload(self.versions, length));
-            let new = upload.as_ref().map(|upload| Put::new(&name, upload));
-            assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
+            let new = upload.as_ref().map(|upload| put(&name, upload));
+            assert_eq!(plan.write(&name, new, 1), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
             let earlier = self.details.remove(&name).unwrap_or_default();
             if let Some(Upload { document, text, details, earlier: fate, .. }) = upload {
                 let keeps = details == Details::default() && fate == EarlierDetails::Keep;
                 self.details.insert(name.clone(), if keeps { earlier } else { details });
-                self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));
-                self.documents.insert(name, document.slots().collect());
+                self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.seat())));
+                self.documents.insert(name, document.seat());
             }
         }
         let tidied = tidy && plan.tidy();
@@ -75,21 +75,18 @@ impl Model {
     }
 
     fn check(&self) {
-        let Seating { scheme, catalog, names, space, keys, abandoned } = &self.seating;
-        assert!(abandoned.is_empty(), "an ordinary commit codes anew every stripe that a name leaves");
-        let expected = self.documents.iter().map(|(name, slots)| (name.as_str(), slots.len()));
+        let Seating { scheme, catalog, names, space, keys } = &self.seating;
+        let expected = self.documents.iter().map(|(name, seat)| (name.as_str(), Header::slots_of(seat).into()));
         assert!(catalog.listing().iter().map(|one| (one.name, one.parts)).eq(expected.clone()));
         assert_eq!(
             self.stored.values().flat_map(Seats::documents).count(),
-            expected.map(|(_, parts)| parts).sum::<usize>(),
+            expected.count(),
             "a deleted document's bytes are gone"
         );
         let details = |name| self.details.get(name).map_or(Details::default(), Details::view);
         assert!(catalog.listing().iter().all(|one| one.details == details(one.name)), "even after tidying");
-        let parts =
-            self.documents.iter().flat_map(|(name, slots)| (0..).zip(slots).map(|(at, slot)| (name.part(at), slot)));
-        for (name, bytes) in parts {
-            let entry = catalog.get(&name).unwrap();
+        for (name, bytes) in &self.documents {
+            let entry = catalog.get(name).unwrap();
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
             assert_eq!(self.stored[&stripe].get(seat, name.key()).unwrap().bytes, bytes);
             assert_eq!(entry.stored as usize, bytes.len());
@@ -105,6 +102,10 @@ impl Model {
         let stripes = || self.seating.catalog.stripes().iter().flatten();
         (stripes().count(), stripes().map(|stripe| stripe.width).sum())
     }
+}
+
+fn put(name: &Name, upload: &Upload) -> Put {
+    Put::new(&Scheme::default(), name, upload).unwrap()
 }
 
 /// Bytes that do not compress. Every other long one has a text.
@@ -164,7 +165,7 @@ fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
     model.commit(&(0..400).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
     let mut plan = model.seating.plan();
     let name = Name::new("7").unwrap();
-    plan.write(&name, Some(Put::new(&name, &upload(1, 99))));
+    plan.write(&name, Some(put(&name, &upload(1, 99))), 1);
     assert_eq!(plan.rows.len(), 1);
 }
 
@@ -172,11 +173,11 @@ fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
 fn a_text_neither_replaces_nor_takes_along_a_document_that_somebody_uploaded_under_its_name() {
     let model = Model::new();
     let (pdf, text) = (Name::new("a.pdf").unwrap(), Name::new("a.pdf.txt").unwrap());
-    let put = |name, length| Some(Put::new(name, &upload(2, length)));
+    let put = |name, length| Some(put(name, &upload(2, length)));
     for writes in [[(&text, 50), (&pdf, 5000)], [(&pdf, 5000), (&text, 50)]] {
         let mut plan = model.seating.plan();
-        writes.into_iter().for_each(|(name, length)| _ = plan.write(name, put(name, length)));
-        plan.write(&pdf, None);
+        writes.into_iter().for_each(|(name, length)| _ = plan.write(name, put(name, length), 1));
+        plan.write(&pdf, None, 1);
         let left: Vec<_> = plan.names.iter().filter_map(|(name, entry)| Some((name, entry.as_ref()?.length))).collect();
         assert_eq!(left, [(&text, 50)]);
     }
@@ -187,7 +188,7 @@ fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
     let mut model = Model::new();
     model.commit(&[(1, Some(100))], false);
     let [old, new, other] = ["1", "2", "3"].map(|name| Name::new(name).unwrap());
-    let put = |name| Put::new(name, &upload(1, 10));
+    let put = |name| put(name, &upload(1, 10));
     // A true collision takes billions of hashes to find.
     model.seating.keys.insert(new.key().short());
     let mut plan = model.seating.plan();

@@ -19,6 +19,7 @@ mod records;
 mod spoiled;
 mod survey;
 mod votes;
+mod wide;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
@@ -33,3 +34,4 @@ pub use records::ServerRecords;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};
 pub use survey::survey;
 pub use votes::certify;
+pub use wide::{is_row_lost, is_row_spoiled, read_row};

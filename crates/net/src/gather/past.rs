@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Piece, Seats, SnapshotId, Stripe, Version,
+    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Packed, Part, Piece, Seats, SnapshotId, Stripe, Version,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -15,7 +15,7 @@ use lanternfold_scheme::Scheme;
 
 use crate::gather::history::{self, Peers, Progress, Update};
 use crate::gather::pieces::{items_of, seats_of, stripe_pieces};
-use crate::gather::{is_lost, read_spoiled, read_spoiled_volume};
+use crate::gather::{is_lost, is_row_lost, read_row, read_spoiled, read_spoiled_volume};
 
 /// The history that servers keep of a snapshot: from the checkpoint before its own, if they still have that.
 pub struct Past {
@@ -46,8 +46,8 @@ pub struct Salvaged {
 struct Place {
     /// Without its bytes.
     found: Salvaged,
-    /// Each part's stripe and seat.
-    parts: Vec<(Stripe, usize)>,
+    stripe: Stripe,
+    seat: usize,
     /// Where its text lay at that time.
     text: Option<Box<Place>>,
 }
@@ -83,7 +83,18 @@ impl Past {
         names: &BTreeSet<Name>,
     ) -> BTreeMap<Name, Result<Salvaged, Refusal>> {
         let (mut read, mut salvaged) = (Read::new(), BTreeMap::new());
-        for (name, places) in self.places(&members.roster.scheme, names) {
+        let (scheme, (mut places, newest)) = (&members.roster.scheme, self.places(&members.roster.scheme, names));
+        // A stub says nothing that the catalog does not.
+        for name in names.iter().filter(|name| newest.get(name).is_some_and(|entry| entry.is_long())) {
+            if let Some((lodger, Place { mut found, .. })) =
+                newest.wide().standing(name).zip(Place::of(scheme, &newest, name))
+            {
+                found.version.seat = Packed::of_stub(found.version.length, lodger.stub).seat();
+                salvaged.insert(name.clone(), Ok(found));
+                places.remove(name);
+            }
+        }
+        for (name, places) in places {
             for place in places.into_iter().rev() {
                 if let Some(outcome) = place.read_with_text(members, self.doubt, &mut read).await.transpose() {
                     salvaged.insert(name, outcome);
@@ -92,6 +103,29 @@ impl Past {
             }
         }
         salvaged
+    }
+
+    /// The stored bytes of those of these long documents that any row still has, of the present ones or their predecessors.
+    pub async fn long_documents(
+        &self,
+        members: &Members,
+        wanted: &[Lodger],
+    ) -> Result<BTreeMap<Lodger, Vec<u8>>, Refusal> {
+        let rows = self.start.wide().iter().chain(self.manifests.iter().flat_map(|manifest| manifest.new_rows()));
+        let mut found = BTreeMap::new();
+        for (_, row) in Vec::from_iter(rows).into_iter().rev() {
+            if row.lodgers.iter().any(|lodger| wanted.contains(lodger) && !found.contains_key(lodger)) {
+                let documents = match read_row(members, row).await {
+                    Err(_) if self.doubt == Doubt::IsPassedOver || is_row_lost(members, row).await? => continue,
+                    documents => row.lodgers.iter().copied().zip(documents?),
+                };
+                found.extend(
+                    documents
+                        .filter_map(|(lodger, stored)| Some((lodger, stored.filter(|_| wanted.contains(&lodger))?))),
+                );
+            }
+        }
+        Ok(found)
     }
 
     /// The items of the volumes that this one took in, in order, as far as those are not lost too.
@@ -111,18 +145,18 @@ impl Past {
         Ok(items.into_iter().rev().flatten().collect())
     }
 
-    /// Where each name lay before each commit that touched it or its stripes, oldest first.
-    fn places(&self, scheme: &Scheme, names: &BTreeSet<Name>) -> BTreeMap<Name, Vec<Place>> {
+    /// Where each name lay before each commit that touched it or its stripes, oldest first, and the newest catalog.
+    fn places(&self, scheme: &Scheme, names: &BTreeSet<Name>) -> (BTreeMap<Name, Vec<Place>>, Catalog) {
         let (mut catalog, mut places) = (self.start.clone(), BTreeMap::<Name, Vec<Place>>::new());
         let mut by_stripe = BTreeMap::<usize, BTreeSet<&Name>>::new();
         let mut moved: Vec<&Name> = names.iter().collect();
         for manifest in &self.manifests {
             for name in moved {
-                for entry in (0..MAX_PARTS).map_while(|number| catalog.get(&name.part(number))) {
+                if let Some(entry) = catalog.get(name) {
                     by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().insert(name);
                 }
             }
-            moved = manifest.names.iter().filter_map(|(name, _)| names.get(&name.whole())).collect();
+            moved = manifest.names.iter().filter_map(|(name, _)| names.get(name)).collect();
             let beside = manifest.stripes.iter().filter_map(|(number, _)| by_stripe.get(&(*number as usize)));
             for &name in BTreeSet::from_iter(beside.flatten().chain(&moved)) {
                 places.entry(name.clone()).or_default().extend(Place::of(scheme, &catalog, name));
@@ -137,22 +171,21 @@ impl Past {
             }
             catalog.apply(manifest).expect("the chain of hashes was checked");
         }
-        places
+        (places, catalog)
     }
 }
 
 impl Place {
     fn of(scheme: &Scheme, catalog: &Catalog, name: &Name) -> Option<Self> {
-        let entries = (0..MAX_PARTS).map_while(|number| catalog.get(&name.part(number)));
-        let parts = entries.map(|entry| scheme.stripe_and_seat(entry.slot));
-        let parts = parts.map(|(stripe, seat)| Some((catalog.stripes().get(stripe)?.clone()?, seat)));
-        let (parts, first) = (parts.collect::<Option<_>>()?, catalog.get(name)?);
+        let entry = catalog.get(name)?;
+        let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
+        let stripe = catalog.stripes().get(stripe)?.clone()?;
         let details = catalog.listing().get(name.as_str()).map(|listed| listed.details.owned()).unwrap_or_default();
         let text = name.of_text().filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text));
         let text = text.and_then(|text| Self::of(scheme, catalog, &text)).map(Box::new);
-        let (name, length, is_text) = (name.clone(), first.length, first.is_text);
-        let version = Version { name, details, length, is_text, parts: Vec::new(), text: None };
-        Some(Self { found: Salvaged { version, is_current: true }, parts, text })
+        let (name, length, is_text) = (name.clone(), entry.length, entry.is_text);
+        let version = Version { name, details, length, is_text, seat: Bytes::new(), text: None };
+        Some(Self { found: Salvaged { version, is_current: true }, stripe, seat, text })
     }
 
     /// The tag that it is purged by.
@@ -170,27 +203,26 @@ impl Place {
         let text = self.text.take().filter(|_| !self.found.is_current);
         let Some(mut found) = self.read(members, doubt, read).await? else { return Ok(None) };
         if let Some(text) = text
-            && let Some(Salvaged { mut version, .. }) = text.read(members, doubt, read).await?
+            && let Some(Salvaged { version, .. }) = text.read(members, doubt, read).await?
         {
-            found.version.text = version.parts.pop().map(|bytes| (version.length, bytes));
+            found.version.text = Some((version.length, version.seat));
         }
         Ok(Some(found))
     }
 
     async fn read(mut self, members: &Members, doubt: Doubt, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
-        for (number, (stripe, seat)) in self.parts.iter().enumerate() {
-            if let Entry::Vacant(unread) = read.entry(stripe.root) {
-                let seats = match seats_left(members, stripe, doubt).await {
-                    Err(_) if doubt == Doubt::IsPassedOver => Ok(None),
-                    seats => seats,
-                };
-                unread.insert(seats);
-            }
-            let key = self.found.version.name.part(number).key();
-            let seats = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref();
-            let Some(seated) = seats.and_then(|seats| seats.get(*seat, key)) else { return Ok(None) };
-            self.found.version.parts.push(Bytes::copy_from_slice(&seated.bytes));
+        let Self { stripe, seat, .. } = &self;
+        if let Entry::Vacant(unread) = read.entry(stripe.root) {
+            let seats = match seats_left(members, stripe, doubt).await {
+                Err(_) if doubt == Doubt::IsPassedOver => Ok(None),
+                seats => seats,
+            };
+            unread.insert(seats);
         }
+        let key = self.found.version.name.key();
+        let seats = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref();
+        let Some(seated) = seats.and_then(|seats| seats.get(*seat, key)) else { return Ok(None) };
+        self.found.version.seat = Bytes::copy_from_slice(&seated.bytes);
         Ok(Some(self.found))
     }
 }

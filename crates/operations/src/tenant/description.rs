@@ -27,7 +27,7 @@ pub struct Description {
     // off in a new description because that operator can tell what is read. Turn it on only to try or test. See
     // journal/decisions/roster-and-credentials.md.
     test: bool,
-    // Takes documents of up to 16 slots: 131 of 598 real opinions were larger than one. It is off because servers can
+    // Hands out long documents: 131 of 598 real opinions were larger than a slot. It is off because servers can
     // tell that a reader fetches a long document, every retrieval pauses 4 ms longer, and it cannot be turned off
     // again. Turn it on if the library must hold such documents. See journal/decisions/long-documents.md.
     #[serde(default)]
@@ -55,7 +55,7 @@ impl Description {
             "name = {name}\n\
              # A test library lets one operator run enough shares to tell what is read.\n\
              test = false\n\
-             # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
+             # Hand out documents that are longer than a slot. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
              long_documents = false\n\
              # Uploads wait this long to be acknowledged, so that reads take one round trip.\n\
              settling_ms = {settling_ms}\n\

@@ -79,7 +79,7 @@ pub struct KeptVersion {
 }
 
 /// The first 16 bytes of a name's SHA-256: too many for anyone to find a name that is purged with another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameTag([u8; 16]);
 
 /// What one commit does to the archive, in the order of the fields.

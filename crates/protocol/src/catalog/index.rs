@@ -13,7 +13,7 @@ use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
-    Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe, TextIndex,
+    Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe, TextIndex, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -30,6 +30,7 @@ pub struct Index {
     keys: Keys,
     stripes: Vec<Bound>,
     text_index: Arc<TextIndex>,
+    wide: WideIndex,
     /// Oldest first.
     steps: VecDeque<Arc<Step>>,
     empty: OnceLock<Digest>,
@@ -66,7 +67,7 @@ impl Index {
         let text_index = catalog.text_index().clone().into();
         let keys = catalog.iter().map(|(name, entry)| (entry.slot.0, NameKey::of(name).short()));
         let keys = keys.filter(|&(slot, _)| may_exist(slot, catalog.stripes().len())).collect();
-        Self { id: catalog.id(), keys, stripes, text_index, ..Self::default() }
+        Self { id: catalog.id(), keys, stripes, text_index, wide: WideIndex::of(catalog.wide()), ..Self::default() }
     }
 
     /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
@@ -77,6 +78,11 @@ impl Index {
     /// The index of the documents' text at the newest snapshot, and at all since it was switched to.
     pub fn text_index(&self) -> &Arc<TextIndex> {
         &self.text_index
+    }
+
+    /// The wide rows, at every snapshot that [`Self::find`] can search.
+    pub fn wide(&self) -> &WideIndex {
+        &self.wide
     }
 
     /// About how long its section of a checkpoint is.
@@ -129,7 +135,14 @@ impl Index {
                 stripes[number as usize] = before;
             }
         }
-        Ok(Some(Self { id: pinned, keys, stripes, empty: self.empty.clone(), ..Self::default() }))
+        Ok(Some(Self {
+            id: pinned,
+            keys,
+            stripes,
+            wide: self.wide.at(pinned.number),
+            empty: self.empty.clone(),
+            ..Self::default()
+        }))
     }
 
     /// The same as if it had only the stripes that hold blocks, which is how a search's queries number them. Nothing here
@@ -159,7 +172,8 @@ impl Part for Index {
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
         let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
         let keys = Keys::from_words(take(bytes, words)?);
-        Ok(Self { id, keys, stripes, text_index: Arc::new(decode(bytes)?), ..Self::default() })
+        let (text_index, wide) = decode(bytes)?;
+        Ok(Self { id, keys, stripes, text_index, wide, ..Self::default() })
     }
 
     fn id(&self) -> SnapshotId {
@@ -191,6 +205,7 @@ impl Part for Index {
         }
         self.stripes.truncate(count);
         self.id = manifest.id();
+        self.wide.apply(manifest, manifest.number.saturating_sub(STEPS_KEPT as u64));
         if let Some(new) = &manifest.text_index {
             self.text_index = new.clone().into();
         }
@@ -209,7 +224,7 @@ impl ReadersPart for Index {
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(words.into_flattened());
-        encode_after(bytes, &*self.text_index)
+        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number)))
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 
-use crate::catalog::name::PART_MARK;
 use crate::catalog::table::{Row, Table};
 use crate::catalog::{Details, Entry, Fork, Manifest, Name, Part, ReadersPart, Section, SnapshotId};
 use crate::trust::encoding::{Malformed, decode, encode};
@@ -88,11 +87,13 @@ impl Listing {
 
     /// The documents whose names are `first` or come after it, in name order.
     pub fn starting_at<'a>(&'a self, first: &str) -> impl Iterator<Item = Listed<'a>> + use<'a> {
-        let is_part = |row: &Row| is_part(row.name);
-        self.rows(first.max(FIRST_NAME)).peekable().batching(move |rows| {
-            let Row { name, entry, details, serial } = rows.find(|row| !is_part(row))?;
-            let parts = 1 + rows.peeking_take_while(is_part).count();
-            Some(Listed { name, bytes: entry.length, parts, is_text: entry.is_text, details, serial })
+        self.rows(first.max(FIRST_NAME)).map(|Row { name, entry, details, serial }| Listed {
+            name,
+            bytes: entry.length,
+            parts: entry.slots.into(),
+            is_text: entry.is_text,
+            details,
+            serial,
         })
     }
 
@@ -165,13 +166,9 @@ impl Listing {
     }
 }
 
-fn is_part(name: &str) -> bool {
-    name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8))
-}
-
 /// Only documents take one, since gaps between serials cost the index of the text room.
 fn next_serial(last: &mut u64, name: &str) -> u64 {
-    if name < FIRST_NAME || is_part(name) {
+    if name < FIRST_NAME {
         return 0;
     }
     *last = last.wrapping_add(1);

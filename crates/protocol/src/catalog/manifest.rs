@@ -5,7 +5,9 @@ use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
-use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
+use crate::catalog::{
+    ArchiveChanges, Arrival, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex, WideChanges,
+};
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode, encode_after};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
@@ -65,6 +67,8 @@ pub struct Commit {
     pub writes: Vec<(WriteId, bool)>,
     /// The index of the documents' text that this commit switches readers to, if it does.
     pub text_index: Option<TextIndex>,
+    /// The wide rows that it drops and adds.
+    pub wide: WideChanges,
     /// What it adds to the log and to the earlier versions. Readers pass over this.
     pub archive: ArchiveChanges,
     /// On its [`Approval`], where two librarians must sign. They are here so that whoever has the manifest can finish its
@@ -113,17 +117,26 @@ impl CommitAttempt {
     }
 }
 
-/// Where a document lies, or one part of a long document.
+/// Where a document lies, or the stub of a long one.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Where the document lies.
     pub slot: Slot,
     /// How many bytes lie there. Librarians plan by it.
     pub stored: u32,
-    /// Of the whole document, before compression. It is 0 in the entries of further parts.
+    /// Of the whole document, before compression.
     pub length: u32,
+    /// With more than one it is long, and a wide row has its bytes.
+    pub slots: u16,
     /// Whether it is the text of a long PDF, and goes when that is replaced or deleted.
     pub is_text: bool,
+}
+
+impl Entry {
+    /// Whether a plain retrieval brings only its stub.
+    pub fn is_long(&self) -> bool {
+        self.slots > 1
+    }
 }
 
 /// Drawn at random by a writer, and the same in every retry.
@@ -234,7 +247,17 @@ impl Manifest {
     /// The roots of the stripes and then of the volumes that it writes. Pieces are staged in this order.
     pub fn coded(&self) -> impl Iterator<Item = Digest> {
         let stripes = self.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
-        stripes.map(|stripe| stripe.root).chain(self.archive.written().map(|coded| coded.root))
+        stripes.map(|stripe| stripe.root).chain(self.on_disk_alone())
+    }
+
+    /// The last of those, which stay on the servers' disks: the volumes, and then the wide stripes.
+    pub fn on_disk_alone(&self) -> impl Iterator<Item = Digest> {
+        self.archive.written().map(|coded| coded.root).chain(self.wide.roots(Arrival::Staged))
+    }
+
+    /// The roots of the wide stripes that it adds, and whose pieces went ahead of it.
+    pub fn shelved(&self) -> impl Iterator<Item = Digest> {
+        self.wide.roots(Arrival::Shelved)
     }
 
     /// Whoever knows this snapshot or a later one can catch up from manifests alone.

@@ -3,6 +3,7 @@
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 //! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
+//! Long documents lie in [`WideRows`].
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
 mod archive;
@@ -28,6 +29,7 @@ mod table;
 mod text_index;
 mod volume;
 mod whole;
+mod wide;
 
 pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
 pub use certificate::{Certificate, Vote};
@@ -41,7 +43,7 @@ pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
 pub use manifest::{Approval, Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
-pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, parts_of, unpack};
+pub use packing::{Change, Damaged, Header, Limits, MAX_EXPANSION, Packed, Unfit, Upload, unpack};
 pub use patch::{Difference, Patch};
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
@@ -49,3 +51,6 @@ pub use seats::Seats;
 pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
 pub use volume::{Action, Item, LogEntry, LogPage, Loss, Person, Version};
 pub use whole::{Catalog, Fork, Summary};
+pub use wide::{
+    Arrival, Berth, ChunkId, Class, Lodger, Ranges, RowId, Shelved, Stub, WideChanges, WideIndex, WideRow, WideRows,
+};

@@ -5,11 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
-use crate::catalog::{GenerationId, MAX_PARTS};
+use crate::catalog::GenerationId;
 use crate::trust::Digest;
-
-/// Stands between a long document's name and the number of a part.
-pub(crate) const PART_MARK: char = '\x01';
 
 /// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
 ///
@@ -66,33 +63,17 @@ impl Name {
         &self.0
     }
 
-    /// A name as the catalog holds it, which may be that of a [part](Self::part) or of a block.
+    /// A name as the catalog holds it, which may be that of a block.
     pub fn stored(text: &str) -> Result<Self, NameError> {
         if let Some((generation, number)) = GenerationId::of_block(text) {
             return Ok(generation.block(number));
         }
-        let part = text.split_once(PART_MARK).filter(|(_, number)| number.len() == 1);
-        match part.and_then(|(whole, number)| Some((whole, usize::from_str_radix(number, MAX_PARTS as u32).ok()?))) {
-            Some((whole, number)) => Ok(Self::verbatim(whole)?.part(number)),
-            None => Self::verbatim(text),
-        }
+        Self::verbatim(text)
     }
 
     /// A name that begins with a control character, and so is no document's.
     pub(crate) fn reserved(text: String) -> Self {
         Self(text.into())
-    }
-
-    /// What the catalog calls one part of this document. The first has the document's own name. No document can have
-    /// the name of another part, and those sort directly after the first.
-    pub fn part(&self, number: usize) -> Self {
-        assert!(number < MAX_PARTS, "a document has no such part");
-        if number == 0 { self.clone() } else { Self(format!("{}{PART_MARK}{number:x}", self.0).into()) }
-    }
-
-    /// The name of the document that this is a [part](Self::part) of.
-    pub fn whole(&self) -> Self {
-        self.0.split_once(PART_MARK).map_or_else(|| self.clone(), |(whole, _)| Self(whole.into()))
     }
 
     /// Where the text of a long PDF of this name is stored, unless that name would be too long.

@@ -1,25 +1,23 @@
-//! From a document to the contents of one slot or several, and back.
+//! From a document to what its seat holds, and back.
 //!
 //! ```text
-//! the document's length (u32, little-endian) | parts (u8) | 1 if zstd, else 0 | two zeros | one part
+//! the document's length (u32) | slots (u16) | 1 if zstd, else 0 | 0 | with one slot, the stored bytes
+//!                                                                   | with more, their length (u32) and digest
 //! ```
 //!
-//! The writer compresses and cuts. The librarian compresses afresh, because whoever chooses a zstd frame also chooses how
-//! long it takes to expand, and could mark a document that way. The reader expands only what it has verified, and never
-//! past the declared length, which is bounded by the number of slots that it fetched.
+//! Numbers are little-endian. A long document's stored bytes lie in a [wide row](crate::catalog::WideRow).
+//!
+//! The writer compresses. The librarian compresses afresh, because whoever chooses a zstd frame also chooses how long it
+//! takes to expand, and could mark a document that way. The reader expands only what it has verified, and never past the
+//! declared length, which is bounded by the number of slots that it fetched.
 
 use bytes::Bytes;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Details, EarlierDetails, Heading};
+use crate::catalog::{Class, Details, EarlierDetails, Heading, Shelved, Stub};
 use crate::messages::Lacking;
-use crate::trust::Digest;
-use crate::trust::Role;
-use crate::trust::encoding::at_most;
-
-/// The most slots that one document may lie in.
-pub const MAX_PARTS: usize = 16;
+use crate::trust::{Digest, Role};
 
 /// One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding.
 pub const MAX_EXPANSION: usize = 4;
@@ -33,12 +31,25 @@ pub struct Packed {
     /// The length of the document itself.
     length: u32,
     compressed: bool,
-    #[serde(deserialize_with = "at_most::<MAX_PARTS, _, _>")]
-    parts: Vec<Bytes>,
+    /// Empty if it has gone ahead in chunks.
+    stored: Bytes,
+    /// If it is long.
+    stub: Option<Box<Stub>>,
+    shelved: Option<Box<Shelved>>,
+}
+
+/// What a verified seat says.
+pub struct Header<'a> {
+    length: usize,
+    compressed: bool,
+    stub: Option<Stub>,
+    /// The stored bytes of a document that is not long.
+    rest: &'a [u8],
 }
 
 /// What a write does to its name. All but a purge keep the version that they displace.
 #[derive(Clone, Serialize, Deserialize)]
+
 pub enum Change {
     /// Removes the document.
     Delete,
@@ -78,58 +89,65 @@ pub struct Upload {
     pub earlier: EarlierDetails,
     /// What the librarian guesses the other details from.
     pub heading: Option<Heading>,
+    /// Whether more long documents are on their way, with which this one should wait to share a row.
+    pub has_company: bool,
 }
 
 /// Why a library does not take a document.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unfit {
     /// It needs more slots than the library gives one document.
-    #[error("the document has {bytes} bytes, and the limit is {limit}")]
+    #[error("the document has {bytes} bytes, and the limit is {limit}; split it, or scan it at a lower resolution")]
     TooLarge {
         /// Its size.
         bytes: u64,
         /// The most that would fit.
         limit: u64,
     },
-    /// Its parts do not agree with what it says of itself.
-    #[error("the document's parts do not agree with its declared length")]
+    /// It does not agree with what it says of itself.
+    #[error("the document does not agree with its declared length")]
     Inconsistent,
 }
 
-/// Why verified parts do not give a document.
+/// Verified bytes are not a packed document.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum UnpackError {
-    /// The document has more parts than were given.
-    #[error("the document lies in more slots than were fetched")]
-    Long,
-    /// The bytes are not a packed document.
-    #[error("the document does not expand to its declared length; whoever uploaded it is at fault")]
-    Damaged,
-}
+#[error("the document does not expand to its declared length; whoever uploaded it is at fault")]
+pub struct Damaged;
 
 /// The sizes of the documents that a library takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// What one slot holds.
     pub slot_bytes: usize,
-    /// 1, or with long documents [`MAX_PARTS`].
-    pub parts: usize,
 }
 
 impl Limits {
+    /// The most slots that one document may have.
+    pub const MOST_SLOTS: usize = Class::TenTwentyFour.slots();
+    /// A document of up to so many travels in its write. A longer one goes ahead in chunks, and is not compressed: no
+    /// librarian holds it whole, to compress it afresh.
+    pub const ENCLOSED_SLOTS: usize = Class::Sixteen.slots();
+    /// A device holds a document whole, to verify it.
+    const MOST_BYTES: usize = 256 << 20;
+
     /// The limits of the library that has this roster.
     pub fn of(roster: &crate::trust::Roster) -> Self {
-        Self { slot_bytes: roster.scheme.slot_bytes, parts: if roster.long_documents { MAX_PARTS } else { 1 } }
+        Self { slot_bytes: roster.scheme.slot_bytes }
     }
 
     /// The longest document. It is judged before compression, so that a person can tell beforehand what will fit.
     pub fn document_bytes(self) -> usize {
-        self.slot_bytes * self.parts
+        Self::MOST_BYTES.min(self.slot_bytes * Self::MOST_SLOTS)
+    }
+
+    /// The longest document that travels in its write.
+    pub fn enclosed_bytes(self) -> usize {
+        self.slot_bytes * Self::ENCLOSED_SLOTS
     }
 
     /// The longest document that a retrieval of this many slots can bring.
     pub fn expanded_bytes(self, slots: usize) -> usize {
-        (slots * MAX_EXPANSION * self.slot_bytes).min(self.document_bytes())
+        (slots * MAX_EXPANSION).min(Self::ENCLOSED_SLOTS).max(slots) * self.slot_bytes
     }
 
     /// Whether a document of this length may be stored.
@@ -137,23 +155,39 @@ impl Limits {
         let limit = self.document_bytes() as u64;
         if bytes <= limit { Ok(()) } else { Err(Unfit::TooLarge { bytes, limit }) }
     }
+
+    fn slots(self, length: usize, stored: usize) -> usize {
+        stored.max(length.div_ceil(MAX_EXPANSION)).div_ceil(self.slot_bytes).max(1)
+    }
 }
 
 impl Packed {
-    /// Compresses the document if that makes it shorter, and cuts it into parts. Takes up to 7 ms for each slot.
+    /// Compresses the document if that makes it shorter. Takes up to 7 ms for each slot.
     pub fn new(limits: Limits, document: Bytes) -> Result<Self, Unfit> {
         limits.admit(document.len() as u64)?;
-        let (length, shorter) = (document.len(), compress(&document));
-        let (compressed, stored) = (shorter.is_some(), shorter.unwrap_or(document));
-        let count = stored.len().max(length.div_ceil(MAX_EXPANSION)).div_ceil(limits.slot_bytes).max(1);
-        // Parts of one length are seated in one stripe, so that writing them rewrites one and not several.
-        let part = |at: usize| stored.slice(stored.len() * at / count..stored.len() * (at + 1) / count);
-        Ok(Self { length: length as u32, compressed, parts: (0..count).map(part).collect() })
+        let shorter = (document.len() <= limits.enclosed_bytes()).then(|| compress(&document)).flatten();
+        Ok(Self::of_stored(limits, document.len(), shorter.unwrap_or(document)))
     }
 
-    /// One part, with no try at compressing it.
+    /// For one slot, with no try at compressing it.
     pub fn verbatim(document: Bytes) -> Self {
-        Self { length: document.len() as u32, compressed: false, parts: vec![document] }
+        Self { length: document.len() as u32, compressed: false, stored: document, stub: None, shelved: None }
+    }
+
+    fn of_stored(limits: Limits, length: usize, stored: Bytes) -> Self {
+        let slots = limits.slots(length, stored.len());
+        let stub = (slots > 1).then(|| Stub::of(limits.slot_bytes, slots, &stored).into());
+        Self { length: length as u32, compressed: stored.len() < length, stored, stub, shelved: None }
+    }
+
+    /// The long document of this length that a stub stands for, without its bytes.
+    pub fn of_stub(length: u32, stub: Stub) -> Self {
+        Self { length, compressed: stub.stored < length, stored: Bytes::new(), stub: Some(stub.into()), shelved: None }
+    }
+
+    /// The same without its bytes, which the servers have.
+    pub fn sent_ahead(self, shelved: Shelved) -> Self {
+        Self { stored: Bytes::new(), shelved: Some(shelved.into()), ..self }
     }
 
     /// The length of the document itself.
@@ -161,43 +195,60 @@ impl Packed {
         self.length
     }
 
-    /// Whether it lies in several slots.
+    /// Whether it has several slots.
     pub fn is_long(&self) -> bool {
-        self.parts.len() > 1
+        self.stub.is_some()
     }
 
-    /// What each of its slots holds.
-    pub fn slots(&self) -> impl Iterator<Item = Bytes> {
-        let [a, b, c, d] = self.length.to_le_bytes();
-        let header: [u8; Scheme::HEADER_BYTES] = [a, b, c, d, self.parts.len() as u8, self.compressed.into(), 0, 0];
-        self.parts.iter().map(move |part| [&header[..], part].concat().into())
+    /// What stands for it in its seat, if it is long.
+    pub fn stub(&self) -> Option<Stub> {
+        self.stub.as_deref().copied()
     }
 
-    /// The same document, in a frame of our own making if it is compressed.
-    fn afresh(self, limits: Limits) -> Result<Self, Unfit> {
-        self.check(limits)?;
-        if !self.compressed {
-            return Ok(self);
+    /// Its bytes as they are stored, unless those were [sent ahead](Self::sent_ahead).
+    pub fn stored(&self) -> &Bytes {
+        &self.stored
+    }
+
+    /// Its chunks, if they were.
+    pub fn shelved(&self) -> Option<&Shelved> {
+        self.shelved.as_deref()
+    }
+
+    /// What its seat holds.
+    pub fn seat(&self) -> Bytes {
+        let ([a, b, c, d], [e, f]) = (self.length.to_le_bytes(), self.stub().map_or(1, |it| it.slots).to_le_bytes());
+        let header: [u8; Scheme::HEADER_BYTES] = [a, b, c, d, e, f, self.compressed.into(), 0];
+        match self.stub() {
+            Some(stub) => [&header[..], &stub.stored.to_le_bytes(), &stub.digest.0].concat().into(),
+            None => [&header[..], &self.stored].concat().into(),
         }
-        let document = expand(&self.parts.concat(), self.length as usize).ok_or(Unfit::Inconsistent)?;
-        Self::new(limits, document.into())
     }
 
-    fn check(&self, limits: Limits) -> Result<(), Unfit> {
-        let (length, stored) = (self.length as usize, self.parts.iter().map(Bytes::len).sum::<usize>());
+    /// The same document with a stub of our own making, and in a frame of our own if it is compressed.
+    fn afresh(self, limits: Limits) -> Result<Self, Unfit> {
+        let length = self.length as usize;
         limits.admit(length as u64)?;
-        let is_sound = (1..=limits.parts).contains(&self.parts.len())
-            && self.parts.iter().all(|part| part.len() <= limits.slot_bytes)
-            && length <= limits.expanded_bytes(self.parts.len())
-            && if self.compressed { stored < length } else { stored == length };
-        if is_sound { Ok(()) } else { Err(Unfit::Inconsistent) }
+        if length > limits.enclosed_bytes() {
+            let fits = |stub: Stub| (stub.stored, stub.slots()) == (self.length, limits.slots(length, length));
+            let is_sound = self.shelved.is_some() && !self.compressed && self.stub().is_some_and(fits);
+            return if is_sound { Ok(self) } else { Err(Unfit::Inconsistent) };
+        }
+        match self.compressed {
+            true if self.stored.len() < length => {
+                Self::new(limits, expand(&self.stored, length).ok_or(Unfit::Inconsistent)?.into())
+            }
+            false if self.stored.len() == length => Ok(Self::of_stored(limits, length, self.stored)),
+            _ => Err(Unfit::Inconsistent),
+        }
     }
 }
 
 impl Upload {
     /// Adds the document's text, if the document is long and the text is not.
     pub fn with_text(self, limits: Limits, text: Bytes) -> Self {
-        let text = self.document.is_long().then(|| Packed::new(limits, text).ok()).flatten();
+        let may_fit = self.document.is_long() && text.len() <= limits.expanded_bytes(1);
+        let text = may_fit.then(|| Packed::new(limits, text).ok()).flatten();
         Self { text: text.filter(|text| !text.is_long()), ..self }
     }
 
@@ -216,30 +267,63 @@ impl Upload {
 
 impl From<Packed> for Upload {
     fn from(document: Packed) -> Self {
-        Self { document, text: None, details: Details::default(), earlier: EarlierDetails::default(), heading: None }
+        Self {
+            document,
+            text: None,
+            details: Details::default(),
+            earlier: EarlierDetails::default(),
+            heading: None,
+            has_company: false,
+        }
     }
 }
 
-/// A document from what its first few slots hold, verified. The time this takes tells of the document.
-pub fn unpack(slot_bytes: usize, slots: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, UnpackError> {
-    let header = slots.first().and_then(|slot| slot.as_ref().first_chunk::<{ Scheme::HEADER_BYTES }>());
-    let Some(header @ &[a, b, c, d, parts, compressed @ (0 | 1), 0, 0]) = header else {
-        return Err(UnpackError::Damaged);
-    };
-    let (length, parts) = (u32::from_le_bytes([a, b, c, d]) as usize, usize::from(parts));
-    // The widest limits, since a reader's roster may be older than the document.
-    if parts > MAX_PARTS || length > (Limits { slot_bytes, parts: MAX_PARTS }).expanded_bytes(parts) {
-        return Err(UnpackError::Damaged);
+impl<'a> Header<'a> {
+    /// Reads what a seat holds.
+    pub fn parse(slot_bytes: usize, seat: &'a [u8]) -> Result<Self, Damaged> {
+        let Some((&[a, b, c, d, e, f, compressed @ (0 | 1), 0], rest)) = seat.split_first_chunk() else {
+            return Err(Damaged);
+        };
+        let (length, slots) = (u32::from_le_bytes([a, b, c, d]) as usize, u16::from_le_bytes([e, f]));
+        if usize::from(slots) > Limits::MOST_SLOTS || length > (Limits { slot_bytes }).expanded_bytes(slots.into()) {
+            return Err(Damaged);
+        }
+        let stub = || {
+            let (&stored, digest) = rest.split_first_chunk()?;
+            Some(Stub { stored: u32::from_le_bytes(stored), slots, digest: Digest(digest.try_into().ok()?) })
+        };
+        let stub = (slots > 1).then(|| stub().ok_or(Damaged)).transpose()?;
+        Ok(Self { length, compressed: compressed == 1, stub, rest })
     }
-    let parts = slots.get(..parts).ok_or(UnpackError::Long)?.iter().map(|slot| slot.as_ref().strip_prefix(header));
-    let stored = parts.collect::<Option<Vec<_>>>().ok_or(UnpackError::Damaged)?.concat();
-    let document = if compressed == 1 { expand(&stored, length) } else { Some(stored) };
-    document.filter(|document| document.len() == length).ok_or(UnpackError::Damaged)
+
+    /// How many slots the document has whose seat this is.
+    pub fn slots_of(seat: &[u8]) -> u16 {
+        seat.get(4..).and_then(<[u8]>::first_chunk).map_or(1, |&slots| u16::from_le_bytes(slots))
+    }
+
+    /// If the document is long.
+    pub fn stub(&self) -> Option<Stub> {
+        self.stub
+    }
+
+    /// The document. For a long one, `ranges` are its verified bytes as they are stored, and perhaps their padding. The time
+    /// this takes tells of the document.
+    pub fn unpack(&self, mut ranges: Vec<u8>) -> Result<Vec<u8>, Damaged> {
+        ranges.truncate(self.stub.map_or(0, |stub| stub.stored as usize));
+        ranges.shrink_to_fit();
+        let document = match (self.compressed, self.stub) {
+            (true, Some(_)) => expand(&ranges, self.length),
+            (true, None) => expand(self.rest, self.length),
+            (false, Some(_)) => Some(ranges),
+            (false, None) => Some(self.rest.to_vec()),
+        };
+        document.filter(|document| document.len() == self.length).ok_or(Damaged)
+    }
 }
 
-/// How many slots the document lies in whose first slot this is.
-pub fn parts_of(slot: &[u8]) -> usize {
-    slot.get(4).map_or(0, |&parts| parts.into())
+/// A document that is not long, from what its verified seat holds.
+pub fn unpack(slot_bytes: usize, seat: &[u8]) -> Result<Vec<u8>, Damaged> {
+    Header::parse(slot_bytes, seat)?.unpack(Vec::new())
 }
 
 /// `None` unless it comes to exactly `length`. It never takes more memory than that.
@@ -260,8 +344,7 @@ mod tests {
     use super::*;
 
     const SLOT: usize = 1000;
-    const SHORT: Limits = Limits { slot_bytes: SLOT, parts: 1 };
-    const LONG: Limits = Limits { slot_bytes: SLOT, parts: MAX_PARTS };
+    const LIMITS: Limits = Limits { slot_bytes: SLOT };
 
     fn noise(length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
@@ -269,33 +352,32 @@ mod tests {
         bytes
     }
 
-    fn parts_after_round_trip(document: Vec<u8>) -> usize {
-        let packed = Packed::new(LONG, document.clone().into()).unwrap();
-        assert_eq!(packed.check(LONG), Ok(()));
-        let slots: Vec<_> = packed.slots().collect();
-        assert_eq!(unpack(SLOT, &slots), Ok(document));
-        assert!((1..slots.len()).all(|fetched| unpack(SLOT, &slots[..fetched]) == Err(UnpackError::Long)));
-        slots.len()
+    fn slots_after_round_trip(document: Vec<u8>) -> usize {
+        let packed = Packed::new(LIMITS, document.clone().into()).unwrap();
+        let seat = packed.seat();
+        assert!(seat.len() <= Scheme::HEADER_BYTES + SLOT);
+        assert_eq!(Header::parse(SLOT, &seat).unwrap().unpack(packed.stored.to_vec()), Ok(document));
+        Header::slots_of(&seat).into()
     }
 
     #[test]
     fn bytes_that_do_not_compress_fill_every_slot_and_come_back() {
-        for length in (0..MAX_PARTS).flat_map(|slots| [slots * SLOT, slots * SLOT + 1, slots * SLOT + SLOT]) {
-            assert_eq!(parts_after_round_trip(noise(length)), length.div_ceil(SLOT).max(1));
+        for length in (0..20).flat_map(|slots| [slots * SLOT, slots * SLOT + 1]).chain([1024 * SLOT]) {
+            assert_eq!(slots_after_round_trip(noise(length)), length.div_ceil(SLOT).max(1));
         }
     }
 
     #[test]
     fn however_well_a_document_compresses_no_slot_expands_more_than_fourfold() {
-        let parts = [1, 4 * SLOT, 4 * SLOT + 1, 16 * SLOT].map(|length| parts_after_round_trip(vec![7; length]));
-        assert_eq!(parts, [1, 1, 2, 4]);
+        let lengths = [1, 4 * SLOT, 4 * SLOT + 1, 16 * SLOT, 16 * SLOT + 1];
+        assert_eq!(lengths.map(|length| slots_after_round_trip(vec![7; length])), [1, 1, 2, 4, 17]);
     }
 
     #[test]
     fn a_document_over_the_limit_is_refused_with_its_size_even_if_it_would_compress() {
-        let refusal = |limits, length| Packed::new(limits, vec![0; length].into()).err().unwrap().to_string();
-        assert_eq!(refusal(SHORT, 1001), "the document has 1001 bytes, and the limit is 1000");
-        assert_eq!(refusal(LONG, 16_001), "the document has 16001 bytes, and the limit is 16000");
+        let refusal = Packed::new(LIMITS, vec![0; 1_024_001].into()).err().unwrap().to_string();
+        assert!(refusal.starts_with("the document has 1024001 bytes, and the limit is 1024000; split it"));
+        assert_eq!(Limits { slot_bytes: 1 << 20 }.document_bytes(), 256 << 20);
     }
 
     #[test]
@@ -303,8 +385,8 @@ mod tests {
         let bomb = zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap();
         let honest = zstd::bulk::compress(&[0; 900], 1).unwrap();
         for (length, stored) in [(4000, &bomb), (16 << 20, &bomb), (899, &honest), (901, &honest), (900, &noise(99))] {
-            let packed = Packed { length, compressed: true, parts: vec![stored.clone().into()] };
-            assert_eq!(unpack(SLOT, &Vec::from_iter(packed.slots())), Err(UnpackError::Damaged));
+            let packed = Packed { length, compressed: true, ..Packed::verbatim(stored.clone().into()) };
+            assert_eq!(unpack(SLOT, &packed.seat()), Err(Damaged));
         }
     }
 
@@ -315,23 +397,25 @@ mod tests {
         for block in document.chunks(40) {
             std::io::Write::write_all(&mut encoder, block).and_then(|()| std::io::Write::flush(&mut encoder)).unwrap();
         }
-        let marked = Packed { length: 950, compressed: true, parts: vec![encoder.finish().unwrap().into()] };
-        let plain = Packed::new(SHORT, document).unwrap();
-        assert_ne!(marked.parts, plain.parts);
-        assert_eq!(Upload::from(marked).afresh(SHORT).unwrap().document.parts, plain.parts);
+        let marked = Packed::of_stored(LIMITS, 950, encoder.finish().unwrap().into());
+        let plain = Packed::new(LIMITS, document).unwrap();
+        assert_ne!(marked.stored, plain.stored);
+        assert_eq!(Upload::from(marked).afresh(LIMITS).unwrap().document.stored, plain.stored);
     }
 
     #[test]
-    fn parts_that_break_a_limit_are_found_out_without_expanding_them() {
-        let check = |limits, length, compressed, parts: &[usize]| {
-            Packed { length, compressed, parts: parts.iter().map(|&part| noise(part).into()).collect() }.check(limits)
-        };
-        assert_eq!(check(LONG, 2000, false, &[1000, 1000]), Ok(()));
-        assert!(check(SHORT, 1000, false, &[500, 500]).is_err());
-        assert!(check(SHORT, 1001, true, &[10]).is_err());
-        assert!(check(LONG, 2000, false, &[1001, 999]).is_err());
-        assert!(check(LONG, 4001, true, &[10]).is_err());
-        assert!(check(LONG, 11, false, &[10]).is_err());
-        assert!(check(LONG, 0, false, &[]).is_err());
+    fn a_librarian_believes_nothing_that_a_writer_says_of_the_slots() {
+        let slots = |packed: Packed| packed.afresh(LIMITS).map(|packed| Header::slots_of(&packed.seat()));
+        let (long, longest) = (Packed::new(LIMITS, noise(2000).into()).unwrap(), noise(16_001));
+        assert_eq!(slots(Packed::verbatim(noise(1001).into())), Ok(2));
+        assert_eq!(slots(Packed { stub: long.stub.clone(), ..Packed::verbatim(noise(10).into()) }), Ok(1));
+        assert_eq!(slots(Packed { length: 11, ..Packed::verbatim(noise(10).into()) }), Err(Unfit::Inconsistent));
+
+        let longest = Packed::new(LIMITS, longest.into()).unwrap();
+        assert_eq!(slots(longest.clone()), Err(Unfit::Inconsistent));
+        let longest = longest.sent_ahead(Shelved { salt: [0; 16], labels: Vec::new(), hashes: Vec::new() });
+        assert_eq!(slots(longest.clone()), Ok(17));
+        assert_eq!(slots(Packed { compressed: true, ..longest.clone() }), Err(Unfit::Inconsistent));
+        assert_eq!(slots(Packed { stub: long.stub, ..longest }), Err(Unfit::Inconsistent));
     }
 }

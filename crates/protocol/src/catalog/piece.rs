@@ -45,6 +45,16 @@ impl Label {
         Digest::of(&encode(self))
     }
 
+    /// The attempt that it was coded for, and its number there.
+    pub fn origin(&self) -> (CommitAttempt, u32) {
+        (self.attempt, self.stripe)
+    }
+
+    /// Whether it is of a stripe that plain queries cover, and not of a wide one or a volume.
+    pub fn is_scanned(&self) -> bool {
+        self.stripe <= crate::catalog::MAX_STRIPES
+    }
+
     /// Whether `data` is this share's piece.
     pub fn describes(&self, share: usize, data: &[u8]) -> bool {
         self.pieces.get(share) == Some(&Digest::of_piece(data))

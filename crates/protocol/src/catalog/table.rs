@@ -28,6 +28,8 @@ pub(crate) struct Table {
     /// Where each name and each line of details ends.
     ends: Vec<[usize; 2]>,
     lengths: Vec<u32>,
+    /// See [`Entry::slots`].
+    extents: Vec<u16>,
     serials: Vec<u64>,
     /// Empty if only the listing was fetched.
     slots: Vec<u32>,
@@ -40,7 +42,7 @@ pub(crate) struct Row<'a> {
     pub name: &'a str,
     pub entry: Entry,
     pub details: Details<&'a str>,
-    /// See [`crate::catalog::Listed::serial`]. It is 0 for a block or a further part.
+    /// See [`crate::catalog::Listed::serial`]. It is 0 for a block .
     pub serial: u64,
 }
 
@@ -54,6 +56,7 @@ impl Table {
                 table.text.len()
             }));
             table.lengths.push(flagged_length(entry));
+            table.extents.push(entry.slots);
             table.serials.push(serial);
             table.slots.push(entry.slot.0);
             table.stored.push(entry.stored);
@@ -69,7 +72,8 @@ impl Table {
         let (start, [middle, end]) = (at.checked_sub(1).map_or(0, |before| self.ends[before][1]), self.ends[at]);
         let (slot, length) = (Slot(self.slots.get(at).copied().unwrap_or(0)), self.lengths[at]);
         let stored = self.stored.get(at).copied().unwrap_or(0);
-        let entry = Entry { slot, stored, length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 };
+        let entry =
+            Entry { slot, stored, length: length & !IS_TEXT, slots: self.extents[at], is_text: length & IS_TEXT != 0 };
         Row {
             name: &self.text[start..middle],
             entry,
@@ -91,12 +95,13 @@ impl Table {
     /// The listing's section, and that of the slots.
     pub fn to_sections<'a>(id: SnapshotId, last_serial: u64, rows: impl Iterator<Item = Row<'a>>) -> [Vec<u8>; 2] {
         let (mut lengths, mut slots, mut columns) = (Vec::new(), Vec::new(), [const { Vec::new() }; COLUMNS]);
-        let (mut serials, mut stored) = (Vec::new(), Vec::new());
+        let (mut serials, mut stored, mut extents) = (Vec::new(), Vec::new(), Vec::new());
         let (mut previous, mut words): (&[u8], _) = (&[], Vec::new());
         for Row { name, entry, details, serial } in rows {
             lengths.push(flagged_length(entry));
             slots.push(entry.slot.0);
             stored.push(entry.stored);
+            extents.push(entry.slots.into());
             serials.push(serial);
             let name = name.as_bytes();
             let shared = previous.iter().zip(name).take(255).take_while(|(one, other)| one == other).count();
@@ -123,7 +128,7 @@ impl Table {
         }
         let counts: Vec<usize> = [lengths.len()].into_iter().chain(columns.iter().map(Vec::len)).collect();
         let mut listing = write_header(id, &counts);
-        listing.extend(write_planes(&lengths));
+        listing.extend(write_planes(&lengths).chain(write_planes(&extents)));
         write_serials(last_serial, &serials, &mut listing);
         columns.iter().for_each(|column| listing.extend_from_slice(column));
         [listing, write_planes(&slots).chain(write_planes(&stored)).collect()]
@@ -133,6 +138,7 @@ impl Table {
     pub fn parse(mut listing: &[u8], mut slots: Option<&[u8]>) -> Result<(SnapshotId, u64, Self), Malformed> {
         let (id, [count, sizes @ ..]) = read_header::<{ 1 + COLUMNS }>(&mut listing)?;
         let lengths = read_planes(&mut listing, count)?;
+        let extents = read_planes(&mut listing, count)?.into_iter().map(|slots| slots as u16).collect();
         let (last_serial, serials) = read_serials(&mut listing, count)?;
         let mut planes = || slots.as_mut().map_or(Ok(Vec::new()), |section| read_planes(section, count));
         let (slots, stored) = (planes()?, planes()?);
@@ -151,7 +157,9 @@ impl Table {
         }
         let text = String::from_utf8(text).map_err(|_| Malformed)?;
         let is_whole = ends.as_flattened().iter().all(|&end| text.is_char_boundary(end));
-        is_whole.then_some((id, last_serial, Self { text, ends, lengths, serials, slots, stored })).ok_or(Malformed)
+        is_whole
+            .then_some((id, last_serial, Self { text, ends, lengths, extents, serials, slots, stored }))
+            .ok_or(Malformed)
     }
 }
 

@@ -100,8 +100,8 @@ pub struct Version {
     pub length: u32,
     /// Whether it was itself the text of a long PDF.
     pub is_text: bool,
-    /// What its slots held.
-    pub parts: Vec<Bytes>,
+    /// What its seat held. For a long document that is a stub, and a wide row is kept with it.
+    pub seat: Bytes,
     /// For a long PDF, the length of its text and what that one's slot held.
     pub text: Option<(u32, Bytes)>,
 }

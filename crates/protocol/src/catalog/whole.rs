@@ -9,7 +9,7 @@ use crate::catalog::table::{Row, Table};
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
     Archive, Checkpoint, Commit, Details, Entry, GenerationId, History, Index, Listing, Manifest, Name, Part,
-    ReadersPart, Receipt, Section, SnapshotId, Stripe, TextIndex, WriteId,
+    ReadersPart, Receipt, Section, SnapshotId, Stripe, TextIndex, WideRow, WideRows, WriteId,
 };
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -38,6 +38,7 @@ pub struct Summary {
     /// No write committed after this snapshot is missing from `receipts`.
     forgotten: u64,
     text_index: TextIndex,
+    wide: WideRows,
     archive: Archive,
     history: History,
 }
@@ -50,7 +51,8 @@ pub struct Fork(pub u64);
 impl Catalog {
     /// Snapshot 0, with which a library begins.
     pub fn founding(documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
-        let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), ..Summary::default() };
+        let wide = WideRows::founding(documents.values().map(|(entry, _)| *entry));
+        let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), wide, ..Summary::default() };
         let rows = documents.iter().map(|(name, (entry, details))| (name.as_str(), *entry, details.view()));
         Self::new(Listing::founding(summary.id, rows), summary)
     }
@@ -58,6 +60,12 @@ impl Catalog {
     /// The same, for a library that begins with another's log and earlier versions.
     pub fn with_archive(mut self, archive: Archive) -> Self {
         self.summary.archive = archive;
+        self
+    }
+
+    /// The same, for one that begins with long documents.
+    pub fn with_wide_rows(mut self, rows: Vec<WideRow>) -> Self {
+        self.summary.wide.begin_with(rows);
         self
     }
 
@@ -101,6 +109,11 @@ impl Catalog {
         self.summary.archive()
     }
 
+    /// Where the long documents lie.
+    pub fn wide(&self) -> &WideRows {
+        self.summary.wide()
+    }
+
     /// Every document's name and details.
     pub fn listing(&self) -> &Listing {
         &self.listing
@@ -111,7 +124,7 @@ impl Catalog {
         self.listing.row(name.as_str()).map(|row| row.entry)
     }
 
-    /// Every entry in name order, those of long documents' further parts and of blocks too.
+    /// Every entry in name order, those of blocks too.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
         self.listing.rows("").map(|row| (row.name, row.entry))
     }
@@ -188,6 +201,11 @@ impl Summary {
         &self.archive
     }
 
+    /// Where the long documents lie.
+    pub fn wide(&self) -> &WideRows {
+        &self.wide
+    }
+
     /// The hashes of its manifest and of all before it.
     pub fn history(&self) -> &History {
         &self.history
@@ -207,8 +225,9 @@ impl Part for Summary {
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         manifest.follows(self.id)?;
-        let Self { id, stripes, receipts, forgotten, text_index, archive, history } = self;
+        let Self { id, stripes, receipts, forgotten, text_index, wide, archive, history } = self;
         history.apply(manifest)?;
+        wide.apply(manifest);
         archive.apply(&manifest.archive);
         if let Some(new) = &manifest.text_index {
             text_index.clone_from(new);

@@ -27,7 +27,7 @@ pub struct Roster {
     pub test: bool,
     /// The library's parameters.
     pub scheme: Scheme,
-    /// Whether writers may store documents that are longer than a slot. Once it is on, it stays on.
+    /// Whether readers may fetch documents that are longer than a slot. Once it is on, it stays on.
     pub long_documents: bool,
     /// How long a write waits after its commit before it is acknowledged. In that time open readers hear of it, so that
     /// they need not pin before they query. It affects only waits: the promises hold at any value.

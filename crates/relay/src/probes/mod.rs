@@ -192,7 +192,11 @@ impl Relay {
     async fn prepare_probe(&self, head: Head, span: Span, keys: Keys) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
-        let stripes = span.stripes(&*self.manifest(&Account::own(), head.id).await?);
+        let stripes = match span {
+            // Its snapshot may be older than any manifest that is left.
+            Span::Range(_) => 0,
+            _ => span.stripes(&*self.manifest(&Account::own(), head.id).await?),
+        };
         Ok(offload(move || Probe::new(members, &keys, head, span, stripes)).await)
     }
 
@@ -224,10 +228,10 @@ impl Probe {
     /// Aimed at the empty stripe after the last.
     fn new(members: Arc<Members>, keys: &[SealingKey], head: Head, span: Span, stripes: usize) -> Self {
         let scheme = members.roster.scheme;
-        let (prepared, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
-        let aim = Bytes::from(scheme.aim_bundle(pads, &vec![scheme.slot(stripes, 0); span.slots()]));
+        let (prepared, pads) = span.prepare(&scheme, Ask::stripes(stripes));
+        let aim = Bytes::from(scheme.aim_bundle(pads, &span.nowhere(&scheme, stripes)));
         let finish = |share| {
-            let finished = scheme.finish_bundle(span.slots(), share, &prepared[share], &aim, Ask::stripes(stripes));
+            let finished = span.finish(&scheme, share, &prepared[share], &aim, Ask::stripes(stripes));
             Query::joined(&finished.expect("the aim fits its queries"))
         };
         let first_queries = (0..scheme.examination_rounds()).map(finish).collect();

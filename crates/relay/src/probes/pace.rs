@@ -34,7 +34,7 @@ const HINT_RECOVERY: u32 = 10;
 
 /// How many readers' visits, and how many pinned heads, are remembered.
 const REMEMBERED: usize = 64;
-/// Of the retrievals that followed one pin, this many are remembered. It is the slots of the longest document.
+/// Of the retrievals that followed one pin, this many are remembered.
 const LONGEST_VISIT: usize = 16;
 
 pub struct ProbeRate {

@@ -68,7 +68,7 @@ impl Inventory {
     /// Our pieces of what a commit writes.
     pub fn pieces_of(&self, manifest: &Manifest) -> impl Iterator<Item = File> {
         let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| super::root_of(stripe));
-        let volumes = manifest.archive.written().map(|coded| coded.root);
+        let volumes = manifest.on_disk_alone().chain(manifest.shelved());
         stripes.map(File::Piece).chain(volumes.map(File::Volume))
     }
 

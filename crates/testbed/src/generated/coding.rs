@@ -3,13 +3,15 @@
 use anyhow::Result;
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lanternfold_node::genesis::{Founders, Genesis, Sink, code_stripe};
-use lanternfold_protocol::catalog::{Bulk, Entry, Filling, Limits, Packed, Seated, Stripe};
+use lanternfold_node::genesis::{Founders, Genesis, Sink, code_row, code_stripe};
+use lanternfold_protocol::catalog::{
+    Bulk, Catalog, Entry, Filling, Header, Limits, Lodger, Packed, Seated, Stripe, WideRow,
+};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_scheme::Scheme;
 use rayon::prelude::*;
 
-use super::{Generated, Sizes};
+use super::Generated;
 
 /// A stripe's width, and the numbers of the documents in each of its seats.
 type Seating = (u32, Vec<Vec<usize>>);
@@ -30,7 +32,8 @@ impl Generated {
         };
         let (stripes, entries): (Vec<_>, Vec<_>) =
             self.seating(scheme).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
-        Ok(Genesis::new(&tenant.public(), tenant, entries.into_iter().flatten().collect(), stripes))
+        let catalog = Catalog::founding(entries.into_iter().flatten().collect(), stripes);
+        Ok(Genesis::of(&tenant.public(), tenant, 1, &catalog.with_wide_rows(self.wide_rows(scheme, sink)?)))
     }
 
     /// Makes these servers' pieces in place, so that they need not cross the network.
@@ -38,6 +41,7 @@ impl Generated {
         if !founders.has_servers() {
             return Ok(());
         }
+        self.wide_rows(scheme, &|pieces| founders.keep(pieces))?;
         self.seating(scheme).par_iter().enumerate().try_for_each(|(number, seating)| {
             self.encode(scheme, number, seating, &|pieces| founders.keep(pieces), progress).map(drop)
         })
@@ -45,23 +49,31 @@ impl Generated {
 
     fn seating(&self, scheme: &Scheme) -> Vec<Seating> {
         // Texts are compressed twice, since all of them together may not fit in memory.
-        let stored = |index| match self.sizes {
-            Sizes::Texts => self.stored(scheme, index).len(),
-            _ => Scheme::HEADER_BYTES + self.length(scheme, index),
+        let stored = |index| match self.length(scheme, index) {
+            length if self.is_text(index) || length > scheme.slot_bytes => self.packed(scheme, index).seat().len(),
+            length => Scheme::HEADER_BYTES + length,
         };
         let bulks = (0..self.documents).into_par_iter().map(|index| Bulk::of(&self.name(index), stored(index)));
         Filling::pack(scheme, &bulks.collect::<Vec<_>>())
     }
 
-    /// A document as it lies in its seat.
-    pub(super) fn stored(&self, scheme: &Scheme, index: usize) -> Bytes {
-        let (document, limits) =
-            (self.document(scheme, index).into(), Limits { slot_bytes: scheme.slot_bytes, parts: 1 });
-        let packed = match self.sizes {
-            Sizes::Texts => Packed::new(limits, document).expect("it fits a slot"),
-            _ => Packed::verbatim(document),
+    pub(super) fn packed(&self, scheme: &Scheme, index: usize) -> Packed {
+        let (document, limits) = (Bytes::from(self.document(scheme, index)), Limits { slot_bytes: scheme.slot_bytes });
+        match self.is_text(index) || document.len() > scheme.slot_bytes {
+            true => Packed::new(limits, document).expect("it is within the limit"),
+            false => Packed::verbatim(document),
+        }
+    }
+
+    /// Likewise, long documents are made once to be arranged and once to be coded.
+    fn wide_rows(&self, scheme: &Scheme, sink: &Sink) -> Result<Vec<WideRow>> {
+        let long = (0..self.documents).into_par_iter().filter(|&index| self.length(scheme, index) > scheme.slot_bytes);
+        let lodger = |index| Some((Lodger::new(&self.name(index), self.packed(scheme, index).stub()?), index));
+        let code = |row: Vec<(Lodger, usize)>| {
+            let stored = row.into_iter().map(|(lodger, index)| (lodger, self.packed(scheme, index).stored().clone()));
+            code_row(scheme, &Vec::from_iter(stored), sink)
         };
-        packed.slots().next().expect("it has one part")
+        WideRow::arrange(scheme, long.filter_map(lodger).collect()).into_par_iter().map(code).collect()
     }
 
     /// Returns each document's number and entry too.
@@ -76,9 +88,9 @@ impl Generated {
         let (mut documents, mut entries) = (vec![Vec::new(); scheme.seats], Vec::new());
         for (seat, indices) in seats.iter().enumerate() {
             for &index in indices {
-                let (bytes, length) = (self.stored(scheme, index), self.length(scheme, index) as u32);
+                let (bytes, length) = (self.packed(scheme, index).seat(), self.length(scheme, index) as u32);
                 let (slot, stored) = (scheme.slot(number, seat), bytes.len() as u32);
-                entries.push((index, Entry { slot, stored, length, is_text: false }));
+                entries.push((index, Entry { slot, stored, length, slots: Header::slots_of(&bytes), is_text: false }));
                 documents[seat].push(Seated { name: self.name(index).key(), bytes });
             }
         }

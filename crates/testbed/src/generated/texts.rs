@@ -21,8 +21,17 @@ static WORDS: LazyLock<Vec<&str>> = LazyLock::new(|| {
 
 /// A lognormal length, from two uniform draws.
 pub fn length(draws: [u32; 2]) -> usize {
+    lognormal(MEDIAN_BYTES, SIGMA, draws)
+}
+
+/// Likewise for the PDFs beside them.
+pub fn length_of_pdf(draws: [u32; 2]) -> usize {
+    lognormal(200e3, 1.5, draws).min(200_000_000)
+}
+
+fn lognormal(median: f64, sigma: f64, draws: [u32; 2]) -> usize {
     let [radius, angle] = draws.map(|draw| (f64::from(draw) + 0.5) / 2f64.powi(32));
-    (MEDIAN_BYTES * (SIGMA * (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()).exp()) as usize
+    (median * (sigma * (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()).exp()) as usize
 }
 
 /// A text as long as `noise`, of words and of numbers.
@@ -51,7 +60,7 @@ mod tests {
         let mut lengths = Vec::from_iter((0..2000).map(|index| generated.document(&scheme, index).len()));
         lengths.sort();
         assert!((7400..8600).contains(&lengths[1000]));
-        let stored: usize = (0..2000).map(|index| generated.stored(&scheme, index).len()).sum();
+        let stored: usize = (0..2000).map(|index| generated.packed(&scheme, index).seat().len()).sum();
         let ratio = lengths.iter().sum::<usize>() as f64 / stored as f64;
         assert!((2.7..3.4).contains(&ratio), "{ratio}");
     }

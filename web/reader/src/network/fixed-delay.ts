@@ -19,6 +19,8 @@ const OPENING_A_SLOT_MS = 4;
 
 export class FixedDelay {
   readonly #secret: Handover;
+  /** The replies to each long retrieval's ranges. None is touched before the last has come. */
+  readonly #spools = new Map<number, Uint8Array[]>();
   #lastStep: Promise<unknown> = Promise.resolve();
 
   constructor(secret: Handover) {
@@ -33,13 +35,22 @@ export class FixedDelay {
     });
   }
 
+  spool(retrieval: number, range: number, replies: Uint8Array) {
+    if (!this.#spools.has(retrieval)) this.#spools.set(retrieval, []);
+    this.#spools.get(retrieval)![range] = replies;
+  }
+
   /** Has the replies opened, if there are any, and then lets the caller have the outcome. */
   finish(retrieval: number, replies?: Uint8Array): Promise<void> {
+    const ranges = this.#spools.get(retrieval) ?? [];
+    this.#spools.delete(retrieval);
     return this.#inTurn(async () => {
       try {
         if (!replies) return;
-        const [least, began] = [OPENING_MS + (OPENING_A_SLOT_MS * replies.length) / (256 << 10), now()];
-        await this.#secret.unmask(retrieval, replies);
+        const bytes = ranges.reduce((sum, range) => sum + range.length, replies.length);
+        const [least, began] = [OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10), now()];
+        while (ranges.length > 0) await this.#secret.unmask(retrieval, ranges.shift()!, true);
+        await this.#secret.unmask(retrieval, replies, false);
         await atFixedMoment(Math.max(least, now() - began), () => this.#secret.open(retrieval));
       } finally {
         await this.#secret.release(retrieval);

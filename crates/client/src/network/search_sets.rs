@@ -1,6 +1,6 @@
-//! The pace of a long retrieval. Each slot costs what a plain retrieval does, and counts against the credential's rate.
+//! The several sets of queries of a search. Each counts against the credential's rate, as a plain retrieval does.
 //!
-//! All of it follows from the class, from refusals and from the clock. This half never learns which slots are empty.
+//! All of it follows from refusals and from the clock. This half never learns which blocks are empty.
 
 use std::time::Duration;
 
@@ -12,9 +12,6 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::failover::Attempt;
-
-/// Slots asked for at a time. On a slow link more would only queue, and all be late together.
-const AT_ONCE: usize = 8;
 
 /// Has `fetch` bring the replies to so many sets of queries, and returns them in order. `rate` is the credential's.
 pub async fn fetch_all<T, F>(
@@ -33,7 +30,7 @@ where
     let (last_came, next_turn, fetch) = (&Mutex::new(started), &Mutex::new(None::<Instant>), &fetch);
     // The servers' answers are 11 times a relay's fold, and what is on its way cannot be taken back. So without a relay
     // one slot is asked for at first, and one more at a time for each that has come quickly.
-    let places = &Semaphore::new(if attempt.route.relay().is_some() { AT_ONCE } else { 1 });
+    let places = &Semaphore::new(if attempt.route.relay().is_some() { sets } else { 1 });
     let persist = |part| async move {
         let _place = places.acquire().await;
         loop {
@@ -56,7 +53,7 @@ where
             }
         }
     };
-    let mut slots: Vec<_> = futures::stream::iter(0..sets).map(persist).buffer_unordered(AT_ONCE).try_collect().await?;
+    let mut slots: Vec<_> = futures::stream::iter(0..sets).map(persist).buffer_unordered(sets).try_collect().await?;
     slots.sort_by_key(|&(part, _)| part);
     Ok(slots.into_iter().map(|(_, slot)| slot).collect())
 }

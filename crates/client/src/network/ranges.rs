@@ -1,0 +1,161 @@
+//! The ranges of a long retrieval, which follow its plain part at the same snapshot.
+//!
+//! All of it follows from the class, from refusals and from the clock. Each reply goes into the spool unread, and this half
+//! never learns which ranges are empty. An attempt by another route has fresh queries, and fetches only what is missing.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Class, Limits};
+use lanternfold_protocol::messages::{ParkingId, Queries};
+use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
+use lanternfold_protocol::ranges::Range;
+use parking_lot::Mutex;
+
+use super::NetworkHalf;
+use super::failover::{Attempt, AttemptError, Failover};
+use super::following::Ready;
+use super::retries::Phase;
+use super::retrieval::Snapshot;
+use super::route::Route;
+use super::transfers::Transfer;
+use crate::Error;
+use crate::handover::{Aim, Aimer, Order, Replies, Spooled};
+
+/// So many have a budget of retries and a cap between them.
+const RANGES_IN_A_STRETCH: usize = 64;
+/// Enough to keep a line busy. On a slow one more would only queue, and all be late together.
+const AT_ONCE: usize = 8;
+/// The servers' answers are 11 times a relay's fold.
+const AT_ONCE_WITHOUT_A_RELAY: usize = 2;
+
+struct Ranges<'a> {
+    half: &'a NetworkHalf,
+    aimer: &'a Aimer,
+    snapshot: &'a Snapshot,
+    first: Range,
+    /// Of the present stretch.
+    missing: Mutex<BTreeSet<u16>>,
+    /// The queries that ended the last stretch.
+    proven: Mutex<Option<Set>>,
+    /// Whether any route has said that the lease on the snapshot is over.
+    has_expired: AtomicBool,
+    transfer: Transfer<'a>,
+}
+
+/// A set of queries that has been aimed.
+struct Set {
+    route: Route,
+    number: usize,
+    queries: Aimed,
+    /// What the relay keeps it as.
+    id: ParkingId,
+    has_left: bool,
+}
+
+impl NetworkHalf {
+    /// Spools the replies to every range of `class`. Returns `false` if the servers no longer answer for the snapshot.
+    /// The first stretch has the `time_left` of the retrieval, and each further one a deadline of its own.
+    pub(super) async fn fetch_ranges(
+        &self,
+        aimer: &Aimer,
+        class: Class,
+        snapshot: &Snapshot,
+        mut time_left: Duration,
+    ) -> Result<bool, Error> {
+        let first = snapshot.index.wide().first_range(class, snapshot.head.number());
+        let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
+        let (missing, proven, has_expired) = Default::default();
+        let ranges = Ranges { half: self, aimer, snapshot, first, missing, proven, has_expired, transfer };
+        let turn = self.relays.turn();
+        for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
+            ranges.missing.lock().extend(stretch);
+            let time_left = std::mem::replace(&mut time_left, self.options.deadline);
+            match Failover::within(self, turn, time_left).run(|attempt| ranges.attempt(attempt)).await {
+                Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
+                outcome => *ranges.proven.lock() = Some(outcome?),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Ranges<'_> {
+    /// One try at a stretch, by one route.
+    async fn attempt(&self, attempt: Attempt<'_>) -> Result<Set, AttemptError> {
+        let scheme = self.half.members().roster.scheme;
+        let (sums, at_once) = match attempt.route {
+            Route::Relay(_) => (scheme.lanes, AT_ONCE),
+            Route::Direct => (2 * scheme.servers, AT_ONCE_WITHOUT_A_RELAY),
+        };
+        attempt.expect(self.missing.lock().len() * sums * scheme.answer_bytes());
+        let proven = self.proven.lock().take().filter(|set| set.route == attempt.route);
+        let set = match proven {
+            Some(set) => set,
+            None => self.aim(&attempt).await?,
+        };
+        attempt.note_pinned()?;
+
+        let mut numbers = self.missing.lock().clone();
+        if let Some(number) = (!set.has_left).then(|| numbers.pop_first()).flatten() {
+            self.fetch(&attempt, &set, number).await?;
+        }
+        let set = Set { has_left: true, ..set };
+        let fetch = |number| self.fetch(&attempt, &set, number);
+        stream::iter(numbers).map(fetch).buffer_unordered(at_once).try_collect::<()>().await?;
+        Ok(set)
+    }
+
+    async fn aim(&self, attempt: &Attempt<'_>) -> Result<Set, AttemptError> {
+        let (half, Snapshot { head, index, keys, .. }) = (self.half, self.snapshot);
+        // A pin shows that the route works, and brings the keys of servers that have restarted.
+        let keys = match &attempt.route {
+            _ if attempt.is_first => keys.clone(),
+            Route::Relay(_) => half.pin_for(attempt).await?.1,
+            Route::Direct => {
+                tokio::try_join!(biased; half.pin_for(attempt), half.keys_from_the_servers().err_into())?.1
+            }
+        };
+        attempt.reach(Phase::Working);
+        let (members, span) = (half.members(), Span::Range(self.first));
+        let (scheme, head) = (members.roster.scheme, *head);
+        let Prepared { sealed, secrets } = attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared;
+        let order = Order { part: 0, head, index: index.clone(), scheme, narrow: scheme, secrets };
+        let Aim { number, bytes } = self.aimer.aim(order).await?;
+        let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };
+        Ok(Set { route: attempt.route.clone(), number, queries, id: rand::random(), has_left: false })
+    }
+
+    async fn fetch(&self, attempt: &Attempt<'_>, set: &Set, number: u16) -> Result<(), Refusal> {
+        if !self.missing.lock().contains(&number) {
+            return Ok(());
+        }
+        let (members, span) = (self.half.members(), Span::Range(Range { number, ..self.first }));
+        let (scheme, queries) = (members.roster.scheme, Aimed { span, ..set.queries.clone() });
+        let ways = (set.has_left.then_some(Queries::Kept(set.id)), Queries::ToKeep(set.id, queries.sealed.clone()));
+        let answered = match self.half.send(&attempt.route, &members, queries, ways, attempt.time_left()).await {
+            // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.
+            Err(Refusal::Expired(_)) => {
+                self.has_expired.store(true, Relaxed);
+                return Err(Refusal::Missing);
+            }
+            outcome => outcome?,
+        };
+        let replies = match answered.with_spares().await {
+            // There is no room for so many spare sums.
+            Replies::Answers((sums, _)) if self.first.class.slots() > Limits::ENCLOSED_SLOTS => {
+                Replies::Fold(sums.fold(&scheme).ok_or(Refusal::Malformed)?)
+            }
+            replies => replies,
+        };
+        attempt.note_slot();
+        if self.missing.lock().remove(&number) {
+            self.aimer.spool(Spooled { range: number.into(), set: set.number, replies });
+            self.transfer.advance(scheme.slot_bytes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! What a long document needs beyond a write: sending its chunks ahead, or taking its turn on the line.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lanternfold_protocol::catalog::{ChunkId, Name, Shelved};
+use lanternfold_protocol::messages::StoreChunk;
+use lanternfold_protocol::runtime::{Instant, sleep, timeout};
+use lanternfold_protocol::timing::{POLL_PAUSE, RETRY_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT};
+use lanternfold_protocol::{Refusal, offload};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::NetworkHalf;
+use super::writer::{in_office, is_silence};
+use crate::{Error, Outage};
+
+/// One is on the line while the one before is coded and stored.
+const CHUNKS_AT_ONCE: usize = 2;
+/// A write's patience runs while it waits for the line, so no more than this is put ahead of any.
+const MOST_UNSENT_BYTES: usize = 12 << 20;
+
+/// The writes that have been handed to a connection, and have yet to leave.
+pub struct Unsent {
+    room: Semaphore,
+    /// The count of bytes sent at which the last of them will have left.
+    end: Mutex<u64>,
+}
+
+impl Default for Unsent {
+    fn default() -> Self {
+        Self { room: Semaphore::new(MOST_UNSENT_BYTES), end: Mutex::default() }
+    }
+}
+
+impl NetworkHalf {
+    /// Returns once the servers have every chunk of the document. Nothing is written until a write names them.
+    pub async fn send_chunks(&self, name: Name, document: Bytes) -> Result<Shelved, Error> {
+        let (scheme, salt) = (self.members().roster.scheme, rand::random());
+        let transfer = &self.uploads.begin(document.len());
+        let send = |(number, bytes): (u16, Bytes)| {
+            let chunk = StoreChunk { id: ChunkId { name: name.clone(), salt, number }, bytes };
+            let own = chunk.clone();
+            async move {
+                let described = offload(move || own.id.describe(&scheme, &own.bytes));
+                let ((), described) = tokio::try_join!(biased; self.send_chunk(&chunk), described.map(Ok))?;
+                transfer.advance(chunk.bytes.len());
+                Ok::<_, Error>(described)
+            }
+        };
+        let chunks = document.chunks(ChunkId::chunk_bytes(&scheme)).map(|chunk| document.slice_ref(chunk));
+        let chunks = Vec::from_iter((0..).zip(chunks));
+        let (hashes, labels): (Vec<_>, _) =
+            stream::iter(chunks).map(send).buffered(CHUNKS_AT_ONCE).try_collect().await?;
+        Ok(Shelved { salt, labels, hashes: hashes.concat() })
+    }
+
+    /// Any librarian will do, any number of times. Once some of an upload is stored, it is worth waiting out an outage.
+    async fn send_chunk(&self, chunk: &StoreChunk) -> Result<(), Error> {
+        let (mut failing_since, mut failures, mut told) = (None, 0, None);
+        loop {
+            let (members, turn) = (self.members(), self.librarian.load(Relaxed));
+            let in_office = Vec::from_iter(in_office(&members));
+            let refusal = match in_office.get(turn % in_office.len().max(1)) {
+                Some(&at) => match timeout(WRITER_CALL_LIMIT, members.librarians[at].call(chunk.clone())).await {
+                    Ok(Ok(())) => return Ok(()),
+                    Ok(Err(refusal)) => refusal,
+                    Err(_) => Refusal::Broken,
+                },
+                None => Refusal::Unreachable,
+            };
+            let may_pass = match refusal {
+                Refusal::Invalid(_) => return Err(refusal.into()),
+                Refusal::Busy | Refusal::Throttled => true,
+                _ => {
+                    _ = self.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+                    failures += 1;
+                    let has_begun = usize::from(chunk.id.number) >= CHUNKS_AT_ONCE;
+                    failures < in_office.len() || has_begun && !matches!(refusal, Refusal::Denied(_))
+                }
+            };
+            told = Some(refusal).filter(|refusal| !is_silence(refusal)).or(told);
+            if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() > WRITER_PATIENCE_IN_DOUBT {
+                self.check_librarians(RETRY_PAUSE).await;
+                if self.members().roster.librarians == members.roster.librarians {
+                    return Err(told.map_or(Outage::NoLibrarian.into(), Error::from));
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Runs a `write` of about so many bytes, once those before it have mostly left.
+    pub async fn when_the_line_is_free<T>(&self, bytes: usize, write: impl Future<Output = T>) -> T {
+        let room = self.unsent.room.acquire_many(bytes.min(MOST_UNSENT_BYTES) as u32).await;
+        let end = {
+            let (mut end, sent) = (self.unsent.end.lock(), self.traffic.sent_bytes());
+            // Those that were refused may never have left.
+            let held = (MOST_UNSENT_BYTES - self.unsent.room.available_permits()) as u64;
+            *end = (sent.max(*end) + bytes as u64).min(sent + held);
+            *end
+        };
+        let has_left = async {
+            while self.traffic.sent_bytes() < end {
+                sleep(POLL_PAUSE).await;
+            }
+        };
+        let mut write = pin!(write);
+        tokio::select! {
+            biased;
+            outcome = &mut write => return outcome,
+            () = has_left => drop(room),
+        }
+        write.await
+    }
+}

@@ -1,0 +1,140 @@
+//! What a reader's index has of the wide rows: the short hashes of the names in each.
+
+use std::sync::Arc;
+
+use lanternfold_scheme::{Scheme, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::{Class, RowId, WideRow, WideRows, longest_plain};
+use crate::catalog::select::Mask;
+use crate::catalog::{Commit, Location, NameKey};
+use crate::ranges::Range;
+
+/// The rows that queries cover, at one snapshot and at the few before it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct WideIndex {
+    /// In the order of their ids.
+    rows: Arc<Vec<Indexed>>,
+    longest_plain: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Indexed {
+    id: RowId,
+    slots: u16,
+    /// By seat.
+    keys: Arc<[[u8; 8]]>,
+    /// The first snapshot that no longer has it.
+    #[serde(skip)]
+    dropped: Option<u64>,
+}
+
+/// Where a long retrieval is aimed. It tells the name, so it has no `Debug`.
+#[derive(Clone, Copy)]
+pub struct Berth {
+    /// Among the shared rows, and among those of one document. At least one is the empty row that follows the last.
+    rows: [u32; 2],
+    /// In the shared row.
+    seat: u32,
+    is_own: Mask,
+}
+
+impl WideIndex {
+    pub(crate) fn of(wide: &WideRows) -> Self {
+        Self { rows: Arc::new(wide.iter().filter_map(Indexed::of).collect()), longest_plain: wide.longest_plain }
+    }
+
+    /// Rows that no snapshot from `oldest` on has are forgotten.
+    pub(crate) fn apply(&mut self, commit: &Commit, oldest: u64) {
+        self.longest_plain = self.longest_plain.max(longest_plain(commit.entries()));
+        if commit.wide.dropped.is_empty() && commit.wide.added.is_empty() {
+            return;
+        }
+        let rows = Arc::make_mut(&mut self.rows);
+        rows.retain(|row| row.dropped.is_none_or(|dropped| dropped > oldest));
+        for id in &commit.wide.dropped {
+            if let Ok(at) = rows.binary_search_by_key(id, |row| row.id) {
+                rows[at].dropped.get_or_insert(commit.number);
+            }
+        }
+        rows.extend(commit.new_rows().filter_map(Indexed::of));
+    }
+
+    /// That of one snapshot alone.
+    pub(crate) fn at(&self, snapshot: u64) -> Self {
+        let rows = self.covered(Class::TenTwentyFour, snapshot).map(|row| Indexed { dropped: None, ..row.clone() });
+        Self { rows: Arc::new(rows.collect()), longest_plain: self.longest_plain }
+    }
+
+    /// No document that a plain retrieval brings is longer. A reader must allow the time for expanding so much.
+    pub fn longest_plain(&self) -> usize {
+        self.longest_plain as usize
+    }
+
+    /// For each long class, how many documents it brings that no smaller one does.
+    pub fn sharing(&self, snapshot: u64) -> [(Class, usize); Class::LONG.len()] {
+        let mut smaller = 0;
+        Class::LONG.map(|class| {
+            let all: usize = self.covered(class, snapshot).map(|row| row.keys.len()).sum();
+            (class, all - std::mem::replace(&mut smaller, all))
+        })
+    }
+
+    /// The first range of a retrieval of this class. Nothing here is secret.
+    pub fn first_range(&self, class: Class, snapshot: u64) -> Range {
+        let mut rows = [0; 2];
+        self.covered(class, snapshot).for_each(|row| rows[row.kind()] += 1);
+        Range { class, rows, number: 0 }
+    }
+
+    /// Where the document that was looked up as `seat` lies among the rows of `class`. It reads every key, and branches on none.
+    pub fn find(&self, scheme: &Scheme, seat: &Location, class: Class, snapshot: u64) -> Berth {
+        let (is_key, empty) = (Mask::of_equal(seat.name.short()), self.first_range(class, snapshot).rows);
+        let (mut rows, mut seat, mut numbers) = (empty, 0, [0; 2]);
+        for row in self.covered(class, snapshot) {
+            let kind = row.kind();
+            for (at, key) in (0..scheme.seats as u32).zip(row.keys.iter()) {
+                let is_it = is_key(u64::from_le_bytes(*key));
+                (rows[kind], seat) = (is_it.word(numbers[kind], rows[kind]), is_it.word(at, seat));
+            }
+            numbers[kind] += 1;
+        }
+        Berth { rows, seat, is_own: Mask::of(rows[1] != empty[1]) }
+    }
+
+    /// Whether `name` is a long document's, found in the same time for every name.
+    pub fn has(&self, name: &NameKey, snapshot: u64) -> bool {
+        let is_key = Mask::of_equal(name.short());
+        let keys = self.covered(Class::TenTwentyFour, snapshot).flat_map(|row| row.keys.iter());
+        keys.fold(0, |found, key| found | is_key(u64::from_le_bytes(*key)).word(1, 0)) == 1
+    }
+
+    fn covered(&self, class: Class, snapshot: u64) -> impl Iterator<Item = &Indexed> {
+        let is_there = move |row: &&Indexed| (row.id.added..row.dropped.unwrap_or(u64::MAX)).contains(&snapshot);
+        self.rows.iter().filter(is_there).filter(move |row| usize::from(row.slots) <= class.slots())
+    }
+}
+
+impl Indexed {
+    fn of((id, row): (RowId, &Arc<WideRow>)) -> Option<Self> {
+        let keys = row.lodgers.iter().map(|lodger| lodger.key.to_le_bytes()).collect();
+        row.is_in(Class::TenTwentyFour).then_some(Self { id, slots: row.slots() as u16, keys, dropped: None })
+    }
+
+    /// Its position in [`Range::rows`].
+    fn kind(&self) -> usize {
+        usize::from(self.keys.len() <= 1)
+    }
+}
+
+impl Berth {
+    /// The slots to aim a set of queries at.
+    pub fn targets(&self, scheme: &Scheme) -> Vec<Slot> {
+        Range::targets(scheme, self.rows, self.seat)
+    }
+
+    /// A slot with the seat that this range comes from.
+    pub fn slot_of(&self, scheme: &Scheme, range: usize) -> Slot {
+        Slot(self.is_own.word((range % scheme.seats) as u32, self.seat))
+    }
+}

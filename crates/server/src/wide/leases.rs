@@ -1,0 +1,158 @@
+//! Which wide rows each snapshot has, for as long as a long retrieval may need to know. No I/O.
+//!
+//! Such a retrieval outlasts its snapshot. Nothing but the dropping of a row takes anything from it, so a dropped row is
+//! *leased* to the snapshots that had it, for as long as a slow line takes to get past its last range. Nobody asks for a
+//! lease or renews one, so every server has it, and no reader can make it longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, WideRow, WideRows};
+use lanternfold_protocol::ranges::Range;
+use lanternfold_protocol::timing::{HOLD_LIFETIME, lease};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Recent, Refusal};
+use lanternfold_scheme::Scheme;
+use tokio::time::Instant;
+
+use crate::inventory::Inventory;
+use crate::volumes::Volumes;
+
+const CACHE_BYTES: usize = 512 << 20;
+/// With more pieces than this to fetch, a query would wait in vain.
+const MOST_AWAITED: usize = 64;
+/// Pieces of uploads that no commit has named: a gibibyte of disk, for 95 of the longest documents.
+const MOST_SHELVED: usize = 4096;
+
+pub struct Leases {
+    rows: BTreeMap<RowId, (Arc<WideRow>, usize)>,
+    /// Those of them that the newest snapshot lacks.
+    dropped: BTreeMap<RowId, Dropped>,
+    /// The rows of earlier snapshots are not known.
+    oldest: u64,
+    /// The pieces of each upload that is under way, and when the last came.
+    shelved: BTreeMap<(NameTag, [u8; 16]), (BTreeSet<Digest>, Instant)>,
+    /// Pieces that were read lately, and checked.
+    pub cache: Recent<Digest, Bytes>,
+}
+
+struct Dropped {
+    by: u64,
+    at: Instant,
+    /// Afterwards it only keeps its place among the rows.
+    is_leased: bool,
+}
+
+/// One stripe that a range takes in.
+pub struct Needed {
+    /// See [`Range::rows`].
+    pub kind: usize,
+    /// Among the rows of that kind.
+    pub row: usize,
+    pub root: Digest,
+}
+
+impl Default for Leases {
+    fn default() -> Self {
+        let (rows, dropped, oldest, shelved) = Default::default();
+        Self { rows, dropped, oldest, shelved, cache: Recent::new(CACHE_BYTES) }
+    }
+}
+
+impl Leases {
+    /// Starts again from a checkpoint.
+    pub fn reset(&mut self, wide: &WideRows, volumes: &mut Volumes) {
+        self.rows.values().flat_map(|(row, _)| &row.roots).for_each(|&root| volumes.release(root));
+        wide.iter().flat_map(|(_, row)| &row.roots).for_each(|&root| volumes.need(root));
+        self.rows = wide.iter().map(|(id, row)| (id, (row.clone(), row.slots()))).collect();
+        (self.dropped, self.oldest) = (BTreeMap::new(), wide.last_drop());
+        self.cache.retain(|_, _| false);
+    }
+
+    /// Returns whether it drops a piece that was missing.
+    pub fn apply(&mut self, commit: &Commit, volumes: &mut Volumes) -> bool {
+        let missing = volumes.missing();
+        for id in &commit.wide.dropped {
+            if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
+                row.roots.iter().for_each(|&root| volumes.release(root));
+                let is_leased = row.kept_by.is_none();
+                self.dropped.insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased });
+            }
+        }
+        let has_dropped_a_missing_one = volumes.missing() < missing;
+        for (id, row) in commit.new_rows() {
+            row.roots.iter().for_each(|&root| volumes.need(root));
+            self.shelved.values_mut().for_each(|(roots, _)| roots.retain(|root| !row.roots.contains(root)));
+            self.rows.insert(id, (row.clone(), row.slots()));
+        }
+        // Any of them may hold what is purged.
+        if !commit.archive.purged.is_empty() {
+            self.dropped.values_mut().for_each(|dropped| dropped.is_leased = false);
+            self.shelved.retain(|(tag, _), _| !commit.archive.purged.contains(tag));
+            self.cache.retain(|_, _| false);
+        }
+        has_dropped_a_missing_one
+    }
+
+    pub fn note_shelved(&mut self, upload: (NameTag, [u8; 16]), root: Digest) -> Result<(), Refusal> {
+        if self.shelved.values().map(|(roots, _)| roots.len()).sum::<usize>() >= MOST_SHELVED {
+            return Err(Refusal::Unavailable("too many long uploads are unfinished; try again in ten minutes".into()));
+        }
+        let (roots, last) = self.shelved.entry(upload).or_insert((BTreeSet::new(), Instant::now()));
+        roots.insert(root);
+        *last = Instant::now();
+        Ok(())
+    }
+
+    /// Ends what has run out. Returns the roots that must stay although no snapshot here has them.
+    pub fn sweep(&mut self) -> impl Iterator<Item = Digest> {
+        for (id, dropped) in self.dropped.extract_if(.., |_, it| it.at.elapsed() > lease(Limits::MOST_SLOTS)) {
+            self.rows.remove(&id);
+            self.oldest = self.oldest.max(dropped.by);
+        }
+        self.dropped.iter_mut().for_each(|(id, it)| it.is_leased &= it.at.elapsed() < lease(self.rows[id].1));
+        self.shelved.retain(|_, (_, last)| last.elapsed() < HOLD_LIFETIME);
+        let leased = self.dropped.iter().filter(|(_, it)| it.is_leased).flat_map(|(id, _)| &self.rows[id].0.roots);
+        leased.chain(self.shelved.values().flat_map(|(roots, _)| roots)).copied()
+    }
+
+    /// `None` if the lease on any of them has run out.
+    fn stripes(&self, scheme: &Scheme, snapshot: u64, range: Range) -> Option<Vec<Needed>> {
+        let (mut needed, mut counts, number) = (Vec::new(), [0; 2], usize::from(range.number));
+        for (id, (row, slots)) in self.rows.iter().take_while(|(id, _)| id.added <= snapshot) {
+            let dropped = self.dropped.get(id);
+            if row.kept_by.is_some() || *slots > range.class.slots() || dropped.is_some_and(|it| it.by <= snapshot) {
+                continue;
+            }
+            let (kind, stripe) = if row.is_shared() { (0, number) } else { (1, number / scheme.seats) };
+            // Every server passes over the same rows, and a row that has ended has nothing more for any reader.
+            if let Some(&root) = row.roots.get(stripe).filter(|_| number < *slots && counts[kind] < range.rows[kind]) {
+                dropped.is_none_or(|it| it.is_leased).then_some(())?;
+                needed.push(Needed { kind, row: counts[kind] as usize, root });
+            }
+            counts[kind] += 1;
+        }
+        (snapshot >= self.oldest).then_some(needed)
+    }
+}
+
+impl Inventory {
+    /// The stripes of a range at this snapshot, or why there never will be any here. `None` means not yet.
+    pub fn stripes_of_range(
+        &self,
+        scheme: &Scheme,
+        snapshot: SnapshotId,
+        range: Range,
+    ) -> Option<Result<Vec<Needed>, Refusal>> {
+        let newest = self.manifest(self.applied().filter(|applied| applied.number >= snapshot.number)?)?;
+        // Sums over other rows than the reader's would agree, and fail only the targets in those rows.
+        let is_ours = snapshot.number <= newest.log_start() || self.manifest(snapshot).is_some();
+        let needed = self.leases.stripes(scheme, snapshot.number, range).filter(|_| is_ours);
+        match needed.filter(|needed| needed.iter().all(|stripe| self.volumes.needs(&stripe.root))) {
+            None => Some(Err(Refusal::Expired(Box::new(self.head?)))),
+            Some(needed) if needed.iter().all(|stripe| self.volumes.has(&stripe.root)) => Some(Ok(needed)),
+            Some(_) => (self.volumes.missing() > MOST_AWAITED).then_some(Err(Refusal::Behind)),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+# Long documents lie in wide rows
+
+A document longer than a slot used to be cut into at most 16 parts, each in an ordinary seat. Every plain retrieval scanned those, a long one
+sent 16 sets of queries, and on a slow line it outlived its snapshot (bugs 49 and 244).
+
+## The options
+
+- **One seat for each document, as wide as it is long.** One query serves, and the scan is cheapest. But a lone document of 256 MiB
+  is coded beside 23 empty seats, and so comes to 10 GiB.
+- **Each document over all 24 seats of its own row.** It costs 1.67 times its size, can be coded chunk by chunk, and is deleted without
+  touching another. But a range takes four queries, and the rows cost up to 24 times the multiplications.
+- **Both, which is what was built.** Documents of up to 16 slots share rows with others of their size. An import waits briefly for company, and the
+  24th lone document merges the others. Longer ones have their own rows.
+
+## How it works
+
+A *stub* in an ordinary seat has the lengths and the digest, so versions, the archive and restoring treat it as any short document. Rows never
+change: a commit drops some and adds others. A displaced version keeps a row that no retrieval scans. Pieces stay on disk.
+
+A long retrieval is a plain one and then one set of queries, answered once for each slot of the class. The masks follow from the range's
+number, so no two ranges share any. Nothing is decoded before the last has come. A dropped row is still answered from for 20 s and 4.4 s for each of
+its ranges. No reader holds or renews that lease, so none can be told by it, and a purge ends it. Ranges have their own queues at relays and servers.
+
+Chunks of an upload are bound to its name, a salt and their hashes, and the signed write has those hashes. Servers shelve a bounded number for ten minutes.
+
+## What it does not do
+
+- The cost of a range grows with the own rows of its class, and workers do not scan them. Class 64 in a library of ten million is out of reach.
+- Deleting from a shared row of class 16, or merging one, sends up to 168 MB inside one commit.
+- Ranges have no form with one axis, so they need as many servers as a usual retrieval.
+- The shelf's bound is for all writers together.
+- A long PDF's text is still an entry of its own, which is written and removed with the PDF.

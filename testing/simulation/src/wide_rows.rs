@@ -1,0 +1,290 @@
+//! Storing long documents: which rows they get, what servers are sent and keep, and what a writer cannot bring about.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::{Class, Client, Error, Testing, Undo};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Arrival, Catalog, Change, Limits, Name, Packed, Shelved, WriteId};
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::timing::{HOLD_LIFETIME, RETENTION, lease};
+use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_server::store::File;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::attacks::{holds_once, real_code};
+use crate::dice;
+use crate::faults::{MachineFault, inject, restore};
+use crate::load::Load;
+use crate::losses::{give_up, lose};
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn shape() -> Shape {
+    Shape { relays: 1, long_documents: true, ..Shape::small() }
+}
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+/// Stores fresh bytes that nearly fill so many slots.
+pub async fn put(writer: &Client, text: &str, slots: usize) -> Vec<u8> {
+    let document = dice::bytes(slots * writer.limits().slot_bytes - 7);
+    Testing(writer).write(WriteId(dice::array()), name(text), Some(document.clone().into())).await.unwrap();
+    document
+}
+
+async fn read(client: &Client, text: &str) -> Option<Vec<u8>> {
+    client.get_as(&name(text), Class::SixtyFour).await.unwrap().bytes
+}
+
+async fn catalog(load: &Load) -> Catalog {
+    load.person(Role::Admin).client.admin().catalog(None).await.unwrap()
+}
+
+/// How many documents each row has that queries cover.
+async fn rows(load: &Load) -> Vec<usize> {
+    catalog(load)
+        .await
+        .wide()
+        .iter()
+        .filter(|(_, row)| row.kept_by.is_none())
+        .map(|(_, row)| row.lodgers.len())
+        .collect()
+}
+
+pub async fn files(load: &Load) -> Vec<File> {
+    catalog(load).await.wide().iter().flat_map(|(_, row)| row.roots.clone()).map(File::Volume).collect()
+}
+
+fn is_on_any_disk(load: &Load, files: &[File]) -> bool {
+    let mut disks = load.library.servers().into_iter().map(|server| server.drive.files());
+    disks.any(|disk| files.iter().any(|file| disk.contains_key(&file.to_string())))
+}
+
+async fn undo(admin: &Client, text: &str) -> Result<(), Error> {
+    let Undo::Restore(entry) = admin.admin().log().await?.0.undo_last(&name(text)) else { panic!("none is kept") };
+    admin.admin().restore(name(text), entry).await.map(drop)
+}
+
+#[test]
+fn each_class_brings_what_fits_it_with_six_servers_down() {
+    holds_once(Shape { long_documents: true, ..real_code(100, 1) }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        library.servers()[..6].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        let mut documents = Vec::new();
+        for slots in [1, 2, 4, 5, 16, 17, 24, 25, 64, 65] {
+            documents.push((slots, put(&writer, &slots.to_string(), slots).await));
+        }
+        for (slots, document) in documents {
+            for class in [Class::Plain, Class::Four, Class::Sixteen, Class::SixtyFour] {
+                match writer.get_as(&name(&slots.to_string()), class).await {
+                    Err(Error::Long { .. }) => assert!(slots > class.slots()),
+                    read => assert!(slots <= class.slots() && read.unwrap().bytes.as_ref() == Some(&document)),
+                }
+            }
+        }
+        assert_eq!(read(&writer, "missing").await, None);
+        assert_eq!(writer.classes().unwrap().map(|(_, documents)| documents), [2, 2, 4, 1, 0]);
+    });
+}
+
+#[test]
+fn lone_documents_come_to_share_a_row_and_one_that_is_deleted_leaves_it() {
+    holds(shape(), async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        let mut documents = Vec::new();
+        for (text, slots) in [("a", 3), ("b", 4), ("c", 3), ("d", 4)] {
+            assert_eq!(rows(load).await, vec![1; documents.len()]);
+            documents.push((text, put(&writer, text, slots).await));
+        }
+        assert_eq!(rows(load).await, [4]);
+
+        writer.delete(name("b")).await.unwrap();
+        assert_eq!((rows(load).await, read(&writer, "b").await), (vec![3], None));
+        undo(&admin, "b").await.unwrap();
+        for (text, document) in documents {
+            assert_eq!(read(&writer, text).await, Some(document));
+        }
+    });
+}
+
+#[test]
+fn an_import_codes_each_row_once() {
+    holds_once(Shape { long_documents: true, ..real_code(100, 1) }, async |load| {
+        let writer = load.person(Role::Writer).client.importing();
+        let one = async |at: u32| {
+            sleep(SECOND / 5 * at).await;
+            put(&writer, &at.to_string(), if at < 24 { 2 } else { 15 }).await
+        };
+        let documents = join_all((0..48).map(one)).await;
+        let committed = load.library.truth.lock().committed.clone();
+        assert_eq!(committed.iter().flat_map(|it| it.wide.roots(Arrival::Staged)).count(), 2 + 15);
+        assert_eq!(read(&writer, "40").await.as_ref(), Some(&documents[40]));
+    });
+}
+
+#[test]
+fn a_dropped_row_leaves_the_disks_after_its_lease_and_a_purged_one_at_once() {
+    holds_once(shape(), async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        join_all(["a", "b", "c"].map(|text| put(&writer, text, 4))).await;
+        put(&writer, "d", 4).await;
+        let shared = catalog(load).await.wide().iter().find(|(_, row)| row.is_shared()).unwrap().1.clone();
+        let leaver =
+            ["a", "b", "c"].into_iter().find(|it| shared.lodgers.iter().any(|one| one.key == name(it).key().short()));
+        let dropped = Vec::from_iter(shared.roots.iter().copied().map(File::Volume));
+        writer.delete(name(leaver.unwrap())).await.unwrap();
+        sleep(lease(4) - 5 * SECOND).await;
+        assert!(is_on_any_disk(load, &dropped));
+        sleep(2 * RETENTION).await;
+        assert!(!is_on_any_disk(load, &dropped));
+
+        let before = files(load).await;
+        for _ in 0..2 {
+            put(&writer, "secret", 64).await;
+        }
+        let secret = Vec::from_iter(files(load).await.into_iter().filter(|file| !before.contains(file)));
+        admin.admin().purge(name("secret")).await.unwrap();
+        sleep(2 * RETENTION).await;
+        assert!(secret.len() == 32 && !is_on_any_disk(load, &secret));
+    });
+}
+
+/// No chunk misses more than two of the ten servers, but every server misses some.
+#[test]
+fn an_upload_whose_chunks_reached_different_quorums_is_whole_on_one_before_it_is_acknowledged() {
+    holds(shape(), async |load| {
+        for (share, server) in load.library.servers().iter().enumerate() {
+            let refused = Arc::new(Mutex::new(BTreeSet::new()));
+            server.misbehave(move |honest, request| {
+                let is_missed = matches!(&request, Request::Shelve(shelve)
+                    if shelve.piece.label.origin().1 as usize % 5 == share / 2 && refused.lock().insert(shelve.piece.label.root()));
+                async move { if is_missed { Err(Refusal::Missing) } else { honest.handle(request).await } }
+            });
+        }
+        let writer = load.person(Role::Writer).client;
+        let document = put(&writer, "read", 40).await;
+        let files = Vec::from_iter(load.library.truth.lock().newest().shelved().map(File::Volume));
+        let servers = load.library.servers();
+        assert!(servers.iter().filter(|server| files.iter().all(|&file| server.drive.has_durably(file))).count() >= 8);
+        assert_eq!((files.len(), read(&writer, "read").await), (10, Some(document)));
+    });
+}
+
+#[test]
+fn an_upload_goes_on_through_another_librarian_and_wiped_servers_get_it_back() {
+    holds(shape(), async |load| {
+        let (library, chunks) = (&load.library, AtomicUsize::new(0));
+        library.machine("librarian-0").misbehave(move |honest, request| {
+            let is_dead = chunks.fetch_add(usize::from(matches!(request, Request::StoreChunk(_))), Relaxed) >= 5;
+            async move { if is_dead { Err(Refusal::Broken) } else { honest.handle(request).await } }
+        });
+        let writer = load.person(Role::Writer).client;
+        let (document, servers) = (put(&writer, "read", 60).await, library.servers());
+        for server in &servers[..2] {
+            inject(library, server, MachineFault::Kill);
+            server.drive.replace(Default::default());
+            restore(library, server);
+        }
+        sleep(10 * SECOND).await;
+        servers[2..4].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        assert_eq!(read(&writer, "read").await, Some(document));
+    });
+}
+
+/// Has the librarians turn down the write of a long upload. Returns that document, and what the write said of its chunks.
+async fn upload_in_vain(load: &Load, writer: &Client) -> (Packed, Shelved) {
+    let caught = Arc::new(Mutex::new(None));
+    for librarian in load.library.machines_of(&load.library.roster().librarians) {
+        let caught = caught.clone();
+        librarian.misbehave(move |honest, request| {
+            let is_first = match &request {
+                Request::Write(write) if let Change::Put(upload) = &write.change => {
+                    caught.lock().replace(upload.document.clone()).is_none()
+                }
+                _ => false,
+            };
+            async move { if is_first { Err(Refusal::Invalid("no".into())) } else { honest.handle(request).await } }
+        });
+    }
+    writer.put(name("read"), dice::bytes(2000)).await.unwrap_err();
+    let packed: Packed = caught.lock().clone().unwrap();
+    (packed.clone(), packed.shelved().unwrap().clone())
+}
+
+#[test]
+fn a_write_can_name_no_chunks_but_its_own_and_no_other_bytes_than_theirs() {
+    holds_once(shape(), async |load| {
+        let writer = load.person(Role::Writer).client;
+        let (packed, shelved) = upload_in_vain(load, &writer).await;
+        let write = async |text, packed: Packed| {
+            Testing(&writer).change(WriteId(dice::array()), name(text), Change::Put(packed.into())).await
+        };
+        let other = Packed::new(Limits::of(&load.library.roster()), dice::bytes(2000).into()).unwrap();
+        let swapped = Shelved { labels: shelved.labels.iter().rev().cloned().collect(), ..shelved.clone() };
+        for (text, forged) in [
+            ("another", packed.clone()),
+            ("read", other.sent_ahead(shelved)),
+            ("read", packed.clone().sent_ahead(swapped)),
+        ] {
+            assert!(write(text, forged).await.is_err() && rows(load).await.is_empty());
+        }
+        // Twice, and the earlier version does not take the pieces with it.
+        for _ in 0..2 {
+            write("read", packed.clone()).await.unwrap();
+        }
+        assert_eq!(catalog(load).await.wide().iter().count(), 1);
+    });
+}
+
+#[test]
+fn an_upload_that_was_left_unfinished_is_erased_and_its_write_then_holds_up_no_other() {
+    holds_once(shape(), async |load| {
+        let [writer, other] = [(); 2].map(|()| load.person(Role::Writer).client);
+        let (packed, shelved) = upload_in_vain(load, &writer).await;
+        let roots: Vec<Digest> = shelved.labels.iter().map(|label| label.root()).collect();
+        let files = Vec::from_iter(roots.into_iter().map(File::Volume));
+        assert!(is_on_any_disk(load, &files));
+        sleep(HOLD_LIFETIME + RETENTION).await;
+        assert!(!is_on_any_disk(load, &files));
+        let late = Testing(&writer).change(WriteId(dice::array()), name("read"), Change::Put(packed.into()));
+        assert!(tokio::join!(biased; late, put(&other, "short", 1)).0.is_err());
+    });
+}
+
+#[test]
+fn a_lost_wide_row_stops_no_plain_read_and_costs_only_its_own_documents() {
+    holds_once(shape(), async |load| {
+        let writer = load.person(Role::Writer).client;
+        let importer = writer.importing();
+        join_all(["a", "b", "c", "d"].map(|text| put(&importer, text, 3))).await;
+        let (lost, document) = (files(load).await, put(&writer, "read", 30).await);
+        lose(load, &load.library.servers()[..7], &lost[1..2]).await;
+        assert!(writer.get(&load.name(0)).await.is_ok() && writer.get_as(&name("read"), Class::Four).await.is_err());
+        assert_eq!(give_up(load).await.unwrap(), ["a", "b", "c", "d"]);
+        assert_eq!((read(&writer, "a").await, read(&writer, "read").await), (None, Some(document)));
+    });
+}
+
+#[test]
+fn a_shared_row_that_is_lost_at_once_is_made_again_from_the_rows_that_it_replaced() {
+    holds_once(shape(), async |load| {
+        let (writer, mut documents) = (load.person(Role::Writer).client, Vec::new());
+        for text in ["a", "b", "c", "d"] {
+            documents.push((text, put(&writer, text, 3).await));
+        }
+        lose(load, &load.library.servers()[..7], &files(load).await).await;
+        assert_eq!(give_up(load).await.unwrap(), ["d"]);
+        for (text, document) in documents.drain(..3) {
+            assert_eq!(read(&writer, text).await, Some(document));
+        }
+    });
+}
