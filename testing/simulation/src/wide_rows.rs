@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Class, Client, Error, Testing, Undo};
+use lanternfold_client::{Cause, Class, Client, Error, Testing, Undo};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Arrival, Catalog, Change, Limits, Name, Packed, Shelved, WriteId};
+use lanternfold_protocol::catalog::{
+    Archive, Arrival, Catalog, Change, Keeping, Limits, Name, Packed, Shelved, WriteId,
+};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::{HOLD_LIFETIME, RETENTION, lease};
 use lanternfold_protocol::trust::{Digest, Role};
@@ -113,6 +115,21 @@ fn lone_documents_come_to_share_a_row_and_one_that_is_deleted_leaves_it() {
         for (text, document) in documents {
             assert_eq!(read(&writer, text).await, Some(document));
         }
+    });
+}
+
+#[test]
+fn earlier_long_versions_take_the_room_for_versions_until_they_are_purged() {
+    let bytes = 30 * shape().scheme.slot_bytes as u64 + 2 * Archive::VERSION_WEIGHT;
+    holds_once(Shape { keeping: Keeping { bytes, ..Keeping::default() }, ..shape() }, async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        for (text, slots) in [("a", 16), ("a", 17), ("a", 2), ("b", 2)] {
+            put(&writer, text, slots).await;
+        }
+        assert!(matches!(writer.delete(name("b")).await, Err(Error::Refused(Cause::ArchiveFull))));
+        assert!(admin.admin().log().await.unwrap().1.weight() > bytes);
+        admin.admin().purge(name("a")).await.unwrap();
+        writer.delete(name("b")).await.unwrap();
     });
 }
 

@@ -24,6 +24,9 @@ pub struct Archive {
     pub log: LogEnd,
     /// By [`Shelf`], oldest first.
     shelves: [Vec<Arc<Volume>>; 2],
+    /// Of the long versions, whose volumes have only stubs. It follows from the snapshot's wide rows.
+    #[serde(skip)]
+    pub(super) wide_bytes: u64,
 }
 
 /// The two kinds of volume. They are kept apart so that the log can be read without the documents, and outlast them.
@@ -178,7 +181,7 @@ impl Archive {
     /// What counts against [`Keeping::bytes`].
     pub fn weight(&self) -> u64 {
         let weight = |one: &Arc<Volume>| u64::from(one.coded.bytes) + one.versions.len() as u64 * Self::VERSION_WEIGHT;
-        self.shelf(Shelf::Versions).iter().map(weight).sum()
+        self.shelf(Shelf::Versions).iter().map(weight).sum::<u64>() + self.wide_bytes
     }
 
     /// How much of its room that is. From 100 on, deletions and replacements are refused.

@@ -60,12 +60,14 @@ impl Catalog {
     /// The same, for a library that begins with another's log and earlier versions.
     pub fn with_archive(mut self, archive: Archive) -> Self {
         self.summary.archive = archive;
+        self.summary.weigh();
         self
     }
 
     /// The same, for one that begins with long documents.
     pub fn with_wide_rows(mut self, rows: Vec<WideRow>) -> Self {
         self.summary.wide.begin_with(rows);
+        self.summary.weigh();
         self
     }
 
@@ -210,13 +212,19 @@ impl Summary {
     pub fn history(&self) -> &History {
         &self.history
     }
+
+    fn weigh(&mut self) {
+        self.archive.wide_bytes = self.wide.kept_bytes();
+    }
 }
 
 impl Part for Summary {
     const SECTIONS: &[Section] = &[Section::Summary];
 
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
-        decode(&sections[0])
+        let mut summary: Self = decode(&sections[0])?;
+        summary.weigh();
+        Ok(summary)
     }
 
     fn id(&self) -> SnapshotId {
@@ -243,6 +251,9 @@ impl Part for Summary {
             .extend(manifest.writes.iter().map(|&(write, existed)| (write, Receipt { snapshot: id.number, existed })));
         for (_, receipt) in receipts.drain(..receipts.len().saturating_sub(RECEIPTS_KEPT)) {
             *forgotten = receipt.snapshot;
+        }
+        if !(manifest.wide.dropped.is_empty() && manifest.wide.added.is_empty()) {
+            self.weigh();
         }
         Ok(())
     }

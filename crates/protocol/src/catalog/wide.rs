@@ -111,6 +111,12 @@ impl WideRows {
         live.flat_map(|row| &row.lodgers).find(|lodger| lodger.key == key).copied()
     }
 
+    /// The stored bytes of the earlier versions.
+    pub(crate) fn kept_bytes(&self) -> u64 {
+        let kept = self.rows.values().filter(|row| row.kept_by.is_some()).flat_map(|row| &row.lodgers);
+        kept.map(|lodger| u64::from(lodger.stub.stored)).sum()
+    }
+
     /// The last snapshot that dropped a row.
     pub fn last_drop(&self) -> u64 {
         self.last_drop
