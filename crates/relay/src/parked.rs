@@ -22,6 +22,8 @@ struct Set {
     sealed: Vec<Bytes>,
     /// Only a set for ranges is kept after it has been aimed.
     aim: Bytes,
+    /// How many ranges it has then served.
+    uses: usize,
     wanted_at: Instant,
     memory: Vec<Reservation>,
 }
@@ -32,7 +34,9 @@ impl Parked {
         // Copies, since a part of a request keeps the whole of its buffer alive.
         let sealed = sealed.iter().map(|query| Bytes::copy_from_slice(query)).collect();
         let aim = Bytes::copy_from_slice(aim);
-        self.0.lock().insert((account.id(), id), Set { sealed, aim, wanted_at: Instant::now(), memory: vec![memory] });
+        self.0
+            .lock()
+            .insert((account.id(), id), Set { sealed, aim, uses: 1, wanted_at: Instant::now(), memory: vec![memory] });
         Ok(())
     }
 
@@ -44,8 +48,13 @@ impl Parked {
         let memory = account.reserve(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
         let sealed = Vec::from_iter(sealed.iter().map(|query| Bytes::copy_from_slice(query)));
         let (mut sets, now) = (self.0.lock(), Instant::now());
-        let empty =
-            || Set { sealed: vec![Bytes::new(); shares], aim: Bytes::new(), wanted_at: now, memory: Vec::new() };
+        let empty = || Set {
+            sealed: vec![Bytes::new(); shares],
+            aim: Bytes::new(),
+            uses: 0,
+            wanted_at: now,
+            memory: Vec::new(),
+        };
         let set = sets.entry((account.id(), id)).or_insert_with(empty);
         set.sealed.iter_mut().skip(first.into()).zip(sealed).for_each(|(place, query)| *place = query);
         set.memory.push(memory);
@@ -62,12 +71,13 @@ impl Parked {
         Ok(self.0.lock().remove(&(account.id(), id)).ok_or(Refusal::Missing)?.sealed)
     }
 
-    /// A set for ranges, and its aim. It stays unless this is its `last` range.
-    pub fn reuse(&self, account: &Account, id: ParkingId, is_last: bool) -> Result<(Vec<Bytes>, Bytes), Refusal> {
+    /// A set for ranges, and its aim. It stays until all of them have been asked for, in whatever order.
+    pub fn reuse(&self, account: &Account, id: ParkingId, ranges: usize) -> Result<(Vec<Bytes>, Bytes), Refusal> {
         let mut sets = self.0.lock();
         let set = sets.remove(&(account.id(), id)).ok_or(Refusal::Missing)?;
         let kept = (set.sealed.clone(), set.aim.clone());
-        sets.extend((!is_last).then(|| ((account.id(), id), Set { wanted_at: Instant::now(), ..set })));
+        let uses = set.uses + 1;
+        sets.extend((uses < ranges).then(|| ((account.id(), id), Set { uses, wanted_at: Instant::now(), ..set })));
         Ok(kept)
     }
 

@@ -147,3 +147,27 @@ fn a_document_that_is_replaced_between_two_of_its_slots_comes_whole_from_the_pin
         assert_eq!(retrieved.unwrap().bytes, Some(old));
     });
 }
+
+#[test]
+fn ranges_that_reach_the_relay_out_of_order_need_their_queries_only_once() {
+    holds(shape(1), async |load| {
+        let (document, sets) = (put_longest(load).await, std::sync::Arc::new(parking_lot::Mutex::new(0)));
+        let counted = sets.clone();
+        load.library.machine("relay-0").misbehave(move |honest, request| {
+            use lanternfold_protocol::messages::{Queries, Retrieve};
+            use lanternfold_protocol::queries::Span;
+            let mut delay = 0;
+            if let Request::Retrieve(Retrieve { queries, span: Span::Range(range), .. }) = &request {
+                *counted.lock() += usize::from(matches!(queries, Queries::ToKeep(..)));
+                delay = if range.number == 14 { 300 } else { 0 };
+            }
+            async move {
+                sleep(Duration::from_millis(delay)).await;
+                honest.handle(request).await
+            }
+        });
+        let reader = load.library.client(lanternfold_protocol::trust::Role::Reader, Default::default());
+        assert_eq!(reader.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
+        assert_eq!(*sets.lock(), 1);
+    });
+}
