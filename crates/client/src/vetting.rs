@@ -42,6 +42,9 @@ pub enum Caution {
     TextHasNoName,
 }
 
+/// Decoding takes three times the memory of what is decoded.
+const DECODED_BYTES: usize = 4 << 20;
+
 /// What could be read of a PDF's first [`Heading::PAGES`] pages.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -94,7 +97,9 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
         None if is_pdf(file) && is_cut_off() => (None, Some(Caution::CutOff)),
         None if is_pdf(file) => (None, Some(if has(file, b"/Encrypt") { Caution::Locked } else { Caution::Damaged })),
         None => {
-            let (heading, caution) = match lanternfold_text::decode(file) {
+            // Cut between characters, of UTF-8 and of UTF-16.
+            let cut = (DECODED_BYTES..file.len()).step_by(2).find(|&at| file[at] & 0xc0 != 0x80).unwrap_or(file.len());
+            let (heading, caution) = match lanternfold_text::decode(&file[..cut]) {
                 None => (None, Some(Caution::NoText)),
                 Some(decoded) if decoded.garbled_word().is_some() => (None, Some(Caution::Encoding)),
                 Some(decoded) => (heading(None, &decoded.text), None),
