@@ -23,10 +23,25 @@ its ranges. No reader holds or renews that lease, so none can be told by it, and
 
 Chunks of an upload are bound to its name, a salt and their hashes, and the signed write has those hashes. Servers shelve a bounded number for ten minutes.
 
+## Figures
+
+One run of the development build, with 40 servers and one librarian on four cores of a busy machine. Each document was noise that filled its class, and was put alone.
+
+| Class | Document | The librarian sent | A reader sent | And received |
+| --- | --- | --- | --- | --- |
+| 4 | 1 MiB | 10.8 MB | 16 KB | 1.33 MB |
+| 16 | 4 MiB | 10.8 MB | 19 KB | 4.49 MB |
+| 64 | 16 MiB | 31.9 MB | 27 KB | 17.1 MB |
+| 256 | 64 MiB | 116 MB | 64 KB | 67.7 MB |
+| 1,024 | 256 MiB | 455 MB | 203 KB | 271 MB |
+
+The library had about 100 other documents. The last was read exactly in 11 and 14 s and 540 MB of memory, with six servers paused and writes going on.
+An import of 96 documents of 0.3 to 1 MB sent 2.44 times their size, and 4.40 times with three librarians, which pass each write on to the others.
+
 ## What it does not do
 
 - The cost of a range grows with the own rows of its class, and workers do not scan them. Class 64 in a library of ten million is out of reach.
 - Deleting from a shared row of class 16, or merging one, sends up to 168 MB inside one commit.
-- Ranges have no form with one axis, so they need as many servers as a usual retrieval.
+- Ranges have no form with one axis, so with six servers down and three more rebuilding, long retrievals are refused until those have their wide pieces.
 - The shelf's bound is for all writers together.
 - A long PDF's text is still an entry of its own, which is written and removed with the PDF.
