@@ -203,9 +203,7 @@ fn a_relay_that_poses_as_a_slow_line_cannot_use_up_a_long_retrieval() {
                 line.spared.store(spared, Relaxed);
                 let started = Instant::now();
                 reader.get_as(&load.name(0), class).await.unwrap();
-                // At that pace the stub alone would have come in under 5 s.
-                let least = if spared == 0 { 3 } else { 5 };
-                assert!(started.elapsed() > least * SECOND, "the first relay was meant to be taken for a slow line");
+                assert!(started.elapsed() > 5 * SECOND, "the first relay was meant to be taken for a slow line");
             });
         }
     }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lanternfold_protocol::Refusal;
@@ -58,23 +57,24 @@ struct Set {
 
 impl NetworkHalf {
     /// Spools the replies to every range of `class`. Returns `false` if the servers no longer answer for the snapshot.
-    /// The first stretch has the `time_left` of the retrieval, and each further one a deadline of its own.
+    /// The first stretch goes on with the retrieval's `failover`, and each further one has a deadline of its own.
     pub(super) async fn fetch_ranges(
         &self,
         aimer: &Aimer,
         class: Class,
         snapshot: &Snapshot,
-        mut time_left: Duration,
+        failover: Failover<'_>,
     ) -> Result<bool, Error> {
         let first = snapshot.index.wide().first_range(class, snapshot.head.number());
         let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
         let (missing, proven, has_expired) = Default::default();
         let ranges = Ranges { half: self, aimer, snapshot, first, missing, proven, has_expired, transfer };
-        let turn = self.relays.turn();
+
+        let (turn, mut failover) = (failover.turn, Some(failover));
         for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
             ranges.missing.lock().extend(stretch);
-            let time_left = std::mem::replace(&mut time_left, self.options.deadline);
-            match Failover::within(self, turn, time_left).run(|attempt| ranges.attempt(attempt)).await {
+            let failover = failover.take().unwrap_or_else(|| Failover::new(self, turn));
+            match failover.run(|attempt| ranges.attempt(attempt)).await {
                 Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
                 outcome => *ranges.proven.lock() = Some(outcome?),
             }

@@ -41,6 +41,8 @@ const STEPS: u32 = 3;
 pub struct Retries {
     deadline: Duration,
     now: Duration,
+    /// How long the first route had been at an earlier part of the operation.
+    spent: Duration,
     attempts: Vec<Attempt>,
     /// When to give up, unless more bytes come.
     end: Duration,
@@ -146,6 +148,11 @@ impl Retries {
         Self { deadline, end: deadline, ..Self::default() }
     }
 
+    /// For the next part of the same operation, which has only the time that is left.
+    pub fn sequel(&self) -> Self {
+        Self { spent: self.now, ..Self::new(self.time_left()) }
+    }
+
     /// Comes before every other call. So many `bytes` have come since the last time, and the device awaits those `due`.
     pub fn advance(&mut self, now: Duration, bytes: u64, due: u64) {
         let span = now - std::mem::replace(&mut self.now, now);
@@ -208,7 +215,8 @@ impl Retries {
     /// One slot of a long retrieval has come. After the first seconds only its bytes count, or a relay could dawdle over each.
     pub fn note_slot(&mut self, number: usize) {
         let attempt = &mut self.attempts[number];
-        if self.now - attempt.began < REFUSAL_DUE {
+        let spent = if number == 0 { self.spent } else { Duration::ZERO };
+        if spent + self.now - attempt.began < REFUSAL_DUE {
             attempt.age = Duration::ZERO;
         }
     }
