@@ -124,7 +124,10 @@ impl Client {
         let marks = self.marks.clone();
         let send = |network: Arc<NetworkHalf>| async move {
             let Some(waiting) = waiting else { return network.write(write, &marks).await };
-            network.when_the_line_is_free(waiting, Box::pin(network.write(write, &marks))).await
+            network
+                .unsent
+                .when_the_line_is_free(&network.traffic, waiting, Box::pin(network.write(write, &marks)))
+                .await
         };
         let written = self.ask(send).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))

@@ -31,6 +31,7 @@ mod route;
 mod search_sets;
 mod status;
 mod transfers;
+mod unsent;
 mod upkeep;
 mod uploads;
 mod writer;

@@ -1,6 +1,5 @@
-//! What a long document needs beyond a write: sending its chunks ahead, or taking its turn on the line.
+//! What a long document needs beyond a write: sending its chunks ahead.
 
-use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -8,10 +7,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternfold_protocol::catalog::{ChunkId, Name, Shelved};
 use lanternfold_protocol::messages::StoreChunk;
 use lanternfold_protocol::runtime::{Instant, sleep, timeout};
-use lanternfold_protocol::timing::{POLL_PAUSE, RETRY_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT};
+use lanternfold_protocol::timing::{RETRY_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT};
 use lanternfold_protocol::{Refusal, offload};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::NetworkHalf;
 use super::writer::{in_office, is_silence};
@@ -19,21 +16,6 @@ use crate::{Error, Outage};
 
 /// One is on the line while the one before is coded and stored.
 const CHUNKS_AT_ONCE: usize = 2;
-/// A write's patience runs while it waits for the line, so no more than this is put ahead of any.
-const MOST_UNSENT_BYTES: usize = 12 << 20;
-
-/// The writes that have been handed to a connection, and have yet to leave.
-pub struct Unsent {
-    room: Semaphore,
-    /// The count of bytes sent at which the last of them will have left.
-    end: Mutex<u64>,
-}
-
-impl Default for Unsent {
-    fn default() -> Self {
-        Self { room: Semaphore::new(MOST_UNSENT_BYTES), end: Mutex::default() }
-    }
-}
 
 impl NetworkHalf {
     /// Returns once the servers have every chunk of the document. Nothing is written until a write names them.
@@ -90,29 +72,5 @@ impl NetworkHalf {
             }
             sleep(RETRY_PAUSE).await;
         }
-    }
-
-    /// Runs a `write` of about so many bytes, once those before it have mostly left.
-    pub async fn when_the_line_is_free<T>(&self, bytes: usize, write: impl Future<Output = T>) -> T {
-        let room = self.unsent.room.acquire_many(bytes.min(MOST_UNSENT_BYTES) as u32).await;
-        let end = {
-            let (mut end, sent) = (self.unsent.end.lock(), self.traffic.sent_bytes());
-            // Those that were refused may never have left.
-            let held = (MOST_UNSENT_BYTES - self.unsent.room.available_permits()) as u64;
-            *end = (sent.max(*end) + bytes as u64).min(sent + held);
-            *end
-        };
-        let has_left = async {
-            while self.traffic.sent_bytes() < end {
-                sleep(POLL_PAUSE).await;
-            }
-        };
-        let mut write = pin!(write);
-        tokio::select! {
-            biased;
-            outcome = &mut write => return outcome,
-            () = has_left => drop(room),
-        }
-        write.await
     }
 }
