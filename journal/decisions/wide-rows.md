@@ -45,27 +45,3 @@ An import of 96 documents of 0.3 to 1 MB sent 2.44 times their size, and 4.40 ti
 - Ranges have no form with one axis, so with six servers down and three more rebuilding, long retrievals are refused until those have their wide pieces.
 - The shelf's bound is for all writers together.
 - A long PDF's text is still an entry of its own, which is written and removed with the PDF.
-
-## Before it lands
-1. Regression: 6 down + 3 rebuilding refuses `get --long` (ranges have no one-axis form; wide pieces are repaired at 5 MB/s).
-2. Wiretap `long::within_one_class…` raised no alarm but FAILED its had-effect check (class 4, relay-spoils-one-slot: 2-6 of 96 reads failed).
-   Cause, by reading only: the last range overtook others, the relay dropped the set, and the spoiled call was refused and repeated. That is mended, with a sim test.
-   NOT RERUN. If it still fails, treat it as a hole in verification.
-3. Never run: the planted suite (3 new leaks), Node reader, Firefox, trial suites, the audit, most of access, room.rs, commands long/undoing/losses, `--sizes real` in a trial, ruff/mypy.
-   Nobody has looked at the page's class chooser. No process or browser test has run since the last six commits.
-4. The wiretap has long reads only under Healthy, Refusals and relay tricks.
-5. Simulation: `rare::a_long_retrieval_with_six_servers_out_does_not_wait…` FAILS its time bound (3.237 s). Not diagnosed; the test is untouched. Of the seed families only long documents ran.
-6. `scripts/dependencies check` fails: client/network/half.rs and uploads.rs import each other.
-
-## Not built or not measured
-- The text in the same entry; upload progress in the page; workers for ranges; a shelf bound for each writer.
-- Nothing beside 4d0bcc67; no servers' processor time. A put of 256 MiB took 1,041 MB; the likely cause is mended, not remeasured. A get takes 540 MB.
-
-## Changelog lines, once it lands
-- A document may have up to 256 MiB (was 4 MiB). Every library stores long documents; `--long-documents` / `tenant allow-long-documents` now only allows *fetching* originals.
-- `get --long[=4|16|64|256|1024]`, `?long=`, and a chooser in the room; each says how many documents share the class. Progress for long reads and uploads.
-- A long read finishes while writes go on, on slow lines and devices too (bugs 49, 244). It counts as one retrieval against a credential's rate. Plain reads no longer scan long documents.
-- A lone long upload has the librarian send about 10 MB for each 6 MiB begun; put a folder at once.
-- Rust API: `MAX_PARTS` and `Limits::parts` are gone; new `Client::{classes, importing, download_progress, upload_progress}`. `about.documentBytes`/`document_bytes` is always 256 MiB.
-- `--sizes real` for generated libraries.
-- `restore NAME` after a give-up that kept nothing brings back the last kept version.
