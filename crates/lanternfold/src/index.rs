@@ -119,7 +119,9 @@ fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
         at_once,
         purging: PURGING,
         header_bytes: TextIndex::MOST_HEADER_BYTES,
-        ignores: Box::new(move |listed: &Listed| random_bytes.get(listed.name) == Some(&(listed.bytes as usize))),
+        ignores: Box::new(move |listed: &Listed| {
+            listed.name.parse().ok().and_then(|name| random_bytes.get(&name)) == Some(&(listed.bytes as usize))
+        }),
     };
     Ok(Indexer::new(client, &state.join(format!("texts-{}", profile.library)), settings)?)
 }

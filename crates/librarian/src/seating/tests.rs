@@ -83,7 +83,7 @@ impl Model {
             expected.count(),
             "a deleted document's bytes are gone"
         );
-        let details = |name| self.details.get(name).map_or(Details::default(), Details::view);
+        let details = |name| self.details.get(&Name::stored(name).unwrap()).map_or(Details::default(), Details::view);
         assert!(catalog.listing().iter().all(|one| one.details == details(one.name)), "even after tidying");
         for (name, bytes) in &self.documents {
             let entry = catalog.get(name).unwrap();

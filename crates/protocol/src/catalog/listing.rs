@@ -1,7 +1,6 @@
 //! Every document's name, length and details: what listing and searching need, and a retrieval does not.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -151,7 +150,7 @@ impl Listing {
 
     pub(crate) fn rows<'a>(&'a self, first: &str) -> impl Iterator<Item = Row<'a>> + use<'a> {
         let base = (self.base.position(first)..self.base.len()).map(|at| self.base.row(at));
-        let changes = self.changes.range::<str, _>((Bound::Included(first), Bound::Unbounded));
+        let changes = self.changes.range(Name::reserved(first.into())..);
         base.merge_join_by(changes, |old, (new, _)| old.name.cmp(new.as_str())).filter_map(|merged| match merged {
             EitherOrBoth::Left(unchanged) => Some(unchanged),
             EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => {

@@ -6,16 +6,25 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::catalog::GenerationId;
+use crate::keyring::CollectionId;
 use crate::trust::Digest;
 
 /// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
 ///
 /// It is [composed](Self::composed), so `ñ` is one name whether Windows or macOS spelled it.
 ///
+/// It lies in a collection, which is everybody's until it is put [within](Self::within) another.
+///
 /// The name that a reader asks for is its secret, so `Debug` leaves it out and there is no `Display`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Name(Arc<str>);
+pub struct Name {
+    collection: CollectionId,
+    text: Arc<str>,
+}
+
+/// In its [stored](Name::to_stored) form, this and the collection's number come before a name that is not everybody's.
+const COLLECTION_MARK: char = '\x03';
 
 /// The SHA-256 of a name, which stands for it in work that must take the same time for every name. It is as secret.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,13 +63,31 @@ impl Name {
             0 => Err(NameError::Empty),
             length if length > Self::MAX_BYTES => Err(NameError::TooLong(length)),
             _ if text.chars().any(char::is_control) => Err(NameError::Control),
-            _ => Ok(Self(text.into())),
+            _ => Ok(Self { collection: CollectionId::EVERYBODY, text: text.into() }),
         }
     }
 
-    /// The name as text.
+    /// The collection that it lies in.
+    pub fn collection(&self) -> CollectionId {
+        self.collection
+    }
+
+    /// The same text in that collection.
+    pub fn within(&self, collection: CollectionId) -> Self {
+        Self { collection, text: self.text.clone() }
+    }
+
+    /// The name together with its collection, as [`Self::stored`] reads it.
+    pub fn to_stored(&self) -> Cow<'_, str> {
+        match self.collection {
+            CollectionId::EVERYBODY => self.as_str().into(),
+            CollectionId(number) => format!("{COLLECTION_MARK}{number:04}{}", self.text).into(),
+        }
+    }
+
+    /// The text alone, without the collection.
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.text
     }
 
     /// A name as the catalog holds it, which may be that of a block.
@@ -68,27 +95,28 @@ impl Name {
         if let Some((generation, number)) = GenerationId::of_block(text) {
             return Ok(generation.block(number));
         }
-        Self::verbatim(text)
+        let (collection, text) = split_collection(text);
+        Ok(Self::verbatim(text)?.within(collection))
     }
 
     /// A name that begins with a control character, and so is no document's.
     pub(crate) fn reserved(text: String) -> Self {
-        Self(text.into())
+        Self { collection: CollectionId::EVERYBODY, text: text.into() }
     }
 
     /// Where the text of a long PDF of this name is stored, unless that name would be too long.
     pub fn of_text(&self) -> Option<Self> {
-        Self::new(&format!("{}.txt", self.0)).ok()
+        Some(Self::new(&format!("{}.txt", self.text)).ok()?.within(self.collection))
     }
 
     /// The long PDF whose text would have this name.
     pub fn of_pdf(&self) -> Option<Self> {
-        Self::new(self.0.strip_suffix(".txt")?).ok()
+        Some(Self::new(self.text.strip_suffix(".txt")?).ok()?.within(self.collection))
     }
 
     /// The hash by which the index knows it.
     pub fn key(&self) -> NameKey {
-        NameKey::of(&self.0)
+        NameKey::of(&self.to_stored())
     }
 }
 
@@ -109,7 +137,8 @@ impl TryFrom<String> for Name {
     type Error = NameError;
 
     fn try_from(text: String) -> Result<Self, NameError> {
-        Self::new(&text)
+        let (collection, text) = split_collection(&text);
+        Ok(Self::new(text)?.within(collection))
     }
 }
 
@@ -121,9 +150,9 @@ impl std::str::FromStr for Name {
     }
 }
 
-impl std::borrow::Borrow<str> for Name {
-    fn borrow(&self) -> &str {
-        &self.0
+impl Serialize for Name {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.to_stored().serialize(serializer)
     }
 }
 
@@ -131,4 +160,14 @@ impl fmt::Debug for Name {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Name(..)")
     }
+}
+
+/// Takes a [stored](Name::to_stored) name apart. Any other use of the mark is left in the text, which is then no name.
+fn split_collection(stored: &str) -> (CollectionId, &str) {
+    let split = || {
+        let (number, text) = stored.strip_prefix(COLLECTION_MARK)?.split_at_checked(4)?;
+        let collection = CollectionId(number.parse().ok().filter(|_| !number.starts_with('+'))?);
+        (collection.is_titled() || collection == CollectionId::NONE).then_some((collection, text))
+    };
+    split().unwrap_or((CollectionId::EVERYBODY, stored))
 }
