@@ -98,8 +98,16 @@ def columns(rows):
     return cells
 
 
+def front_of(manifest):
+    return manifest[: 37 + int.from_bytes(manifest[33:37], "little")]
+
+
 def hash_of(manifest):
-    return sha256(b"\2" + manifest[1:33] + sha256(manifest))
+    return sha256(b"\2" + manifest[37:69] + sha256(front_of(manifest)))
+
+
+def key_of(name):
+    return int.from_bytes(sha256(name.encode())[:8], "little") | 1
 
 
 def root_of(manifests):
@@ -115,12 +123,12 @@ class Library:
 
     def __init__(self, scheme):
         self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
-        self.manifests, self.changed, self.vacated = [], [], []
+        self.manifests, self.changed, self.vacated = [], [], {}
         self.text_index, self.wide, self.new_wide = NO_TEXT_INDEX, [], []
         self.serials, self.last_serial = {}, 0
 
     def delete(self, name):
-        self.vacated.append(self.rows.pop(name).slot)
+        self.vacated[name] = self.rows.pop(name)
         self.changed.append(name)
         del self.documents[name]
 
@@ -156,7 +164,7 @@ class Library:
     def index(self):
         keys = []
         for slot in range(max(row.slot for row in self.rows.values()) + 1):
-            own = (int.from_bytes(sha256(name.encode())[:8], "little") | 1 for name, row in self.rows.items() if row.slot == slot)
+            own = (key_of(name) for name, row in self.rows.items() if row.slot == slot)
             *others, last = sorted(own, reverse=True) or [0]
             keys += [word.to_bytes(8, "little") for word in [*(key - 1 for key in others), last]]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
@@ -209,19 +217,22 @@ class Library:
         splices += [uint(1, 0, 0) + coded + listed(kept)] if kept else []
         return uint(1000 * number) + option(uint(len(writes)) + made_up) + listed([made_up[16:]]) + listed(splices)
 
+    def move(self, name):
+        slots = (option(uint(rows[name].slot) if name in rows else None) for rows in (self.vacated, self.rows))
+        return key_of(name).to_bytes(8, "little") + b"".join(slots)
+
     def commit(self, roster, writes, text_index=None):
         """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""
         number, names = len(self.manifests) + 1, sorted(set(self.changed))
         self.give_serials(names)
         self.text_index = text_index or self.text_index
         attempt = uint(0x0123456789ABCDEF, number)
-        slots = self.vacated + [self.rows[name].slot for name in names if name in self.rows]
+        slots = [row.slot for row in self.vacated.values()] + [self.rows[name].slot for name in names if name in self.rows]
         stripes = sorted({slot // self.scheme.seats for slot in slots})
         for at in stripes:
             self.stripes[at : at + 1] = [Stripe(self.scheme, at, self.rows, attempt)]
-        self.manifests.append(
-            FORMAT
-            + root_of(self.manifests)
+        front = (
+            root_of(self.manifests)
             + uint(number)
             + self.id()[-32:]
             + attempt
@@ -229,14 +240,18 @@ class Library:
             + (uint(0) + sha256(self.contents))
             + uint(0, 0, 0)
             + uint(len(self.stripes), sum(stripe.has_blocks for stripe in self.stripes))
-            + listed(string(name) + option(self.rows[name].entry() if name in self.rows else None) for name in names)
-            + listed(string(self.rows[name].details if name in self.rows else "") for name in names)
-            + listed(map(uint, self.vacated))
+            + (uint(len(self.rows)) + self.longest_plain())
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
-            + listed(write + uint(existed) for write, existed in writes)
             + option(text_index)
             + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
+        )
+        back = (
+            listed(map(self.move, names))
+            + listed(string(name) + option(self.rows[name].entry() if name in self.rows else None) for name in names)
+            + listed(string(self.rows[name].details if name in self.rows else "") for name in names)
+            + listed(write + uint(existed) for write, existed in writes)
             + self.archive_changes(number, writes)
             + listed([])  # No signatures, with one librarian.
         )
-        self.changed, self.vacated, self.new_wide = [], [], []
+        self.manifests.append(FORMAT + sha256(back) + le32(len(front)) + front + back)
+        self.changed, self.vacated, self.new_wide = [], {}, []

@@ -10,7 +10,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import roots
-from catalog import GENERATION, Library, block_name, climb, hash_of, root_of
+from catalog import GENERATION, Library, block_name, climb, front_of, hash_of, root_of
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
 from wide import fetch_ranges
@@ -134,7 +134,7 @@ class World:
             (GET_OUTLINE + library.id(), string(library.manifests[-1]) + option(string(zstd(library.contents)))),
             (GET_BLOB + uint(0) + sha256(index), string(zstd(index))),
             (GET_MANIFESTS + library.id() + uint(0), listed(map(string, reversed(library.manifests)))),
-            (GET_ANCESTRY + uint(1) + library.id(), sha256(third) + root_of([first]) + listed([root_of([second])])),
+            (GET_ANCESTRY + uint(1) + library.id(), sha256(front_of(third)) + root_of([first]) + listed([root_of([second])])),
         ]
         return [{"request": request, "reply": reply} for request, reply in calls]
 

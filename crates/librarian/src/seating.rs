@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Header, Manifest, Name, NameKey, Packed, Part, Seated, Stub,
-    TextIndex, Unfit, Upload,
+    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Header, Manifest, Move, Name, NameKey, Packed, Part, Seated,
+    Stub, TextIndex, Unfit, Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
 
@@ -387,10 +387,21 @@ impl SeatingPlan<'_> {
         self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
     }
 
-    /// Where the names that the plan changes lay before it.
-    pub fn vacated(&self) -> Vec<Slot> {
-        let seats = self.names.keys().filter_map(|name| self.seating.seat_of(name));
-        seats.map(|(stripe, seat)| self.seating.scheme.slot(stripe, seat)).collect()
+    /// Where the names that the plan changes lay before it, and lie after it.
+    pub fn moves(&self) -> Vec<Move> {
+        let from = |name| self.seating.seat_of(name).map(|(stripe, seat)| self.seating.scheme.slot(stripe, seat));
+        let moved = |(name, entry): (_, &Option<Entry>)| Move {
+            from: from(name),
+            key: name.key().short(),
+            to: entry.map(|entry| entry.slot),
+        };
+        self.names.iter().map(moved).collect()
+    }
+
+    /// How many names the plan leaves.
+    pub fn documents(&self) -> usize {
+        let replaced = self.names.keys().filter(|name| self.seating.catalog.get(name).is_some()).count();
+        (self.seating.documents() + self.names.values().flatten().count()).saturating_sub(replaced)
     }
 
     pub fn stripe_count(&self) -> usize {

@@ -57,7 +57,8 @@ impl Genesis {
         let (checkpoint, blobs) = catalog.to_checkpoint().to_blobs();
         let (stripe_count, age_ms) = (catalog.stripes().len() as u32, catalog.archive().age_ms);
         let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };
-        let commit = Commit { number: 1, roster, checkpoint, stripe_count, archive, ..Commit::default() };
+        let documents = catalog.iter().count() as u64;
+        let commit = Commit { number: 1, roster, documents, checkpoint, stripe_count, archive, ..Commit::default() };
         let manifest = Manifest::new(commit);
         Self {
             head: Head::sign(library, &manifest, root),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternfold_protocol::catalog::Move;
 use lanternfold_protocol::catalog::*;
 use lanternfold_scheme::{Scheme, Settings, Slot};
 use proptest::collection::vec;
@@ -66,23 +67,15 @@ impl Library {
             self.documents.extend(length.map(|length| (at, (free, vec![self.id.number as u8 + 1; length]))));
         }
         let changed = || (0..NAMES).filter(|at| self.documents.get(at) != before.documents.get(at));
-        let entry = |at| {
-            self.documents.get(&at).map(|(slot, bytes)| Entry {
-                slot: *slot,
-                stored: bytes.len() as u32,
-                length: bytes.len() as u32,
-                slots: 1,
-                is_text: false,
-            })
-        };
+        let slot = |library: &Self, at| Some(library.documents.get(&at)?.0);
+        let moved = |at| Move { key: name(at).key().short(), from: slot(&before, at), to: slot(self, at) };
         let version = |library: &Self, number| library.stripe(number).map(|(stripe, _)| stripe);
         let stripes = (0..NAMES).filter(|&number| version(self, number) != version(&before, number));
         let manifest = Manifest::new(Commit {
             number: self.id.number + 1,
             parent: self.id.manifest,
             stripe_count: self.stripe_count() as u32,
-            names: changed().map(|at| (name(at), entry(at))).collect(),
-            vacated: changed().filter_map(|at| Some(before.documents.get(&at)?.0)).collect(),
+            moves: changed().map(moved).collect(),
             stripes: stripes.map(|number| (number as u32, version(self, number))).collect(),
             ..Commit::default()
         });

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use lanternfold_protocol::catalog::Move;
 use lanternfold_protocol::catalog::*;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -255,7 +256,9 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         stripe_count: 1,
         names: vec![(name("a"), Some(entry(2))), (name("b"), None)],
         details: vec![Details::new(&Fields { title: Some("x a".into()), docket: Some("7".into()), ..Fields::default() }).unwrap()],
-        vacated: vec![Slot(9)],
+        moves: vec![Move { key: name("a").key().short(), from: Some(Slot(9)), to: Some(Slot(2)) }],
+        documents: 1,
+        longest_plain: 1,
         stripes: vec![(0, Some(stripe(0x55)))],
         writes: vec![(WriteId([0xdd; 16]), true)],
         text_index: Some(TextIndex { switched: 1, header: "h".into(), generations: vec![Generation { id: GenerationId { begun: 3, nonce: 4 }, blocks: 5 }] }),
@@ -275,26 +278,32 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let [zeros, digest, root] = ["00", "ee", "55"].map(|byte| byte.repeat(32));
     let (write, tag) = ("dd".repeat(16), "ca978112ca1bbdcafac231b39a23dc4d");
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
-    assert_eq!(manifest.bytes(), &bytes(&[
-        "04", &zeros,                          // format, and the root of no history
+    let front = bytes(&[
+        &zeros,                                // the root of no history
         "01", &zeros,                          // number and parent
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01 00",                               // stripes, and how many of them hold blocks
+        "01 01",                               // one document, and the longest plain one
+        "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
+        "01", text_index,                      // a switch to an index with a header and one generation
+        "00 00",                               // no wide rows dropped or added
+    ]);
+    let back = bytes(&[
+        "01 cb978112ca1bbdca 01 09 01 02",     // one key moves from slot 9 to slot 2
         "02 01 61 01 02 07 01 01 00",          // two names: "a" with its slot and lengths, of one slot, not a text,
         "01 62 00",                            // and "b" deleted
         "01 06 782061 09 09 37",               // the details of "a"
-        "01 09",                               // one slot vacated
-        "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
         "01", &write, "01",                    // one write, whose name existed
-        "01", text_index,                      // a switch to an index with a header and one generation
-        "00 00",                               // no wide rows dropped or added
         "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
         "01", tag,                             // one name purged
         "01 01 00 00", "01 08", &root,         // one splice, at the start of the versions: a volume of 8 bytes,
         "01 01", tag,                          // with the version that entry 1 displaced
         "00",                                  // no signatures
-    ]));
+    ]);
+    let length = (front.len() as u32).to_le_bytes();
+    assert_eq!(manifest.front(), [&[4][..], &Digest::of(&back).0, &length, &front].concat());
+    assert_eq!(*manifest.bytes(), [manifest.front(), back].concat());
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
     assert_eq!(checkpoint.section(Section::Index), &bytes(&[
@@ -334,4 +343,19 @@ fn a_made_up_manifest_of_a_million_empty_items_is_not_parsed() {
         Manifest::parse(Manifest::new(commit).bytes().clone()).is_ok()
     };
     assert!(parses(1000) && !parses(1 << 20));
+}
+
+#[test]
+fn a_front_proves_its_snapshot_and_never_passes_for_the_whole_manifest() {
+    let moves = vec![Move { key: 1, from: None, to: Some(Slot(2)) }; 1000];
+    let whole = Manifest::new(Commit { number: 1, documents: 1000, moves, ..Commit::default() });
+    let front = Manifest::parse_front_as(whole.id(), whole.front()).unwrap();
+    assert!(whole.is_whole() && !front.is_whole() && front.bytes().len() < 200);
+    assert_eq!((front.id(), front.documents), (whole.id(), 1000));
+    assert!(Manifest::parse_as(whole.id(), whole.front()).is_err());
+    for at in 0..whole.bytes().len() {
+        let mut changed = whole.bytes().to_vec();
+        changed[at] ^= 2;
+        assert!(Manifest::parse_as(whole.id(), changed.into()).is_err(), "{at}");
+    }
 }

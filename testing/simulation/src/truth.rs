@@ -53,7 +53,7 @@ impl Truth {
         if self.committed.last().is_some_and(|newest| newest.checkpoint != manifest.checkpoint) {
             report::count("checkpoints");
         }
-        if manifest.writes.is_empty() && !manifest.names.is_empty() {
+        if manifest.writes.is_empty() && !manifest.moves.is_empty() {
             report::count("sparse stripes emptied");
         }
         self.archive.apply(&manifest.archive);
@@ -107,6 +107,7 @@ impl Truth {
             roster: parent.roster,
             checkpoint: parent.checkpoint,
             stripe_count: parent.stripe_count,
+            documents: parent.documents,
             ..Commit::default()
         }
     }

@@ -242,7 +242,7 @@ impl<P: ReadersPart> Mirror<P> {
                 apply(&mut part)?;
                 *current.lock() = Some(Arc::new(part));
             }
-            let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
+            let new: usize = update.manifests.iter().map(|manifest| manifest.moves.len().max(1)).sum();
             *changes = if is_anew { new } else { *changes + new };
             Ok::<_, Refusal>(changes)
         })

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use futures::executor::block_on;
-use lanternfold_protocol::catalog::{Commit, Entry, Name, Part};
+use lanternfold_protocol::catalog::{Commit, Move, Name, Part};
 use lanternfold_protocol::trust::{Node, SigningKey};
 use lanternfold_protocol::{Link, Membership, Network, simulate_on_this_thread};
 use lanternfold_scheme::Slot;
@@ -23,10 +23,10 @@ impl Fixture {
     fn new(snapshots: u64) -> Self {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 1..=snapshots {
-            let entry = Entry { slot: Slot(number as u32), stored: 0, length: 0, slots: 1, is_text: false };
-            let names = vec![(Name::new(&number.to_string()).unwrap(), Some(entry))];
+            let key = Name::new(&number.to_string()).unwrap().key().short();
+            let moves = vec![Move { key, from: None, to: Some(Slot(number as u32)) }];
             let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
-            manifests.push(Arc::new(Manifest::new(Commit { number, parent, names, ..Commit::default() })));
+            manifests.push(Arc::new(Manifest::new(Commit { number, parent, moves, ..Commit::default() })));
         }
         Self { folder: tempdir().unwrap(), key: SigningKey::generate(), manifests }
     }

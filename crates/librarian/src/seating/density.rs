@@ -96,8 +96,8 @@ pub(super) fn manifest_of(plan: SeatingPlan) -> Manifest {
         |number| Stripe { width: plan.width(number) as u32, digest: Default::default(), root: Default::default() };
     let stripes = plan.rows.iter().map(|(&number, row)| (number as u32, (!row.is_empty()).then(|| stripe(number))));
     let (stripes, stripe_count, next) = (stripes.collect(), plan.stripe_count() as u32, plan.catalog().next_commit());
-    let ((names, details), vacated) = (plan.changes(), plan.vacated());
-    Manifest::new(Commit { stripe_count, stripes, names, details, vacated, ..next })
+    let ((names, details), moves) = (plan.changes(), plan.moves());
+    Manifest::new(Commit { stripe_count, stripes, names, details, moves, ..next })
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -190,15 +190,14 @@ impl Part for Index {
                 stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
             }
         }
-        let named: Vec<_> = manifest.names.iter().map(|(name, entry)| (name.key().short(), entry)).collect();
-        let (changed, mut slots) = (BTreeSet::from_iter(named.iter().map(|&(key, _)| key)), Vec::new());
-        for Slot(slot) in manifest.vacated.iter().copied() {
-            if let Some(&key) = self.keys.in_slot(slot).iter().find(|key| changed.contains(key)) {
+        let mut slots = Vec::new();
+        for (slot, key) in manifest.moves.iter().filter_map(|moved| Some((moved.from?.0, moved.key))) {
+            if self.keys.in_slot(slot).contains(&key) {
                 self.keys.remove(slot, key);
                 slots.push((slot, key, NONE));
             }
         }
-        let taken = named.into_iter().filter_map(|(key, entry)| Some((entry.as_ref()?.slot.0, key)));
+        let taken = manifest.moves.iter().filter_map(|moved| Some((moved.to?.0, moved.key)));
         for (slot, key) in taken.filter(|&(slot, _)| may_exist(slot, self.stripes.len())) {
             self.keys.insert(slot, key);
             slots.push((slot, NONE, key));

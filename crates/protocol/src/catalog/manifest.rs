@@ -1,4 +1,7 @@
 //! One commit's changes.
+//!
+//! A manifest has a *front*, which is what its hash is of, and a *back*, whose hash the front has. All that grows with the
+//! number of writes is in the back, so a device can follow an import by the fronts alone.
 
 use bytes::Bytes;
 use lanternfold_scheme::Slot;
@@ -8,7 +11,7 @@ use crate::catalog::history::manifest_hash;
 use crate::catalog::{
     ArchiveChanges, Arrival, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex, WideChanges,
 };
-use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode, encode_after};
+use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
 /// 25 million documents at 24 to a stripe.
@@ -18,17 +21,21 @@ pub const MAX_STRIPES: u32 = 1 << 20;
 /// takes far more memory than bytes.
 const MOST_ITEMS: usize = 4096;
 
+/// Before the fields of the front: the format, the hash of the back, and the length of those fields.
+const PREAMBLE_BYTES: usize = 1 + size_of::<Digest>() + size_of::<u32>();
+
 /// A [`Commit`] with the bytes that its hash is of.
 #[derive(Debug)]
 pub struct Manifest {
     commit: Commit,
     bytes: Bytes,
-    /// The hash of the bytes alone.
+    front_bytes: usize,
+    /// The hash of the front alone.
     content: Digest,
     digest: Digest,
 }
 
-/// What a [`Manifest`] says.
+/// What a [`Manifest`] says. Serde covers the front, and the fields that it skips are the back.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commit {
     /// The root of the [history](crate::catalog::History) of all earlier snapshots. It comes first, so that a manifest can
@@ -50,31 +57,65 @@ pub struct Commit {
     pub stripe_count: u32,
     /// How many of those hold blocks of the index of the text. A relay needs it for its probes.
     pub block_stripe_count: u32,
-    /// `None` deletes.
-    #[serde(deserialize_with = "stored_names")]
-    pub names: Vec<(Name, Option<Entry>)>,
-    /// The details of each of those names, in the same order. Names beyond the end of this list have none.
-    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
-    pub details: Vec<Details>,
-    /// Where those names lay before, which a reader cannot quickly tell from its index.
-    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
-    pub vacated: Vec<Slot>,
+    /// The number of names afterwards, those of blocks too.
+    pub documents: u64,
+    /// See [`WideIndex::longest_plain`](crate::catalog::WideIndex::longest_plain).
+    pub longest_plain: u32,
     /// `None` is a stripe with no documents left.
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub stripes: Vec<(u32, Option<Stripe>)>,
-    /// The writes that this commit applies, [as they are listed](WriteId::listed), and whether each one's name existed before it.
-    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
-    pub writes: Vec<(WriteId, bool)>,
     /// The index of the documents' text that this commit switches readers to, if it does.
     pub text_index: Option<TextIndex>,
     /// The wide rows that it drops and adds.
     pub wide: WideChanges,
+
+    /// One for each name that it changes.
+    #[serde(skip)]
+    pub moves: Vec<Move>,
+    /// `None` deletes.
+    #[serde(skip)]
+    pub names: Vec<(Name, Option<Entry>)>,
+    /// The details of each of those names, in the same order. Names beyond the end of this list have none.
+    #[serde(skip)]
+    pub details: Vec<Details>,
+    /// The writes that this commit applies, [as they are listed](WriteId::listed), and whether each one's name existed before it.
+    #[serde(skip)]
+    pub writes: Vec<(WriteId, bool)>,
     /// What it adds to the log and to the earlier versions. Readers pass over this.
+    #[serde(skip)]
     pub archive: ArchiveChanges,
     /// On its [`Approval`], where two librarians must sign. They are here so that whoever has the manifest can finish its
     /// commit, and they come last.
-    #[serde(deserialize_with = "at_most::<2, _, _>")]
+    #[serde(skip)]
     pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// The back of a manifest, as [`Commit::back`] writes it.
+#[derive(Deserialize)]
+struct Back {
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
+    moves: Vec<Move>,
+    #[serde(deserialize_with = "stored_names")]
+    names: Vec<(Name, Option<Entry>)>,
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
+    details: Vec<Details>,
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
+    writes: Vec<(WriteId, bool)>,
+    archive: ArchiveChanges,
+    #[serde(deserialize_with = "at_most::<2, _, _>")]
+    signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// What a commit does to one name, as far as anyone can tell who cannot read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The [short hash](crate::catalog::NameKey::short) of the name.
+    #[serde(with = "postcard::fixint::le")]
+    pub key: u64,
+    /// Where it lay before, unless it is new.
+    pub from: Option<Slot>,
+    /// Where it lies afterwards, unless it is deleted.
+    pub to: Option<Slot>,
 }
 
 /// A librarian's word that a commit does what its writers signed, and no more. It does not say that the commit was made.
@@ -88,11 +129,16 @@ impl Statement for Approval {
 impl Commit {
     /// What the librarians of this library sign.
     pub fn approval(&self, library: &PublicKey) -> Approval {
-        self.approval_in(library, &encode_after(vec![FORMAT], self)).expect("the signatures come last")
+        self.approval_in(library, &encode(self), &self.back()).expect("the signatures come last")
     }
 
-    fn approval_in(&self, library: &PublicKey, encoded: &[u8]) -> Option<Approval> {
-        Some(Approval(*library, Digest::of(encoded.strip_suffix(&encode(&self.signatures)[..])?)))
+    fn approval_in(&self, library: &PublicKey, fields: &[u8], back: &[u8]) -> Option<Approval> {
+        let unsigned = back.strip_suffix(&encode(&self.signatures)[..])?;
+        Some(Approval(*library, Digest::of_parts([&[FORMAT], fields, unsigned])))
+    }
+
+    fn back(&self) -> Vec<u8> {
+        encode(&(&self.moves, &self.names, &self.details, &self.writes, &self.archive, &self.signatures))
     }
 }
 
@@ -183,38 +229,71 @@ impl Manifest {
 
     /// Encodes and hashes a commit.
     pub fn new(commit: Commit) -> Self {
-        let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
-        let content = Digest::of(&bytes);
-        Self { digest: manifest_hash(&commit.history, &content), commit, bytes, content }
+        let (fields, back) = (encode(&commit), commit.back());
+        let length = (fields.len() as u32).to_le_bytes();
+        let bytes = Bytes::from([&[FORMAT][..], &Digest::of(&back).0, &length, &fields, &back].concat());
+        let front_bytes = bytes.len() - back.len();
+        let content = Digest::of(&bytes[..front_bytes]);
+        Self { digest: manifest_hash(&commit.history, &content), commit, bytes, front_bytes, content }
     }
 
     /// For bytes from someone who is not trusted: they are decoded only once they are known to be the manifest `id`.
     pub fn parse_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
-        let history = bytes.get(1..).and_then(|body| body.first_chunk()).ok_or(Malformed)?;
-        if manifest_hash(&Digest(*history), &Digest::of(&bytes)) != id.manifest {
-            return Err(Malformed);
-        }
-        Self::parse(bytes).ok().filter(|manifest| manifest.number == id.number).ok_or(Malformed)
+        Self::front_of(Some(id), &bytes)?.with_back(bytes)
+    }
+
+    /// The same for a [front](Self::front). The result has nothing in the fields of the back.
+    pub fn parse_front_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
+        Self::front_of(Some(id), &bytes).ok().filter(|front| front.front_bytes == bytes.len()).ok_or(Malformed)
     }
 
     /// Reads a manifest. The caller must compare its [id](Self::id) with one that it trusts.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
-        let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
-        let commit: Commit = decode(body.ok_or(Malformed)?)?;
-        if commit.checkpoint.number >= commit.number || commit.stripe_count.max(commit.block_stripe_count) > MAX_STRIPES
-        {
+        Self::front_of(None, &bytes)?.with_back(bytes)
+    }
+
+    fn front_of(id: Option<SnapshotId>, bytes: &Bytes) -> Result<Self, Malformed> {
+        let (preamble, rest) = bytes.split_first_chunk::<PREAMBLE_BYTES>().ok_or(Malformed)?;
+        let length = u32::from_le_bytes(*preamble.last_chunk().expect("it ends with the length")) as usize;
+        let history = rest.get(..length).and_then(|fields| fields.first_chunk()).ok_or(Malformed)?;
+        let front = bytes.slice(..PREAMBLE_BYTES + length);
+        let content = Digest::of(&front);
+        let digest = manifest_hash(&Digest(*history), &content);
+        if preamble[0] != FORMAT || bytes.len() > Self::MAX_BYTES || id.is_some_and(|id| id.manifest != digest) {
             return Err(Malformed);
         }
-        if commit.earlier_checkpoints.iter().any(|&earlier| earlier > commit.checkpoint.number) {
+        let commit: Commit = decode(&rest[..length])?;
+        let is_sound = id.is_none_or(|id| id.number == commit.number)
+            && commit.checkpoint.number < commit.number
+            && commit.stripe_count.max(commit.block_stripe_count) <= MAX_STRIPES
+            && commit.earlier_checkpoints.iter().all(|&earlier| earlier <= commit.checkpoint.number);
+        is_sound.then_some(Self { commit, front_bytes: front.len(), bytes: front, content, digest }).ok_or(Malformed)
+    }
+
+    /// `bytes` begin with this front.
+    fn with_back(self, bytes: Bytes) -> Result<Self, Malformed> {
+        let back = &bytes[self.front_bytes..];
+        if !bytes[1..].starts_with(&Digest::of(back).0) {
             return Err(Malformed);
         }
-        let content = Digest::of(&bytes);
-        Ok(Self { digest: manifest_hash(&commit.history, &content), commit, bytes, content })
+        let Back { moves, names, details, writes, archive, signatures } = decode(back)?;
+        Ok(Self { commit: Commit { moves, names, details, writes, archive, signatures, ..self.commit }, bytes, ..self })
+    }
+
+    /// The start of its bytes, which is enough to check its hash.
+    pub fn front(&self) -> Bytes {
+        self.bytes.slice(..self.front_bytes)
+    }
+
+    /// Whether it has its back.
+    pub fn is_whole(&self) -> bool {
+        self.bytes.len() > self.front_bytes
     }
 
     /// Whether two of the librarians that are in office under `roster` have signed it.
     pub fn is_countersigned(&self, library: &PublicKey, roster: &Roster) -> bool {
-        let Some(approval) = self.approval_in(library, &self.bytes) else { return false };
+        let (front, back) = self.bytes.split_at(self.front_bytes);
+        let Some(approval) = self.approval_in(library, &front[PREAMBLE_BYTES..], back) else { return false };
         let is_valid = |(key, signature): &(PublicKey, Signature)| {
             roster.librarians_in_office().any(|it| it.key == *key) && key.verify(&approval, signature).is_ok()
         };

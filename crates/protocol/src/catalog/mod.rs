@@ -41,7 +41,7 @@ pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};
 pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
-pub use manifest::{Approval, Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
+pub use manifest::{Approval, Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Move, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Damaged, Header, Limits, MAX_EXPANSION, Packed, Unfit, Upload, unpack};
 pub use patch::{Difference, Patch};

@@ -122,13 +122,18 @@ impl WideRows {
         self.last_drop
     }
 
+    /// [`Commit::longest_plain`] for a commit with these entries.
+    pub fn longest_plain_with(&self, entries: impl Iterator<Item = Entry>) -> u32 {
+        self.longest_plain.max(longest_plain(entries))
+    }
+
     pub(crate) fn apply(&mut self, commit: &Commit) {
         for id in &commit.wide.dropped {
             self.rows.remove(id);
             self.last_drop = commit.number;
         }
         self.rows.extend(commit.new_rows().map(|(id, row)| (id, row.clone())));
-        self.longest_plain = self.longest_plain.max(longest_plain(commit.entries()));
+        self.longest_plain = self.longest_plain.max(commit.longest_plain);
     }
 }
 
@@ -170,10 +175,6 @@ impl Commit {
     /// The wide rows that it adds.
     pub fn new_rows(&self) -> impl Iterator<Item = (RowId, &Arc<WideRow>)> {
         (0..).zip(&self.wide.added).map(|(nth, (row, _))| (RowId { added: self.number, nth }, row))
-    }
-
-    fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.names.iter().filter_map(|(_, entry)| *entry)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lanternfold_scheme::{Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Class, RowId, WideRow, WideRows, longest_plain};
+use super::{Class, RowId, WideRow, WideRows};
 use crate::catalog::select::Mask;
 use crate::catalog::{Commit, Location, NameKey};
 use crate::ranges::Range;
@@ -46,7 +46,7 @@ impl WideIndex {
 
     /// Rows that no snapshot from `oldest` on has are forgotten.
     pub(crate) fn apply(&mut self, commit: &Commit, oldest: u64) {
-        self.longest_plain = self.longest_plain.max(longest_plain(commit.entries()));
+        self.longest_plain = self.longest_plain.max(commit.longest_plain);
         if commit.wide.dropped.is_empty() && commit.wide.added.is_empty() {
             return;
         }
