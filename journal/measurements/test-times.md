@@ -81,4 +81,11 @@ A whole run at `1c6bdcbe` took 25.9 minutes on 32 cores. Other work ran on the w
 
 - `a_retrieval_leaves_no_trace_of_its_target` could not open a query. A reader that lacks a server's key in time seals to no key, and the wiretap did not allow for that. It now passes over just those queries.
 - `a_relay_that_withholds_a_newer_roster_…` saw a query. A reader whose relay is late asks the servers for the roster, and its first attempt then starts afresh by the same route, under the new roster. The test cannot tell that from a query under the old one.
-  **This is not mended.** An attempt should end when a new roster moves or removes its relay.
+  An attempt now ends when a new roster moves its relay, as it did when one removed it, and the new address is a route of its own.
+
+## A stage that tidying rearranged
+
+A clean run at `70c9d81f` failed once while it set up the wiretap's stage with long documents: two documents that should share a seat did not.
+We first guessed at how the uploads had been batched. Replaying their sizes against the seating alone, with tidying after each of the 32 subsets of the five steps,
+parted the two exactly when the librarian's tick fell between the uploads of four and of sixteen slots, and never on the stage without them.
+Only that second stage compares the two, so only it now requires that they are neighbours.

@@ -54,8 +54,9 @@ export function failure(error: ReaderError, hasStopped: boolean, tryAgain: () =>
     return { tone: "warn", title: "The library asks you to slow down", detail, actions: [retry] };
   }
   if (isRefusal(error) && !navigator.onLine) {
-    const detail = "Check its connection. The attempt revealed nothing about what you wanted.";
-    return { tone: "warn", title: "This device is offline", detail, actions: [retry] };
+    const detail =
+      "Check its connection, unless the library runs on this device. The attempt revealed nothing about what you wanted.";
+    return { tone: "warn", title: "This device is offline", detail, cause, actions };
   }
   if (isRefusal(error)) {
     const detail =

@@ -205,6 +205,17 @@ test("Find counts a word that a bracket interrupts along with the plain ones", a
   assert.equal((await matcher.find("retaliatory", async () => undefined)).all.length, 3);
 });
 
+test("Find counts another spelling of a letter along with the typed one, but not another ending", async () => {
+  const text = "Weiß sued Weiss and Weis.";
+  const { matcher } = readingOf([text]);
+  const byStem = async () =>
+    [...text.matchAll(/Wei\p{L}+/gu)].map(({ index, 0: word }) => [[index, index + word.length]]);
+  const { all, areSimilar } = await matcher.find("Weiss", (async ({ text }: { text: string }) =>
+    text.includes("sued") ? byStem() : []) as Parameters<typeof matcher.find>[1]);
+  const found = all.map(([[from, to]]) => text.slice(offsetOf(from), offsetOf(to)));
+  assert.deepEqual([found, areSimilar], [["Weiß", "Weiss"], false]);
+});
+
 test("a very long line does not hold up a quotation", () => {
   const before = process.cpuUsage();
   assert.equal(remarkUnder(`(${"Vance, ".repeat(10_000)})`), UNKNOWN);

@@ -31,14 +31,24 @@ export class Matcher {
   async find(query: string, ask: Ask): Promise<Matches> {
     const literal = async ({ plain }: Flow) => matchesIn(plain, pattern(plainly(query)));
     const similar = async ({ text }: Flow) => (await ask({ ask: "find", text, query, most: MOST_MATCHES })) ?? [];
+    /** Such as `Weiß` for `Weiss`. Only the module knows how such letters are spelled. */
+    const respelled = async (flow: Flow) => {
+      if (!isForeign(query) && !isForeign(flow.plain)) return [];
+      const taken = new Set((await literal(flow)).map(([[start]]) => start));
+      const isRespelled = (one: Stretch[]) => isForeign(query) || one.some((it) => isForeign(flow.plain.slice(...it)));
+      return (await similar(flow)).filter((one) => !taken.has(one[0][0]) && isRespelled(one));
+    };
+    const foundBy = async (search: (flow: Flow) => Promise<Stretch[][]>, flows: Flow[]) => {
+      const found = await Promise.all(flows.map(async (flow) => (await search(flow)).map((one) => flow.spansOf(one))));
+      return found.flat().filter((spans) => spans.length > 0);
+    };
     for (const search of query.trim() ? [literal, similar] : []) {
       for (const flows of [this.#flows, [this.#whole]]) {
-        const found = await Promise.all(
-          flows.map(async (flow) => (await search(flow)).map((one) => flow.spansOf(one))),
-        );
-        const all = found.flat().filter((spans) => spans.length > 0);
+        const found = await foundBy(search, flows);
+        if (found.length === 0) continue;
+        const all = search === literal ? found.concat(await foundBy(respelled, flows)) : found;
         all.sort((one, other) => one[0][0] - other[0][0]);
-        if (all.length > 0) return { all: all.slice(0, MOST_MATCHES), areSimilar: search === similar };
+        return { all: all.slice(0, MOST_MATCHES), areSimilar: search === similar };
       }
     }
     return { all: [], areSimilar: false };
@@ -70,6 +80,9 @@ class Flow {
 
 /** Without accents, and with raised digits lowered. Each character stays in its place. */
 const plainly = (text: string) => text.replace(/[À-ɏ²³¹⁰-⁹]/g, (character) => character.normalize("NFKD")[0]);
+
+/** Whether it has a letter that is not plain even without its accent. */
+const isForeign = (text: string) => /[^\P{L}A-Za-z]/u.test(plainly(text));
 
 /** Matches through a word that a line’s end or a bracket breaks, whichever way quotes are curled, and with `U. S.` for `U.S.` */
 function pattern(query: string): RegExp {
