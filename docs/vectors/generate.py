@@ -68,7 +68,7 @@ class World:
             charters
             + string("Known answers")
             + uint(version, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
-            + listed(string(f"operator {share}") for share in self.shares)
+            + listed(string(f"operator {share}") + string("") for share in self.shares)
             + listed(servers)
             + listed([string("relay.example.org:7100") + self.relay.public])
             + listed([string("librarian.example.org:7200") + self.librarian.public])

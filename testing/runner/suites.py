@@ -123,6 +123,7 @@ class Suites:
             Job("time limits", ["scripts/limits", "check"]),
             Job("the outside checker", ["python3", "testing/audit/test_check.py"]),
             Job("the scripts", shell("testing/test_borrowing.py; python3 testing/runner/test_machine.py")),
+            Job("a pilot, its pods and its dashboard", ["testing/deployment/run"], cores=2),
             *rust.each(f"({WITH_PROCESSES}) - ({WIRETAP})"),
             *self._in_node(),
             *self._in_browsers(),

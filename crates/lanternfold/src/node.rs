@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternfold_front::FrontSettings;
-use lanternfold_node::settings::{NodeKeys, NodeSettings, port_of, read_toml};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, port_of, read_toml, write_toml};
 use lanternfold_node::{bad_input, require};
+use lanternfold_operations::invited;
 use lanternfold_operations::operator::{self, Card};
 use lanternfold_operations::tenant::Invitation;
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
@@ -55,6 +56,9 @@ pub struct Init {
     /// Be the server that the tenant invited you to run. The file names the library, your share and you
     #[arg(long, group = "duty", conflicts_with_all = ["library", "operator", "etcd", "web"], value_name = "FILE")]
     invitation: Option<PathBuf>,
+    /// Go on to serve, in the foreground. The server first waits for its roster at the desk that the invitation names
+    #[arg(long, requires = "invitation")]
+    serve: bool,
     /// Be a server of the share that the tenant gave you
     #[arg(long, group = "duty", value_name = "N")]
     share: Option<usize>,
@@ -73,6 +77,9 @@ pub struct Init {
     /// Who you are
     #[arg(long, required_unless_present = "invitation", value_name = "NAME")]
     operator: Option<String>,
+    /// How to reach you when your server is down, such as a telephone number. `doctor` shows it to everyone in the library
+    #[arg(long, conflicts_with_all = ["relay", "librarian"], value_name = "TEXT")]
+    contact: Option<String>,
     /// Where the others reach this node
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
@@ -132,6 +139,8 @@ impl Init {
             (self.library, self.operator) = (Some(*library), Some(operator.clone()));
             (self.share, self.shares) = (Some(*share), usize::MAX);
         }
+        let has_desk = invitation.as_ref().is_some_and(|invitation| invitation.desk.is_some());
+        require!(has_desk || !self.serve, "this invitation names no desk, so leave --serve out and send the card");
         let (library, name) = self.library.zip(self.operator).expect("the command line requires both");
         let port = port_of(&self.address).ok_or_else(|| bad_input!("--address takes HOST:PORT"))?;
         let role = match self.share {
@@ -164,6 +173,7 @@ impl Init {
         let mut card = Card {
             role,
             operator: name,
+            contact: self.contact,
             address: self.address,
             key: keys.signing.public(),
             share: self.share,
@@ -171,11 +181,23 @@ impl Init {
             own_register: role == Role::Librarian && settings.etcd.is_none(),
             proof: None,
         };
-        if let Some(invitation) = invitation {
+        if let Some(invitation) = &invitation {
             card = invitation.sign(card);
         }
         operator::create(&self.dir, &keys, &settings, &card)?;
-        println!("Send {} to the tenant. Its key begins {:.12}.", self.dir.join("card.toml").display(), card.key);
+        let Some(invitation) = invitation.filter(|_| has_desk) else {
+            println!(
+                "Send {} to the tenant. Its key begins {:.12}.",
+                self.dir.join(operator::CARD).display(),
+                card.key
+            );
+            return Ok(());
+        };
+        write_toml(&self.dir.join(invited::FILE), &invitation)?;
+        if self.serve {
+            return crate::serve::serve(&self.dir);
+        }
+        println!("This server can start, and will fetch its roster: lanternfold serve {}", self.dir.display());
         Ok(())
     }
 }

@@ -1,8 +1,11 @@
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use lanternfold_operations::invited;
 use tracing_subscriber::EnvFilter;
+
+use crate::session::online;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -12,9 +15,16 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self) -> Result<()> {
-        start_logging();
-        lanternfold_node::serve(&self.settings)
+        serve(&self.settings)
     }
+}
+
+pub fn serve(settings: &Path) -> Result<()> {
+    start_logging();
+    if settings.join(invited::FILE).exists() {
+        online(invited::fetch_first_roster(settings))??;
+    }
+    lanternfold_node::serve(settings)
 }
 
 /// To standard error, as JSON unless that is a terminal.

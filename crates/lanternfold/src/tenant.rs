@@ -1,3 +1,4 @@
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -6,7 +7,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold_export::Export;
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
-use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine};
+use lanternfold_operations::tenant::{
+    Desk, Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine,
+};
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::passphrase;
@@ -43,6 +46,15 @@ enum Action {
         /// A new folder
         #[arg(short, long, value_name = "DIR")]
         output: PathBuf,
+        /// Where you will run `tenant desk`, so that cards and rosters need not travel by hand
+        #[arg(long, value_name = "HOST:PORT")]
+        desk: Option<String>,
+    },
+    /// Take the cards of invited servers, and hand each its roster once you have signed one. It runs until you stop it
+    Desk {
+        /// [default: the port that the invitations name, on every IPv4 interface]
+        #[arg(long, value_name = "IP:PORT")]
+        listen: Option<SocketAddr>,
     },
     /// Check the cards of invited operators and file them, and say who has yet to answer
     Enrol {
@@ -80,6 +92,11 @@ enum Action {
         /// For the first roster: begin with all that this export holds, its log and its earlier versions too
         #[arg(long, value_name = "EXPORT")]
         from: Option<PathBuf>,
+        // It lets a library begin days sooner. Off because each vacant share uses up one of the failures that the library
+        // can take. Turn it on when the late operators are sure to come. See journal/decisions/the-desk.md.
+        /// For the first roster: begin without the few operators who have not answered. Their shares count as down
+        #[arg(long)]
+        without_late: bool,
     },
     /// Put the signed roster in force on the running nodes
     Publish {
@@ -181,10 +198,12 @@ impl TenantArgs {
                 eprintln!("Next, invite the operators: `lanternfold tenant invite`.");
                 Ok(())
             }
-            Action::Invite { list, output } => {
+            Action::Invite { list, output, desk } => {
                 let list = std::fs::read_to_string(&list)
                     .map_err(|error| bad_input!("cannot read {}: {error}", list.display()))?;
-                let count = locked()?.invite(&list, &output)?;
+                let tenant = locked()?;
+                let desk = desk.map(|address| tenant.desk_at(&address)).transpose()?;
+                let count = tenant.invite(&list, &output, desk.as_ref())?;
                 println!("{} holds {count} invitations. Send each to its operator in private.", output.display());
                 Ok(())
             }
@@ -216,7 +235,16 @@ impl TenantArgs {
                 eprintln!("warning: servers can tell `get --long` from a plain `get`, though not what it was for");
                 Ok(())
             }
-            Action::Sign { from } => sign(&tenant()?, &self.dir, from.as_deref()),
+            Action::Desk { listen } => online(Desk::run(&self.dir, listen, |line| println!("{line}")))?,
+            Action::Sign { from, without_late } => {
+                let tenant = tenant()?;
+                for (share, operator) in if without_late { tenant.leave_vacant()? } else { Vec::new() } {
+                    eprintln!(
+                        "warning: share {share} is down until {operator} answers, and you sign and publish again"
+                    );
+                }
+                sign(&tenant, &self.dir, from.as_deref())
+            }
             Action::Publish { gone, accept_losses } => {
                 let tenant = tenant()?.accepting_losses(accept_losses);
                 if tenant.pending_draft()?.is_none() {
@@ -313,7 +341,10 @@ fn sign(tenant: &Tenant, dir: &Path, from: Option<&Path>) -> Result<()> {
     print!("Roster {version} is in {}. ", file.display());
     match version {
         1 if from.is_some() => println!("Send it to every operator, with genesis and its own folder of shards."),
-        1 => println!("Send it to every operator, with {}.", dir.join("genesis").display()),
+        1 => println!(
+            "Servers at your desk fetch it. Send it to every other node, with {}.",
+            dir.join("genesis").display()
+        ),
         _ if changes.is_empty() => println!("It changes nothing."),
         _ => println!("Send it to the operators of new nodes. Once those run, `lanternfold tenant publish`."),
     }

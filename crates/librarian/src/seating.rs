@@ -206,6 +206,10 @@ impl Seating {
         self.keys.len()
     }
 
+    pub fn room_bytes(&self) -> usize {
+        self.space.room_bytes
+    }
+
     pub fn plan(&self) -> SeatingPlan<'_> {
         SeatingPlan {
             seating: self,

@@ -46,7 +46,7 @@ pub fn convert(old: old::Roster, cell: u32, version: u64, last: old::SnapshotId)
         long_documents: old.long_documents,
         settling_ms: old.settling_ms,
         keeping: Keeping { seconds: old.keeping_seconds, bytes: old.keeping_bytes },
-        shares: old.shares.into_iter().map(|(operator, _)| Share { operator }).collect(),
+        shares: old.shares.into_iter().map(|(operator, _)| Share::run_by(operator)).collect(),
         servers: nodes(cell.servers),
         relays: nodes(old.relays),
         librarians: nodes(old.librarians),

@@ -231,7 +231,7 @@ fn scheme() -> Scheme {
 
 fn roster() -> Roster {
     let node = |at: usize| Node { address: at.to_string(), key: SigningKey::generate().public() };
-    let share = |_| Share { operator: "one".into() };
+    let share = |_| Share::run_by("one");
     Roster {
         name: "Modelled".into(),
         version: 1,

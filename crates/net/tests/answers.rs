@@ -117,7 +117,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         settling_ms: 0,
         keeping: Default::default(),
         scheme: scheme(),
-        shares: (0..40).map(|_| Share { operator: "one".into() }).collect(),
+        shares: (0..40).map(|_| Share::run_by("one")).collect(),
         servers: (0..40).map(node).collect(),
         relays: Vec::new(),
         librarians: vec![node(40)],

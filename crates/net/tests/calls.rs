@@ -76,7 +76,7 @@ fn own_address() -> SocketAddr {
 impl Running {
     fn on(address: SocketAddr) -> Self {
         let node = |seed| Node { address: String::new(), key: key(seed).public() };
-        let share = |_| Share { operator: String::new() };
+        let share = |_| Share::run_by("");
         let roster = Roster {
             name: String::new(),
             version: 1,

@@ -46,7 +46,7 @@ impl Service for Shelf {
 
 fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
     let node = |seed| Node { address: String::new(), key: key(seed).public() };
-    let share = |_| Share { operator: String::new() };
+    let share = |_| Share::run_by("");
     let roster = Roster {
         name: String::new(),
         version: 1,

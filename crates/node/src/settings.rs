@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -160,9 +160,15 @@ pub fn read_toml_or_default<T: DeserializeOwned + Default>(path: &Path) -> Resul
 /// As [`read_toml`], but refuses a file that other users can read.
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let secret = read_toml(path)?;
-    let private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-    ensure!(private, "others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
+    let file = std::fs::metadata(path)?;
+    let why = format!("others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
+    ensure!(is_private(file.uid(), file.mode()), why);
     Ok(secret)
+}
+
+/// Root may also lend a file to one group, for reading alone, which is how Kubernetes mounts a Secret.
+fn is_private(owner: u32, mode: u32) -> bool {
+    mode & 0o077 == 0 || owner == 0 && mode & 0o777 == 0o440
 }
 
 /// Reads a file in the protocol's binary encoding.
@@ -199,4 +205,16 @@ pub fn require_empty(folder: &Path) -> Result<()> {
 
 fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_private;
+
+    #[test]
+    fn a_secret_is_its_owners_alone_or_lent_by_root_to_one_group() {
+        let modes = [0o100600, 0o100400, 0o100440, 0o100640, 0o100444, 0o100460];
+        assert_eq!(modes.map(|mode| is_private(0, mode)), [true, true, true, false, false, false]);
+        assert_eq!(modes.map(|mode| is_private(1000, mode)), [true, true, false, false, false, false]);
+    }
 }

@@ -4,6 +4,7 @@
 #![warn(missing_docs)]
 
 pub mod doctor;
+pub mod invited;
 pub mod operator;
 pub mod tenant;
 pub mod workers;

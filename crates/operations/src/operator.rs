@@ -25,6 +25,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::tenant::Proof;
 
+/// The name of the [`Card`] in a node's folder.
+pub const CARD: &str = "card.toml";
+
 /// The public half of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +36,9 @@ pub struct Card {
     pub role: Role,
     /// Who runs it.
     pub operator: String,
+    /// For a server: how to reach its operator.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
     /// `host:port`, as the others reach it.
     pub address: String,
     /// The key by which it signs and is known.
@@ -55,7 +61,7 @@ pub fn create(dir: &Path, keys: &NodeKeys, settings: &NodeSettings, card: &Card)
     require!(!is_used, "{} already holds a node; name a new folder", dir.display());
     create_folder(dir)?;
     write_toml(&dir.join(NodeSettings::FILE), settings)?;
-    write_toml(&dir.join("card.toml"), card)?;
+    write_toml(&dir.join(CARD), card)?;
     write_toml(&keys_file, keys)
 }
 

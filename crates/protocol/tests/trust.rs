@@ -14,7 +14,7 @@ fn tenant() -> SigningKey {
 
 fn roster() -> Roster {
     let node = |seed| Node { address: format!("node-{seed}:7400"), key: key(seed).public() };
-    let share = |seed| Share { operator: format!("operator {seed}") };
+    let share = |seed| Share::run_by(format!("operator {seed}"));
     Roster {
         name: "Quillmarsh".into(),
         version: 1,

@@ -48,7 +48,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let small = Settings { servers: SERVERS.into(), seats: 2, colluders: 1, silent: 1, ..Settings::default() };
     let scheme = Settings { lanes: 2, axes: 2, slot_bytes: 100, ..small }.try_into().unwrap();
     let node = |party: u8| Node { address: party.to_string(), key: keys[usize::from(party)].public() };
-    let share = |_| Share { operator: String::new() };
+    let share = |_| Share::run_by("");
     let roster = Roster {
         name: "Fuzzed".into(),
         version: 1,

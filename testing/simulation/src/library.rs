@@ -77,7 +77,7 @@ impl Library {
             settling_ms: shape.settling_ms,
             keeping: shape.keeping,
             scheme,
-            shares: vec![Share { operator: "everyone".into() }; scheme.servers],
+            shares: vec![Share::run_by("everyone"); scheme.servers],
             servers: nodes(Role::Server, scheme.servers),
             relays: nodes(Role::Relay, shape.relays),
             librarians: nodes(Role::Librarian, shape.librarians),

@@ -160,6 +160,9 @@ impl Line {
 
     async fn open_socket(&self) -> io::Result<TcpStream> {
         let mut outcome = Err(io::ErrorKind::NotFound.into());
+        if self.node.address.ends_with(Node::NOWHERE) {
+            return outcome;
+        }
         for address in timeout(LINK_PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.

@@ -127,6 +127,16 @@ impl Monitor {
         gauge("sealing_key_age_seconds", "The age of the oldest that a server holds", status.oldest_key_seconds as i64);
         gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
         gauge("archive_percent", "How full a librarian finds the room for versions", status.archive_percent as i64);
+        gauge(
+            "library_entries",
+            "Documents and blocks of the index, as a librarian counts them",
+            status.entries as i64,
+        );
+        gauge(
+            "library_scanned_bytes",
+            "What a plain retrieval covers, as a librarian counts it",
+            status.scanned_bytes as i64,
+        );
         let vitals = self.gauges.read();
         let unindexed =
             status.unindexed_since_unix_seconds.map_or(0, |since| vitals.clock_unix_seconds.saturating_sub(since));

@@ -174,7 +174,9 @@ impl Finding {
 
 impl Affected {
     fn new(node: &NodeStatus, detail: String) -> Self {
-        let operator = node.operator.as_ref().map(|operator| format!("{operator}, ")).unwrap_or_default();
+        let operator = [&node.operator, &node.contact]
+            .map(|it| it.as_ref().map_or(String::new(), |it| format!("{it}, ")))
+            .concat();
         Self { key: node.key, name: format!("{} {} ({operator}{})", node.role, node.index, node.address), detail }
     }
 }

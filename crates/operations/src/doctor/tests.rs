@@ -25,6 +25,7 @@ fn healthy() -> Facts {
         cell: None,
         share: None,
         operator: (role == Role::Server).then(|| format!("firm {index}")),
+        contact: None,
         state: "ready",
         roster: Some(3),
         snapshot: Some(9),

@@ -152,7 +152,9 @@ fn servers(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
         };
         // One operator must not pass for two by a capital letter or a space.
         let operator = card.operator.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
-        let is_first = by_share.insert(share, (Share { operator }, node(card))).is_none();
+        let is_first = by_share
+            .insert(share, (Share { operator, contact: card.contact.clone().unwrap_or_default() }, node(card)))
+            .is_none();
         ensure!(is_first, "{shown} has two cards for share {share}; remove the old one");
     }
     let missing: Vec<_> = (0..shares).filter(|share| !by_share.contains_key(share)).collect();
@@ -167,6 +169,7 @@ fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
         // Both are printed on the tenant's terminal, and on every reader's.
         let is_plain = |text: &str| !text.trim().is_empty() && text.len() <= 255 && !text.contains(char::is_control);
         ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
+        ensure!(card.contact.as_deref().is_none_or(is_plain), "{shown} has a contact that is not one short line");
         ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
         ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");
         Ok(card)

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use lanternfold_node::settings::{create_folder, read_toml, read_toml_or_default, write, write_toml};
 use lanternfold_node::{BadInput, bad_input, require};
 use lanternfold_protocol::trust::encoding::armored;
-use lanternfold_protocol::trust::{PublicKey, Role, Signature, SigningKey, Statement};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Signature, SigningKey, Statement};
 use serde::{Deserialize, Serialize};
 
 use super::Tenant;
@@ -27,7 +27,9 @@ pub struct Invitation {
     pub share: usize,
     /// The tenant's name for the operator.
     pub operator: String,
-    secret_key: SigningKey,
+    pub(crate) secret_key: SigningKey,
+    /// Where the server hands in its card and fetches its roster. Without it, both travel by hand.
+    pub desk: Option<Node>,
 }
 
 /// An invitation's signature on the rest of a card.
@@ -43,7 +45,7 @@ impl Statement for Accepted {
 
 /// The newest invitation for each share, without its secret.
 #[derive(Default, Serialize, Deserialize)]
-struct Invited {
+pub(super) struct Invited {
     share: BTreeMap<usize, Sent>,
 }
 
@@ -53,6 +55,9 @@ struct Sent {
     key: PublicKey,
     /// The key of the server that it enrolled.
     used_by: Option<PublicKey>,
+    /// Whether the desk has given that server the genesis.
+    #[serde(default)]
+    has_genesis: bool,
 }
 
 /// How enrolling some cards went.
@@ -74,7 +79,7 @@ impl Invitation {
 impl Tenant {
     /// Writes an invitation into the new folder `to` for each line of `list`, which has a share's number and then its
     /// operator's name. Earlier invitations for those shares stop working. Returns how many there are.
-    pub fn invite(&self, list: &str, to: &Path) -> Result<usize> {
+    pub fn invite(&self, list: &str, to: &Path, desk: Option<&Node>) -> Result<usize> {
         let (shares, mut operators) = (Description::load(&self.dir)?.scheme.servers, BTreeMap::new());
         for line in list.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')) {
             let parsed =
@@ -86,12 +91,20 @@ impl Tenant {
         require!(!to.exists(), "{} exists; name a new folder", to.display());
         create_folder(to)?;
 
-        let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
+        let mut invited = Invited::load(&self.dir)?;
         for (&share, &operator) in &operators {
             let secret_key = SigningKey::generate();
-            invited.share.insert(share, Sent { operator: operator.into(), key: secret_key.public(), used_by: None });
-            let body =
-                toml::to_string(&Invitation { library: self.library, share, operator: operator.into(), secret_key })?;
+            invited.share.insert(
+                share,
+                Sent { operator: operator.into(), key: secret_key.public(), used_by: None, has_genesis: false },
+            );
+            let body = toml::to_string(&Invitation {
+                library: self.library,
+                share,
+                operator: operator.into(),
+                secret_key,
+                desk: desk.cloned(),
+            })?;
             let text = format!("# For `lanternfold node init --invitation`. Keep it secret until it is used.\n{body}");
             write(&to.join(format!("{share}.toml")), text.as_bytes())?;
         }
@@ -100,16 +113,68 @@ impl Tenant {
 
     /// Files each card that answers an invitation, in the place of its share's old one.
     pub fn enrol(&self, files: &[PathBuf]) -> Result<Enrolled> {
-        let folder = self.dir.join(Description::load(&self.dir)?.cards_of_servers());
-        let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
+        self.file_cards(files.iter().map(|file| (file.display().to_string(), read_toml(file))))
+    }
+
+    /// The same for a card that its server sends again and again. `None` if it was filed before.
+    pub(super) fn enrol_once(&self, card: &Card) -> Result<Option<Enrolled>> {
+        let invited = Invited::load(&self.dir)?;
+        let share = invited.share_of(card)?;
+        if invited.share[&share].used_by == Some(card.key) {
+            // Filing it again would let whoever came first with a stolen invitation win by asking on.
+            let why = format!("the card for share {share} was taken out again; ask the tenant for a new invitation");
+            let filed = read_toml::<Card>(&self.cards_of_servers()?.join(format!("{share}.toml")));
+            require!(filed.is_ok_and(|filed| filed.key == card.key), "{why}");
+            return Ok(None);
+        }
+        let enrolled = self.file_cards([(card.operator.clone(), Ok(card.clone()))].into_iter())?;
+        require!(enrolled.refused.is_empty(), "{}", enrolled.refused.concat());
+        Ok(Some(enrolled))
+    }
+
+    /// Has the first roster list a server that never runs for each share whose invitation is unanswered. Returns those
+    /// shares and their operators. Each counts as down until its operator's own server has taken its place.
+    pub fn leave_vacant(&self) -> Result<Vec<(usize, String)>> {
+        require!(self.published()?.is_empty(), "this library has begun, so it waits for no operator");
+        let (awaited, silent) = (self.enrol(&[])?.awaited, Description::load(&self.dir)?.scheme.silent);
+        let (late, most) = (awaited.len(), silent / 2);
+        require!(late <= most, "{late} operators have yet to answer, and a library begins without at most {most}");
+        for (share, operator) in &awaited {
+            let card = Card {
+                role: Role::Server,
+                operator: operator.clone(),
+                address: format!("vacant{}", Node::NOWHERE),
+                key: SigningKey::generate().public(),
+                share: Some(*share),
+                web: None,
+                contact: None,
+                own_register: false,
+                proof: None,
+            };
+            let file = self.cards_of_servers()?.join(format!("{share}.toml"));
+            if !file.exists() {
+                write_toml(&file, &card)?;
+            }
+        }
+        Ok(awaited)
+    }
+
+    fn cards_of_servers(&self) -> Result<PathBuf> {
+        Ok(self.dir.join(Description::load(&self.dir)?.cards_of_servers()))
+    }
+
+    /// Each comes after what to call it.
+    fn file_cards(&self, handed_in: impl Iterator<Item = (String, Result<Card>)>) -> Result<Enrolled> {
+        let folder = self.cards_of_servers()?;
+        let mut invited = Invited::load(&self.dir)?;
         create_folder(&folder)?;
         let published = self.published()?;
         let has_served = |key: &PublicKey| published.iter().any(|(_, roster)| roster.share_of(key).is_some());
         let (mut refused, mut cards) = (Vec::new(), BTreeMap::<usize, Vec<Card>>::new());
-        for file in files {
-            match read_toml(file).and_then(|card| Ok((invited.share_of(&card)?, card))) {
+        for (source, card) in handed_in {
+            match card.and_then(|card| Ok((invited.share_of(&card)?, card))) {
                 Ok((share, card)) => cards.entry(share).or_default().push(card),
-                Err(why) => refused.push(format!("{}: {why:#}", file.display())),
+                Err(why) => refused.push(format!("{source}: {why:#}")),
             }
         }
         for (share, cards) in cards {
@@ -153,6 +218,22 @@ impl Tenant {
 }
 
 impl Invited {
+    pub fn load(dir: &Path) -> Result<Self> {
+        read_toml_or_default(&dir.join(INVITED))
+    }
+
+    pub fn has(&self, key: &PublicKey) -> bool {
+        self.share.values().any(|sent| sent.key == *key)
+    }
+
+    /// True just once for a share, so that servers which lose their disks cannot found the library again.
+    pub fn takes_genesis(dir: &Path, share: usize) -> Result<bool> {
+        let mut invited = Self::load(dir)?;
+        let Some(sent) = invited.share.get_mut(&share).filter(|sent| !sent.has_genesis) else { return Ok(false) };
+        sent.has_genesis = true;
+        write_toml(&dir.join(INVITED), &invited).map(|()| true)
+    }
+
     fn share_of(&self, card: &Card) -> Result<usize, BadInput> {
         let answers = |share: &usize| {
             let (Some(sent), Some(Proof(signature))) = (self.share.get(share), &card.proof) else { return false };

@@ -7,6 +7,7 @@
 mod credentials;
 mod departures;
 mod description;
+mod desk;
 mod founding;
 mod invitations;
 mod key_file;
@@ -22,6 +23,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub use credentials::{Grant, Record, Terms};
+pub use desk::Desk;
+pub(crate) use desk::Papers;
 pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;

@@ -63,6 +63,7 @@ fn lines(roster: &Roster) -> BTreeSet<String> {
     lines.insert(format!("restore_gigabytes = {}", roster.keeping.gigabytes()));
     for (index, share) in roster.shares.iter().enumerate() {
         lines.insert(format!("share {index} run by {}", share.operator));
+        lines.extend((!share.contact.is_empty()).then(|| format!("contact for share {index}: {}", share.contact)));
     }
     let servers = roster.servers.iter().enumerate();
     lines.extend(servers.map(|(share, server)| node(&format!("server of share {share}"), server)));

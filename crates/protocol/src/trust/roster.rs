@@ -73,6 +73,15 @@ pub struct Endorsement {
 pub struct Share {
     /// Who runs this share's server.
     pub operator: String,
+    /// How to reach that operator when it is down, or nothing. Every reader sees it.
+    pub contact: String,
+}
+
+impl Share {
+    /// With no contact.
+    pub fn run_by(operator: impl Into<String>) -> Self {
+        Self { operator: operator.into(), contact: String::new() }
+    }
 }
 
 /// A node, as the roster lists it.
@@ -82,6 +91,11 @@ pub struct Node {
     pub address: String,
     /// The key by which it signs and is known.
     pub key: PublicKey,
+}
+
+impl Node {
+    /// Ends the address of a server that stands in for one that is yet to come. No host has such a name (RFC 6761).
+    pub const NOWHERE: &str = ".invalid:1";
 }
 
 /// Why a [`Roster`] cannot be used.
@@ -150,7 +164,7 @@ impl Roster {
         require(self.settling() <= LONGEST_SETTLING, "settling_ms is at most 5000")?;
         require(self.settling_ms == 0 || scheme.can_settle(), "settling_ms must be 0 with so few servers")?;
         // `status` and `doctor` print these, and whoever signed may be a thief.
-        let operators = self.shares.iter().map(|share| &share.operator);
+        let operators = self.shares.iter().flat_map(|share| [&share.operator, &share.contact]);
         let mut words = operators.chain(self.nodes().map(|(_, node)| &node.address)).chain([&self.name]);
         require(!words.any(|words| words.contains(char::is_control)), "a name or address has a control character")?;
         self.web.check(self.test).map_err(RosterError::Web)?;
