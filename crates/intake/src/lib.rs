@@ -6,3 +6,4 @@
 pub mod details;
 pub mod indexer;
 pub mod pdf;
+pub mod records;

@@ -7,6 +7,7 @@ mod exit;
 mod export;
 mod get;
 mod give_up;
+mod import;
 mod index;
 mod migrate;
 mod node;
@@ -51,6 +52,8 @@ enum Command {
     Get(get::Get),
     /// Upload files or folders, replacing documents of the same names
     Put(put::Put),
+    /// Upload a large folder, or the records of JSON lines or a CSV. If it is cut short, repeat it to go on
+    Import(import::Import),
     /// Delete a document. An admin can restore it, for 30 days unless the tenant chooses otherwise
     Rm(put::Rm),
     /// List names, from the catalog on this device
@@ -112,6 +115,7 @@ fn main() -> ExitCode {
         Command::Up(up) => up.run(),
         Command::Get(get) => get.run(&session),
         Command::Put(put) => put.run(&session),
+        Command::Import(import) => import.run(&session),
         Command::Rm(rm) => rm.run(&session),
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),

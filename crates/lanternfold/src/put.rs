@@ -1,5 +1,6 @@
-mod outage;
+pub(crate) mod outage;
 mod remarks;
+pub(crate) mod window;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -10,27 +11,25 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold_client::vetting::{Caution, Vetted, is_litter};
-use lanternfold_client::{Client, Details, EarlierDetails, Error, Mistake, Name};
+use lanternfold_client::{Client, Details, EarlierDetails, Error, Name};
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::{Limits, Packed};
 use lanternfold_protocol::timing::CLOSING_LIMIT;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{WRITERS_MIB, WRITES_UNDER_WAY};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use walkdir::WalkDir;
 
 use self::outage::{Prospects, Stored, settle_last};
 use self::remarks::Remarks;
+use self::window::Window;
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
 use crate::terminal::{bar, showing};
 
-const PDFS_AT_ONCE: usize = 8;
-/// A librarian sets aside memory for a writer by the byte.
-const BYTES_AT_ONCE: usize = (WRITERS_MIB << 20) / 8 * 7;
+pub const PDFS_AT_ONCE: usize = 8;
 /// What to do with an exported text that cannot go with its document.
 const ALONE: &str = "to store it as a document of its own, add this file to the command";
 
@@ -106,16 +105,16 @@ impl Put {
         let client = if uploads.iter().filter(may_share).count() > 2 { client.importing() } else { client };
 
         let rate = profile.credential.open(&profile.library)?.retrievals_per_second;
-        let at_once = writes_at_once(rate);
+        let window = Window::new(rate);
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
-        let (room, mut stored, done) = (Semaphore::new(BYTES_AT_ONCE), 0, Cell::new(0));
+        let (mut stored, done) = (0, Cell::new(0));
         let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
         let mut texts = Vec::new();
         let send_all = async {
             let mut outcomes = futures::stream::iter(&uploads)
-                .map(async |upload| (upload, upload.send(&client, &pdfs, &room, &prospects).await))
-                .buffer_unordered(at_once);
+                .map(async |upload| (upload, upload.send(&client, &pdfs, &window, &prospects).await))
+                .buffer_unordered(window.writes);
             while let Some((upload, outcome)) = outcomes.next().await {
                 done.set(done.get() + upload.bytes);
                 match outcome {
@@ -238,12 +237,9 @@ fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool 
 }
 
 impl Upload<'_> {
-    async fn send(&self, client: &Client, pdfs: &Sandbox, room: &Semaphore, prospects: &Prospects) -> Result<Sent> {
+    async fn send(&self, client: &Client, pdfs: &Sandbox, window: &Window, prospects: &Prospects) -> Result<Sent> {
         let limits = client.limits();
-        limits.admit(self.bytes).map_err(|unfit| Error::from(Mistake::Unfit(unfit)))?;
-        // With room for its text, and for the reply.
-        let _room =
-            room.acquire_many(BYTES_AT_ONCE.min(self.bytes as usize + limits.slot_bytes * 3 / 2) as u32).await?;
+        let _room = window.room_for(self.bytes, limits).await?;
         prospects.check()?;
         let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), limits)?);
         let details = Details::new(&self.row.map(|row| row.fields.clone()).unwrap_or_default())?;
@@ -318,7 +314,7 @@ async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Rem
 }
 
 /// Reads a file, up to a byte more than the library takes.
-fn read_checked(path: &Path, sha256: Option<Digest>, limits: Limits) -> Result<Vec<u8>> {
+pub fn read_checked(path: &Path, sha256: Option<Digest>, limits: Limits) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     // A pipe has no size to check beforehand.
     let read = std::fs::File::open(path).and_then(|file| {
@@ -341,18 +337,5 @@ impl Rm {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
-    }
-}
-
-/// Any beyond a writer's places at a librarian would only ask again and again, and some in vain.
-fn writes_at_once(rate: u32) -> usize {
-    (rate as usize).clamp(48, WRITES_UNDER_WAY)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn no_more_files_are_sent_at_once_than_a_librarian_has_places_for() {
-        assert!(super::writes_at_once(10_000) <= lanternfold_protocol::WRITES_UNDER_WAY);
     }
 }

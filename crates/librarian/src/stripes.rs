@@ -83,6 +83,10 @@ impl Sources {
         Ok(())
     }
 
+    pub fn count(&self) -> usize {
+        self.stripes.len()
+    }
+
     pub fn document_of(&self, occupant: &Occupant) -> Option<Seated> {
         let (stripe, seat) = self.scheme.stripe_and_seat(occupant.entry.slot);
         occupant.document.clone().or_else(|| self.stripes[&stripe].get(seat, occupant.key()))

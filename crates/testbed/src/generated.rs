@@ -42,6 +42,8 @@ pub enum Sizes {
     Texts,
     /// Nine such texts to each PDF. Those have a median of 200 KB, go up to 200 MB, and do not compress.
     Real,
+    /// A few words each, so that ten million fit one machine: for when only the count matters.
+    Tiny,
 }
 
 impl Sizes {
@@ -50,6 +52,7 @@ impl Sizes {
         match self {
             Self::Mixed => draws[1] as usize % (slot_bytes + 1),
             Self::Full => slot_bytes,
+            Self::Tiny => (16 + draws[1] as usize % 48).min(slot_bytes),
             Self::Real if self.is_pdf(draws) => texts::length_of_pdf(draws).min(Limits { slot_bytes }.document_bytes()),
             Self::Texts | Self::Real => texts::length(draws).min(slot_bytes),
         }
@@ -97,7 +100,7 @@ impl Generated {
         let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);
         key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
             .expect("AES-CTR takes any length");
-        if self.is_text(index) { texts::text(&bytes) } else { bytes }
+        if self.is_text(index) || self.sizes == Sizes::Tiny { texts::text(&bytes) } else { bytes }
     }
 
     fn secret(&self, index: usize) -> Digest {
@@ -135,6 +138,7 @@ impl fmt::Display for Sizes {
             Self::Full => "full",
             Self::Texts => "texts",
             Self::Real => "real",
+            Self::Tiny => "tiny",
         })
     }
 }

@@ -2,8 +2,8 @@
 //! librarian reads.
 
 mod list;
-mod row;
-mod table;
+pub(crate) mod row;
+pub(crate) mod table;
 #[cfg(test)]
 mod tests;
 

@@ -77,25 +77,13 @@ impl Row {
         let is_text_settled = is_long && entry.contains_key("snapshot") && !entry.contains_key("text_missing");
 
         let cells = cells(entry);
-        let text = |wanted| cells.iter().find(|(column, _)| *column == wanted).and_then(|(_, value)| text_of(value));
+        let text = |wanted| text_in(&cells, wanted);
         let name = text(Column::Name);
         let [mut file, path, filename] = [Column::File, Column::Path, Column::Filename]
             .map(|column| text(column).map(|cell| as_on_disk(cell, list)));
         let sha256 =
             text(Column::Sha256).map(|hash| hash.to_lowercase().parse().map_err(|_| EntryError::Hash)).transpose()?;
-        let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
-        let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
-            // A citation that a library holds may have commas and semicolons in it.
-            let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
-            as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
-        });
-        let fields = Fields {
-            title: text(Column::Title),
-            citations: citations.collect(),
-            docket: text(Column::Docket),
-            court: text(Column::Court),
-            date: text(Column::Date).map(date).transpose()?,
-        };
+        let fields = fields(entry, habits)?;
         Details::new(&fields)?;
         let mut folder = None;
         if file.is_none() {
@@ -116,17 +104,44 @@ impl Row {
     }
 }
 
+/// The details that an entry gives.
+pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
+    let cells = cells(entry);
+    let text = |wanted| text_in(&cells, wanted);
+        let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
+        let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
+            // A citation that a library holds may have commas and semicolons in it.
+            let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
+            as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
+        });
+        Ok(Fields {
+            title: text(Column::Title),
+            citations: citations.collect(),
+            docket: text(Column::Docket),
+            court: text(Column::Court),
+            date: text(Column::Date).map(date).transpose()?,
+        })
+}
+
+fn text_in(cells: &[(Column, &Value)], wanted: Column) -> Option<String> {
+    cells.iter().find(|(column, _)| *column == wanted).and_then(|(_, value)| text_of(value))
+}
+
 /// Those that mean something and are not empty. Of two that mean the same, the preferred heading comes first.
 fn cells(entry: &Entry) -> Vec<(Column, &Value)> {
-    let filled = entry.iter().filter(|(_, value)| text_of(value).is_some_and(|text| !text.is_empty()));
-    let mut cells: Vec<_> = filled.filter_map(|(heading, value)| Some((Column::headed(heading)?, value))).collect();
+    let known = entry.iter().filter_map(|(heading, value)| Some((Column::headed(heading)?, value)));
+    let mut cells: Vec<_> = known.filter(|(_, value)| text_of(value).is_some_and(|text| !text.is_empty())).collect();
     cells.sort_by_key(|&((_, rank), _)| rank);
     cells.into_iter().map(|((column, _), value)| (column, value)).collect()
 }
 
 pub(super) fn date_habits(entries: &[Entry]) -> DateHabits {
-    let dates = entries.iter().flat_map(cells).filter(|(column, _)| *column == Column::Date);
-    DateHabits::shown_by(dates.filter_map(|(_, value)| value.as_str()))
+    DateHabits::shown_by(entries.iter().flat_map(dates))
+}
+
+/// As they were written.
+pub fn dates(entry: &Entry) -> impl Iterator<Item = &str> {
+    cells(entry).into_iter().filter(|(column, _)| *column == Column::Date).filter_map(|(_, value)| value.as_str())
 }
 
 /// Those that mean nothing, and those whose value lost to another in a column of the same meaning.
@@ -185,7 +200,7 @@ fn ends_with(path: &str, end: &str) -> bool {
     Path::new(path).ends_with(Path::new(end).strip_prefix(".").unwrap_or(end.as_ref()))
 }
 
-fn text_of(value: &Value) -> Option<String> {
+pub fn text_of(value: &Value) -> Option<String> {
     match value {
         Value::String(text) => Some(text.clone()),
         Value::Number(number) => Some(number.to_string()),

@@ -9,9 +9,9 @@ use serde_json::{Map, Value};
 
 use super::{EntryError, ListError};
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A title, notes and empty rows may stand above the heading.
-const HEADING_WITHIN_ROWS: usize = 50;
+pub const HEADING_WITHIN_ROWS: usize = 50;
 /// What people and programs put in a cell that has no value.
 const NOTHING: [&str; 12] = ["-", "--", "–", "—", "?", "n/a", "#n/a", "na", "nan", "null", "none", "unknown"];
 /// A last row that no list has. It is missed if an open quote has swallowed it.
@@ -148,7 +148,7 @@ fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)> 
     })
 }
 
-fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
+pub fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
     static RETYPED: LazyLock<Regex> = LazyLock::new(|| {
         let month = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
         Regex::new(&format!(r"^(?:\d\d?-{month}|{month}-\d+|\d\d?/\d\d?/\d{{4}}|\d[.,]\d+E\+\d+)$"))

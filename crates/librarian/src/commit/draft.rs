@@ -90,6 +90,8 @@ impl<'a> Draft<'a> {
             || takes_no_stripe && !adds_no_stripe(&self.plan, subject)
             || self.deeds.displaced_slots() >= Choices::MOST_WRITES
             || self.applied.len() + self.turned_down.len() >= Choices::MOST_WRITES
+            // To compare a put with what is there reads a stripe, and may write none.
+            || self.sources.count() >= 2 * STRIPES_IN_A_COMMIT
             || self.has(id)
             || matches!(subject, Subject::Document { name, edit, .. } if self.plan.is_too_wide_for(name, edit))
             || subject.version_to_restore().is_some_and(|entry| !self.deeds.has_fetched(entry))
@@ -117,6 +119,10 @@ impl<'a> Draft<'a> {
                 {
                     sources.read(members, seating, self.stripe_cache, rival.occupants().collect()).await?;
                     repeat = put.as_repeat_of(rival.to_version(|old| sources.document_of(old)), &seating.scheme);
+                    if repeat.is_some() && put.leaves(&rival) {
+                        self.applied.push((id, true));
+                        return Ok(None);
+                    }
                 }
                 deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen)
             }

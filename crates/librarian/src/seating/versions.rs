@@ -26,7 +26,7 @@ impl SeatingPlan<'_> {
         let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
         let has_more_details =
             put.earlier == EarlierDetails::KeepIfSame && put.details.over(&old.details) != put.details;
-        (has_more_details || put.must_be_a_repeat()).then_some(old)
+        (has_more_details || put.must_be_a_repeat() || put.earlier == EarlierDetails::LeaveIfSame).then_some(old)
     }
 
     /// Whether `put` is the text of a long PDF that is not there.
@@ -64,6 +64,12 @@ impl Put {
     /// Whether it is to be refused, unless [`Self::as_repeat_of`] has made another of it.
     pub fn must_be_a_repeat(&self) -> bool {
         self.earlier == EarlierDetails::Repeat
+    }
+
+    /// Whether there is nothing to do, given that its [rival](SeatingPlan::rival_of) has the same bytes.
+    pub fn leaves(&self, rival: &Self) -> bool {
+        let adds_text = self.text.is_some() && rival.text.is_none();
+        self.earlier == EarlierDetails::LeaveIfSame && !adds_text && self.details.over(&rival.details) == rival.details
     }
 
     /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.

@@ -55,6 +55,9 @@ pub enum EarlierDetails {
     /// They are kept, and the put is refused as changed unless the name has this document, byte for byte. A writer
     /// learns in this way whether a file is stored already, without retrieving it.
     Repeat,
+    /// As [`Self::KeepIfSame`], but a put that would change neither bytes nor details is not logged, and keeps no earlier
+    /// version. So an import can be repeated.
+    LeaveIfSame,
 }
 
 /// The start of a document as plain text, from which the librarian guesses the details that its writer did not give.

@@ -1,0 +1,186 @@
+//! Filling a library with any number of documents. Unlike `put` it lists nothing beforehand, and a repeat stores nothing twice.
+
+mod notes;
+mod source;
+
+use std::cell::RefCell;
+use std::io::IsTerminal;
+use std::path::{PathBuf, absolute};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::StreamExt;
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use lanternfold_client::vetting::{Caution, Vetted};
+use lanternfold_client::{Client, EarlierDetails, Error};
+use lanternfold_intake::details;
+use lanternfold_intake::pdf::Sandbox;
+use lanternfold_intake::records::{Layout, Quoting};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Credential, Digest};
+use tokio::sync::watch;
+
+use self::notes::{Done, Notes};
+use self::source::{Document, Found};
+use crate::exit::{self, Code};
+use crate::open::pdf_command;
+use crate::put::PDFS_AT_ONCE;
+use crate::put::outage::{Prospects, Stored, settle_last};
+use crate::put::window::Window;
+use crate::session::{Session, online};
+use crate::terminal::{bar, showing, with_catalog_bar};
+
+/// Between two lines of progress in a log.
+const TELLING_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, clap::Args)]
+pub struct Import {
+    /// A folder, a file of JSON lines or CSV with a document in each record, or - for such records on standard input
+    source: PathBuf,
+    /// Put this before every name
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// A record's name is in the first of these fields that is not empty
+    #[arg(long, value_delimiter = ',', default_value = Layout::NAMES, value_name = "FIELD,...")]
+    name_field: Vec<String>,
+    /// Likewise its text. Its details are in `title`, `citations`, `docket`, `court` and `date`, or else are guessed
+    #[arg(long, value_delimiter = ',', default_value = Layout::TEXTS, value_name = "FIELD,...")]
+    text_field: Vec<String>,
+    /// How a CSV writes a double quote within a value [default: as its rows show]
+    #[arg(long, value_parser = quotings())]
+    quoting: Option<Quoting>,
+}
+
+fn quotings() -> impl TypedValueParser<Value = Quoting> {
+    let words = PossibleValuesParser::new(["doubled", "backslash"]);
+    words.map(|word| if word == "doubled" { Quoting::Doubled } else { Quoting::Backslash })
+}
+
+/// What sends the documents.
+struct Sender {
+    client: Client,
+    pdfs: Sandbox,
+    window: Window,
+    prospects: Prospects,
+}
+
+/// What has become of them so far.
+#[derive(Default)]
+struct Tally {
+    stored: u64,
+    bytes: u64,
+    skipped: u64,
+    failures: Vec<Code>,
+}
+
+impl Import {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let profile = session.profile()?;
+        let Credential { retrievals_per_second, .. } = profile.credential.open(&profile.library)?;
+        let sender = Sender {
+            client: session.reader(false)?.provisional().importing(),
+            pdfs: Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE)),
+            window: Window::new(retrievals_per_second),
+            prospects: Prospects::default(),
+        };
+        let job = encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix));
+        let mut notes = Notes::open(&session.state()?, Digest::of(&job))?;
+        let tally = RefCell::<Tally>::default();
+        let outcome = online(async {
+            let done = with_catalog_bar(&sender.client, notes.done(&sender.client)).await?;
+            self.send_all(&sender, done, &mut notes, &tally).await
+        })?;
+        let Tally { stored, skipped, failures, .. } = tally.into_inner();
+        if outcome.is_err() {
+            if stored > 0 {
+                eprintln!("Stopped after {stored} of the documents. Repeat the command to go on.");
+            }
+            return outcome;
+        }
+        let earlier = if skipped > 0 { format!(" An earlier run had stored {skipped} more.") } else { String::new() };
+        eprintln!("Stored {stored} document{}.{earlier}", if stored == 1 { "" } else { "s" });
+        exit::summary(&failures, (stored + skipped) as usize + failures.len())?;
+        notes.remove();
+        Ok(())
+    }
+
+    async fn send_all(self, sender: &Sender, done: Done, notes: &mut Notes, tally: &RefCell<Tally>) -> Result<()> {
+        let progress = match self.source.metadata() {
+            Ok(file) if file.is_file() => bar("Importing", "{msg}", file.len()),
+            _ => bar("", "", 0).with_style(ProgressStyle::with_template("Importing: {msg}")?),
+        };
+        let found = source::read(self, done, progress.clone())?;
+        let (receipts, to_settle) = watch::channel(Stored::default());
+        let complain = |place: &str, error: anyhow::Error| {
+            progress.suspend(|| eprintln!("lanternfold: {place}: {error:#}"));
+            tally.borrow_mut().failures.push(exit::code(&error));
+        };
+        let send = async |found: Result<Found>| {
+            match found? {
+                Found::Document(document) => match sender.send(&document).await {
+                    Ok(sent) => return Ok(Some((document, sent))),
+                    // The rest would meet the same.
+                    Err(error) if sender.prospects.check().is_err() || exit::code(&error) == Code::NotAuthorised => {
+                        return Err(error);
+                    }
+                    Err(error) => complain(&document.place, error),
+                },
+                Found::Bad(place, error) => complain(&place, error),
+                Found::Done => tally.borrow_mut().skipped += 1,
+            }
+            Ok(None)
+        };
+        let send_all = async {
+            let mut outcomes = std::pin::pin!(found.map(send).buffer_unordered(sender.window.writes));
+            while let Some(outcome) = outcomes.next().await {
+                let Some((document, (snapshot, cautions))) = outcome? else { continue };
+                for caution in cautions {
+                    progress.suspend(|| eprintln!("lanternfold: {}: {caution}", document.place));
+                }
+                notes.add(document.note)?;
+                Stored::note(&receipts, snapshot);
+                let mut tally = tally.borrow_mut();
+                (tally.stored, tally.bytes) = (tally.stored + 1, tally.bytes + document.bytes);
+            }
+            drop(receipts);
+            anyhow::Ok(())
+        };
+        let settle = async { Ok(settle_last(to_settle, async |snapshot| sender.client.settle(snapshot).await).await?) };
+        let (began, mut told) = (Instant::now(), Instant::now());
+        let show = || {
+            let message = tally.borrow().after(began.elapsed());
+            if !std::io::stderr().is_terminal() && told.elapsed() >= TELLING_PAUSE {
+                told = Instant::now();
+                eprintln!("Importing: {message}");
+            }
+            progress.set_message(message);
+        };
+        let outcome = showing(show, async { tokio::try_join!(biased; send_all, settle) }).await;
+        progress.finish_and_clear();
+        outcome.map(drop)
+    }
+}
+
+impl Sender {
+    /// Returns the snapshot that has it.
+    async fn send(&self, document: &Document) -> Result<(u64, Vec<Caution>)> {
+        let Self { client, pdfs, window, prospects } = self;
+        let Document { name, details, .. } = document;
+        let _room = window.room_for(document.bytes, client.limits()).await?;
+        let bytes = document.read(client.limits())?;
+        let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
+        let (earlier, text) = (EarlierDetails::LeaveIfSame, || pdfs.text(bytes.clone()));
+        let put = || client.put_with(name.clone(), bytes.clone(), details.clone(), heading.clone(), earlier, text());
+        let stored = prospects.in_turn(put).await?;
+        Ok((stored.snapshot, caution.into_iter().chain(stored.lacks_text).collect()))
+    }
+}
+
+impl Tally {
+    fn after(&self, time: Duration) -> String {
+        let pace = (self.stored as f64 / time.as_secs_f64()) as u64;
+        let [all, pace, failed] = [self.stored + self.skipped, pace, self.failures.len() as u64].map(HumanCount);
+        format!("{all} stored, {failed} failed, {} sent, {pace} a second", HumanBytes(self.bytes))
+    }
+}

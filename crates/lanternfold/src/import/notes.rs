@@ -1,0 +1,88 @@
+//! What an import that was cut short need not send again.
+//!
+//! The notes only ever save time. A document that they lack is sent, and the librarian leaves it alone if it is there. One that
+//! they have is skipped only if the library still lists it. So they are never synced, and may be deleted.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{BufReader, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use lanternfold_client::Client;
+use lanternfold_protocol::trust::Digest;
+
+/// A file with a note of each document for which a receipt came.
+pub struct Notes {
+    path: PathBuf,
+    file: File,
+}
+
+/// Two hashes of one document.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Note {
+    /// Of what a listing shows: its name and its length.
+    listed: [u8; 8],
+    /// Of all else that would make it another.
+    content: [u8; 8],
+}
+
+/// The documents that earlier runs stored and that are still there, in order.
+pub struct Done(Vec<Note>);
+
+impl Notes {
+    pub fn open(state: &Path, job: Digest) -> Result<Self> {
+        let path = state.join(format!("import-{job}"));
+        let open = || {
+            fs::create_dir_all(state)?;
+            let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(&path)?;
+            // The last may be torn.
+            file.set_len(file.metadata()?.len() / 16 * 16).map(|()| file)
+        };
+        Ok(Self { file: open().with_context(|| format!("cannot write {}", path.display()))?, path })
+    }
+
+    pub async fn done(&self, client: &Client) -> Result<Done> {
+        let (mut file, mut pair, mut notes) = (BufReader::new(&self.file), [[0; 8]; 2], Vec::new());
+        while file.read_exact(pair.as_flattened_mut()).is_ok() {
+            notes.push(Note { listed: pair[0], content: pair[1] });
+        }
+        if notes.is_empty() {
+            return Ok(Done(notes));
+        }
+        // Of two for one name, the later counts.
+        notes.reverse();
+        notes.sort_by_key(|note| note.listed);
+        notes.dedup_by_key(|note| note.listed);
+        let mut are_there = vec![false; notes.len()];
+        client.refresh_listing().await?;
+        for listed in client.listing().context("the list of names was dropped")?.starting_with("") {
+            let Note { listed, .. } = Note::new(listed.name, listed.length as u64, &[]);
+            notes.binary_search_by_key(&listed, |note| note.listed).into_iter().for_each(|at| are_there[at] = true);
+        }
+        Ok(Done(notes.into_iter().zip(are_there).filter_map(|(note, is_there)| is_there.then_some(note)).collect()))
+    }
+
+    pub fn add(&mut self, note: Note) -> Result<()> {
+        let written = self.file.write_all([note.listed, note.content].as_flattened());
+        written.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// For an import that is complete.
+    pub fn remove(self) {
+        _ = fs::remove_file(self.path);
+    }
+}
+
+impl Note {
+    pub fn new(name: &str, length: u64, content: &[&[u8]]) -> Self {
+        let short = |parts: &[&[u8]]| Digest::of_parts(parts.iter().copied()).0.as_chunks().0[0];
+        Self { listed: short(&[&length.to_le_bytes(), name.as_bytes()]), content: short(content) }
+    }
+}
+
+impl Done {
+    pub fn has(&self, note: Note) -> bool {
+        self.0.binary_search(&note).is_ok()
+    }
+}
