@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::StreamExt;
-use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use indicatif::{HumanBytes, HumanCount, ProgressStyle};
 use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{Client, EarlierDetails, Error};
 use lanternfold_intake::details;
@@ -31,8 +31,8 @@ use crate::put::window::Window;
 use crate::session::{Session, online};
 use crate::terminal::{bar, showing, with_catalog_bar};
 
-/// Between two lines of progress in a log.
-const TELLING_PAUSE: Duration = Duration::from_secs(10);
+/// Without a terminal, a line of progress is written for every so many documents.
+const TOLD_EVERY: u64 = 10_000;
 
 #[derive(Clone, clap::Args)]
 pub struct Import {
@@ -147,11 +147,11 @@ impl Import {
             anyhow::Ok(())
         };
         let settle = async { Ok(settle_last(to_settle, async |snapshot| sender.client.settle(snapshot).await).await?) };
-        let (began, mut told) = (Instant::now(), Instant::now());
+        let (began, mut told) = (Instant::now(), 0);
         let show = || {
-            let message = tally.borrow().after(began.elapsed());
-            if !std::io::stderr().is_terminal() && told.elapsed() >= TELLING_PAUSE {
-                told = Instant::now();
+            let tally = tally.borrow();
+            let (message, due) = (tally.after(began.elapsed()), (tally.stored + tally.skipped) / TOLD_EVERY);
+            if std::mem::replace(&mut told, due) < due && !std::io::stderr().is_terminal() {
                 eprintln!("Importing: {message}");
             }
             progress.set_message(message);

@@ -108,19 +108,19 @@ impl Row {
 pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
     let cells = cells(entry);
     let text = |wanted| text_in(&cells, wanted);
-        let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
-        let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
-            // A citation that a library holds may have commas and semicolons in it.
-            let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
-            as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
-        });
-        Ok(Fields {
-            title: text(Column::Title),
-            citations: citations.collect(),
-            docket: text(Column::Docket),
-            court: text(Column::Court),
-            date: text(Column::Date).map(date).transpose()?,
-        })
+    let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
+    let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
+        // A citation that a library holds may have commas and semicolons in it.
+        let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
+        as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
+    });
+    Ok(Fields {
+        title: text(Column::Title),
+        citations: citations.collect(),
+        docket: text(Column::Docket),
+        court: text(Column::Court),
+        date: text(Column::Date).map(date).transpose()?,
+    })
 }
 
 fn text_in(cells: &[(Column, &Value)], wanted: Column) -> Option<String> {

@@ -57,7 +57,7 @@ impl Notes {
         let mut are_there = vec![false; notes.len()];
         client.refresh_listing().await?;
         for listed in client.listing().context("the list of names was dropped")?.starting_with("") {
-            let Note { listed, .. } = Note::new(listed.name, listed.length as u64, &[]);
+            let Note { listed, .. } = Note::new(listed.name, listed.bytes as u64, &[]);
             notes.binary_search_by_key(&listed, |note| note.listed).into_iter().for_each(|at| are_there[at] = true);
         }
         Ok(Done(notes.into_iter().zip(are_there).filter_map(|(note, is_there)| is_there.then_some(note)).collect()))

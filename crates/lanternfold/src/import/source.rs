@@ -108,7 +108,14 @@ fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
         let (name, file) = (Name::new(&format!("{prefix}{own}"))?, path.metadata()?);
         let version = encode(&(file.ino(), file.ctime(), file.ctime_nsec(), file.mtime(), file.mtime_nsec()));
         let (place, note) = (path.display().to_string(), Note::new(name.as_str(), file.len(), &[&version]));
-        Ok(Document { place, name, details: Details::default(), bytes: file.len(), note, body: Body::File(path.into()) })
+        Ok(Document {
+            place,
+            name,
+            details: Details::default(),
+            bytes: file.len(),
+            note,
+            body: Body::File(path.into()),
+        })
     };
     Ok(Box::new(walk.filter_map(move |entry| {
         let path = entry.as_ref().map_or_else(|error| error.path().unwrap_or(&root), |entry| entry.path());

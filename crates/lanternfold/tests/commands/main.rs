@@ -9,6 +9,7 @@ mod importing;
 mod locks;
 mod long;
 mod losses;
+mod records;
 mod running;
 mod search;
 mod text;
