@@ -1,10 +1,10 @@
 // What a clerk is told of each file and each correction, and what they can do about it.
 
 import assert from "node:assert/strict";
-import { mkdirSync } from "node:fs";
+import { mkdirSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, isFirefox, sees, texts, until } from "./support/browser.js";
+import { assertAccessible, click, fill, isFirefox, open, sees, texts, until } from "./support/browser.js";
 import { choose, clerk } from "./support/clerk.js";
 import { rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
@@ -25,6 +25,24 @@ async function correct(page, name, typed) {
   for (const [field, text] of Object.entries(typed)) await fill(page, `#correct-${field}`, text);
   await page.keyboard.press("Enter");
 }
+
+test("a Word brief and a mail are added plainly, and open as their words", async () => {
+  const page = await enterToWrite();
+  const brief = readFileSync(new URL("../../crates/formats/samples/brief.docx", import.meta.url));
+  const body = Buffer.from("<p>The hearing is <b>moved</b>.<img src=x onerror=alert(1)>").toString("base64");
+  const mail = `From: a@example.org\nContent-Type: text/html\nContent-Transfer-Encoding: base64\n\n${body}`;
+  await choose(page, "Choose files", [file("lease.docx", brief), file("notice.eml", mail)]);
+  await sees(page, "#batch-count", "2 of 2 changes acknowledged");
+  assert.equal((await texts(page, "#writes [data-tone=good]")).length, 2);
+  const reader = await enter(library.page("reader"));
+  await open(reader, "lease.docx");
+  await sees(reader, ".sheet", "A constructive eviction[1] ends the lease.");
+  await sees(reader, "#title", "Peña v. Tilden");
+  await open(reader, "notice.eml");
+  await sees(reader, ".sheet", "The hearing is moved.");
+  assert.deepEqual(await reader.$$("img"), []);
+  for (const name of ["lease.docx", "notice.eml"]) await library.command("rm", name);
+});
 
 test("no file that will not serve readers is shown as plainly added", async () => {
   const [page, sound] = [await enterToWrite(), rulingPdf("Oak v. Elm", "20-1")];

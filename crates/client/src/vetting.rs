@@ -23,9 +23,13 @@ pub enum Caution {
     #[error("it is called a PDF but is not one; copy or download it again")]
     NoPdf,
     #[error(
-        "this PDF is a scan, at least in part, and words in pictures cannot be searched; have its text recognised (OCR)"
+        "this PDF is a scan, at least in part, and words in pictures cannot be searched unless the indexer has Tesseract; have its text recognised (OCR)"
     )]
     Scan,
+    #[error(
+        "some of it, such as an attachment or a picture of text, cannot be shown or searched; add that as a PDF of its own"
+    )]
+    PartUnread,
     #[error(
         "this kind of file can be saved by readers, but not shown or searched; save it as a PDF and add that (or as UTF-8, if it is UTF-16 text with no byte order mark)"
     )]
@@ -36,16 +40,17 @@ pub enum Caution {
     Encoding,
     #[error("this long PDF is stored without its text: it is a scan, locked, damaged or too hard to read")]
     TextUnread,
-    #[error("this long PDF is stored without its text: that is too long for one slot")]
+    #[error("this long file is stored without its text: that is too long for one slot")]
     TextTooLong,
-    #[error("this long PDF is stored without its text: its name with .txt added is taken or too long")]
+    #[error("this long file is stored without its text: its name with .txt added is taken or too long")]
     TextHasNoName,
 }
 
 /// Decoding takes three times the memory of what is decoded.
 const DECODED_BYTES: usize = 4 << 20;
 
-/// What could be read of a PDF's first [`Heading::PAGES`] pages.
+/// What could be read of a PDF's first [`Heading::PAGES`] pages. Word's files, mail and the like are one page, which
+/// counts as a scan if some of it was left unread.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct FirstPages {
@@ -88,8 +93,13 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
     };
     let end = file.iter().rposition(|&byte| byte != 0 && !byte.is_ascii_whitespace()).map_or(0, |last| last + 1);
     let is_cut_off = || !has(&file[end.saturating_sub(MARK_WITHIN_BYTES)..end], b"%%EOF");
+    let no_pdf = name.to_lowercase().ends_with(".pdf").then_some(Caution::NoPdf);
     let (heading, caution) = match pdf {
         _ if end == 0 => (None, Some(Caution::Empty)),
+        Some(read) if !may_be_pdf(file) => {
+            let caution = no_pdf.or(read.is_scan().then_some(Caution::PartUnread));
+            (read.pages.first().and_then(|text| heading(None, text)), caution)
+        }
         Some(pdf) => {
             let caution = if is_cut_off() { Some(Caution::CutOff) } else { pdf.is_scan().then_some(Caution::Scan) };
             (heading(Some(pdf.title.unwrap_or_default()), &pdf.pages.concat()), caution)
@@ -104,7 +114,7 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
                 Some(decoded) if decoded.garbled_word().is_some() => (None, Some(Caution::Encoding)),
                 Some(decoded) => (heading(None, &decoded.text), None),
             };
-            (heading, name.to_lowercase().ends_with(".pdf").then_some(Caution::NoPdf).or(caution))
+            (heading, no_pdf.or(caution))
         }
     };
     Vetted { heading, caution }
@@ -114,6 +124,11 @@ impl FirstPages {
     fn is_scan(&self) -> bool {
         self.are_scans.contains(&true) || !self.pages.iter().any(|page| page.contains(char::is_alphabetic))
     }
+}
+
+/// Whether a reader of PDF would try it.
+pub fn may_be_pdf(file: &[u8]) -> bool {
+    file[..file.len().min(MARK_WITHIN_BYTES)].windows(5).any(is_pdf)
 }
 
 pub(crate) fn is_pdf(file: &[u8]) -> bool {
@@ -165,6 +180,9 @@ mod tests {
             ("a.pdf", whole, None, Some(Caution::Damaged)),
             ("a.PDF", b"<html>Please sign in", None, Some(Caution::NoPdf)),
             ("a.pdf", whole, read("Filed 3/4/2019", true), Some(Caution::Scan)),
+            ("a.docx", b"PK\x03\x04", read("Affirmed.", false), None),
+            ("a.eml", b"From: a", read("Attachment: lease.jpg", true), Some(Caution::PartUnread)),
+            ("a.pdf", b"<html>Please sign in", read("Please sign in", false), Some(Caution::NoPdf)),
             ("a.docx", b"PK\x03\x04\x14\0\x06\0", None, Some(Caution::NoText)),
         ] {
             assert_eq!(vet(name, file, pdf).caution, caution, "{}", file.escape_ascii());

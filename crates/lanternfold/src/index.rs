@@ -115,7 +115,7 @@ fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
         generated.into_iter().flat_map(each).collect()
     });
     let settings = Settings {
-        pdfs: Arc::new(Sandbox::new(pdf_command()?, at_once)),
+        pdfs: Arc::new(Sandbox::new(pdf_command()?, at_once).with_tesseract()),
         at_once,
         purging: PURGING,
         header_bytes: TextIndex::MOST_HEADER_BYTES,

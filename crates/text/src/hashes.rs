@@ -42,6 +42,11 @@ impl Term {
         Self::of("!", "")
     }
 
+    /// The documents whose words a machine has read from scans.
+    pub fn machine_read() -> Self {
+        Self::of("!", "machine-read")
+    }
+
     fn of(kind: &str, text: &str) -> Self {
         let bytes = || kind.bytes().chain(text.bytes());
         Self(u64::from(hash(FNV_BASIS, bytes())) << 16 | u64::from(hash(!FNV_BASIS, bytes().rev()) >> 16))

@@ -15,6 +15,8 @@ const MOST_CHARACTERS: usize = 1000;
 pub(crate) const MOST_NEEDS: usize = 48;
 /// Typed alone, it lists the documents that have no text.
 const WITHOUT_TEXT: &str = "is:scan";
+/// The same for those whose scans a machine has read.
+const MACHINE_READ: &str = "is:machine-read";
 
 /// A search of the text. It has no `Debug`, since it tells what a reader is after.
 #[derive(Clone)]
@@ -54,6 +56,9 @@ impl Question {
     pub fn typed(text: &str) -> Self {
         if text.trim() == WITHOUT_TEXT {
             return Self::of(vec![(0, Kind::Word(Term::without_text()), WITHOUT_TEXT.into())]);
+        }
+        if text.trim() == MACHINE_READ {
+            return Self::of(vec![(0, Kind::Word(Term::machine_read()), MACHINE_READ.into())]);
         }
         let text: String = text.chars().take(MOST_CHARACTERS).collect();
         let mut needs = Vec::new();

@@ -72,6 +72,25 @@ impl Text {
         text
     }
 
+    /// Of what was extracted from a file that has so many bytes and no pages, such as Word's.
+    pub fn of_extract(text: &str, is_partial: bool, bytes: usize) -> Self {
+        let mut text = Self::of_file(text, 0, bytes);
+        text.extent.lacks_text |= is_partial;
+        text
+    }
+
+    /// The same, marked as read from pictures by a machine, which may have misread it.
+    pub fn machine_read(self) -> Self {
+        let stems = self.stems().map(|(term, count)| term.0 << 16 | u64::from(count));
+        let stems = stems.merge([Term::machine_read().0 << 16 | 1]).dedup_by(|one, other| one >> 16 == other >> 16);
+        Self { stems: stems.flat_map(u64::to_le_bytes).collect(), ..self }
+    }
+
+    /// See [`Self::machine_read`].
+    pub fn is_machine_read(&self) -> bool {
+        self.stems().map(|(term, _)| term).contains(&Term::machine_read())
+    }
+
     fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
         let mut terms = Terms { most_words, most_stems, ..Terms::default() };

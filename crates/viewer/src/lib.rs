@@ -21,6 +21,7 @@ enum Question {
     /// The document is in the attachment. An instance is given one, and ends with it.
     Load,
     Decode,
+    Extract,
     Sizes,
     Inspect {
         pages: usize,
@@ -75,8 +76,13 @@ impl Desk {
                 self.document = attachment;
                 json!(true)
             }
-            Question::Decode => json!(lanternfold_text::decode(&self.document)?.text),
+            // Markup with no words in it is shown as it is written.
+            Question::Decode => match lanternfold_formats::read(&self.document) {
+                Some(extract) if !extract.text.is_empty() => json!(extract.text),
+                _ => json!(lanternfold_text::decode(&self.document)?.text),
+            },
             Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
+            Question::Extract => json!(Inspection::from(lanternfold_formats::read(&self.document)?)),
             Question::Inspect { pages } => json!(Inspection::of(self.pdf()?.0, pages)),
             Question::Read { page } => {
                 let text = self.pdf()?.1.text(page)?;

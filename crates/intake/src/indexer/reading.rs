@@ -35,10 +35,18 @@ pub async fn read(
     if let Some(earlier) = earlier.filter(|earlier| earlier.content == content) {
         return Ok(earlier);
     }
-    if let Some(text) = offload(move || own_cache.get(content)).await {
+    // Tesseract may have been installed since.
+    let may_have_more =
+        |text: &Text| is_pdf && pdfs.reads_scans() && text.extent().lacks_text && !text.is_machine_read();
+    if let Some(text) = offload(move || own_cache.get(content)).await.filter(|text| !may_have_more(text)) {
         return Ok(Reading { content, extent: text.extent().clone(), is_pdf, failure: None });
     }
-    let pdf = match pdfs.inspect(document.clone(), pdf::MAX_PAGES).await {
+    let inspection = async {
+        let Some(mut read) = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await? else { return Ok(None) };
+        let is_machine_read = is_pdf && pdfs.read_scans(&document, &mut read).await?;
+        io::Result::Ok(Some((read, is_machine_read)))
+    };
+    let pdf = match inspection.await {
         Ok(pdf) => pdf,
         Err(error) => {
             return Ok(Reading {
@@ -51,7 +59,11 @@ pub async fn read(
     };
     offload(move || {
         let text = match pdf {
-            Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_scans, document.len()),
+            Some((pdf, true)) => Text::of_pdf(&pdf.pages, &pdf.are_scans, document.len()).machine_read(),
+            Some((pdf, false)) if is_pdf => Text::of_pdf(&pdf.pages, &pdf.are_scans, document.len()),
+            Some((read, false)) => {
+                Text::of_extract(&read.pages.concat(), read.are_scans.contains(&true), document.len())
+            }
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
             None if document.starts_with(b"%PDF-") => Text::new(""),
             None => Text::of_bytes(&document),

@@ -5,6 +5,7 @@ mod bad_input;
 mod documents;
 mod exit_codes;
 mod folders;
+mod formats;
 mod importing;
 mod locks;
 mod long;

@@ -48,7 +48,9 @@ export class Engine {
           if (signal?.aborted) return resolve(undefined);
           const message = { question, document: document === this.#loaded ? undefined : document };
           this.#loaded = document;
-          const seconds = question.ask === "inspect" ? PATIENCE_SECONDS.inspect : PATIENCE_SECONDS.page;
+          const seconds = ["inspect", "extract"].includes(question.ask)
+            ? PATIENCE_SECONDS.inspect
+            : PATIENCE_SECONDS.page;
           await this.#call(message, seconds, signal).then((answer) => resolve((answer ?? undefined) as never), replace);
         });
       });

@@ -20,7 +20,7 @@ export interface Viewer {
   /** Resolves to `undefined` for a document that cannot be shown. */
   show(bytes: Uint8Array, place: Place, form: Form): Promise<Shown | undefined>;
   /**
-   * What a PDF says of itself, with the text of its first `pages`. `undefined` if it is damaged, locked or too large.
+   * What a PDF or an office's file says of itself, with the text of its first `pages`. `undefined` if it is damaged, locked or too large.
    * Running out of time says nothing of the PDF, so that throws.
    */
   inspect(bytes: Uint8Array, pages: number): Promise<Inspection | undefined>;
@@ -65,13 +65,15 @@ export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
         .about(new Uint8Array())({ ask: "courts", forum, cases })
         .catch(() => undefined),
     async inspect(bytes, pages) {
-      if (!isPdf(bytes)) return;
       try {
-        const found = await engine.about(bytes)({ ask: "inspect", pages: Math.min(pages, MAX_PAGES) });
+        const ask = engine.about(bytes);
+        const found = await (isPdf(bytes)
+          ? ask({ ask: "inspect", pages: Math.min(pages, MAX_PAGES) })
+          : ask({ ask: "extract" }));
         return found && { ...found, title: found.title ?? undefined };
       } catch (problem) {
         if (!(problem instanceof TooSlow)) throw problem;
-        throw new Error("the browser took too long to read this PDF. Try again, or use the command.");
+        throw new Error("the browser took too long to read this file. Try again, or use the command.");
       }
     },
   };

@@ -5,7 +5,7 @@ import type { Question } from "./questions.ts";
 /** crates/viewer/build.rs links the module to just this much. */
 const MEMORY_BYTES = 256 << 20;
 /** An answer becomes objects, and some of those elements, in memory that is not fixed. */
-const LONGEST_ANSWER = { inspect: 32 << 20, decode: 32 << 20, other: 1 << 20 };
+const LONGEST_ANSWER = { inspect: 32 << 20, extract: 32 << 20, decode: 32 << 20, other: 1 << 20 };
 const [JSON_BUFFER, ATTACHMENT] = [0, 1];
 
 interface Exports {

@@ -9,6 +9,8 @@ export interface Questions {
   draw: { given: { page: number; scale: number }; answer: { width: number; hasGap: boolean; pixels: ArrayBuffer } };
   /** The document as a text. */
   decode: { given: {}; answer: string };
+  /** Word's files, mail and the like, as one page. */
+  extract: { given: {}; answer: Inspection };
   citations: { given: { texts: string[]; most: number }; answer: Citation[][] };
   /** Whether each case is surely of the court that a citation has. */
   courts: { given: { forum: unknown; cases: { court?: string; citations?: string[] }[] }; answer: boolean[] };

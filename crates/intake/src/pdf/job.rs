@@ -1,0 +1,53 @@
+//! The inside of the sandbox.
+
+use std::io::{self, Read, Write};
+
+use lanternfold_pdf::{Inspection, Pages, Pdf};
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_PAGES, limits, may_be};
+
+/// Tesseract reads best at 300 dots to the inch.
+const PIXELS_PER_POINT: f32 = 300.0 / 72.0;
+/// That of a sheet of legal paper.
+const LONGEST_SIDE_PIXELS: f32 = 4200.0;
+
+/// It comes as a line of JSON, before the document.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Job {
+    /// For an [`Inspection`] of up to so many pages, in JSON.
+    Inspect(usize),
+    /// For this page of a PDF in shades of grey: its width in two bytes, and then a byte for each pixel.
+    Draw(usize),
+}
+
+/// The whole work of the process that a [`Sandbox`](super::Sandbox) starts.
+pub fn run_job() -> io::Result<()> {
+    limits::confine_self();
+    let (mut job, mut file) = (String::new(), Vec::new());
+    io::stdin().read_line(&mut job)?;
+    io::stdin().read_to_end(&mut file)?;
+    let output = match serde_json::from_str(&job)? {
+        Job::Inspect(most_pages) => inspect(file, most_pages).map(|read| serde_json::to_vec(&read)).transpose()?,
+        Job::Draw(page) => draw(file, page),
+    };
+    io::stdout().write_all(&output.ok_or_else(|| io::Error::other("the document cannot be read"))?)?;
+    io::stdout().flush()
+}
+
+fn inspect(file: Vec<u8>, most_pages: usize) -> Option<Inspection> {
+    if !may_be(&file) {
+        return lanternfold_formats::read(&file).map(Into::into);
+    }
+    let pdf = Pdf::new(file).ok()?;
+    (1..=MAX_PAGES).contains(&pdf.pages().len()).then(|| Inspection::of(&pdf, most_pages))
+}
+
+fn draw(file: Vec<u8>, page: usize) -> Option<Vec<u8>> {
+    let pdf = Pdf::new(file).ok()?;
+    let pages = Pages::of(&pdf);
+    let (width, height) = pages.sizes().nth(page)?;
+    let picture = pages.draw(page, PIXELS_PER_POINT.min(LONGEST_SIDE_PIXELS / width.max(height)))?;
+    let grey = |&[red, green, blue, _]: &[u8; 4]| red / 4 + green / 2 + blue / 4;
+    Some(picture.width.to_le_bytes().into_iter().chain(picture.pixels.as_chunks().0.iter().map(grey)).collect())
+}
