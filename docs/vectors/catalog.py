@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass
 
+from directory import Directory
 from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
 from wide import Lodger, WideRow
@@ -126,6 +127,7 @@ class Library:
         self.manifests, self.changed, self.vacated = [], [], {}
         self.text_index, self.wide, self.new_wide = NO_TEXT_INDEX, [], []
         self.serials, self.last_serial = {}, 0
+        self.directory = Directory(scheme)
 
     def delete(self, name):
         self.vacated[name] = self.rows.pop(name)
@@ -169,7 +171,14 @@ class Library:
             keys += [word.to_bytes(8, "little") for word in [*(key - 1 for key in others), last]]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
         wide = listed(row.indexed() for row in self.wide) + self.longest_plain()
-        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index + wide
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index + wide + self.directory.guide()
+
+    def facts(self):
+        facts = {(key_of(name), 1): row.slot for name, row in self.rows.items()}
+        for row in self.wide:
+            for seat, one in enumerate(row.lodgers):
+                facts[one.key(), 2], facts[one.key(), 3] = divmod(row.short_id << 8 | seat, 2**30)
+        return facts
 
     def sorted_rows(self):
         return sorted((name.encode(), row) for name, row in self.rows.items())
@@ -202,7 +211,8 @@ class Library:
         summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
         summary += listed([]) + listed([])  # And no history.
         slots = planes([row.slot for _, row in self.sorted_rows()]) + planes([len(row.stored) for _, row in self.sorted_rows()])
-        self.sections = [self.index(), self.listing(), summary, slots]
+        self.directory.hold(self.facts())
+        self.sections = [self.index(), self.listing(), summary, slots, self.id() + self.directory.section()]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
         self.changed, self.new_wide = [], []
 
@@ -244,6 +254,7 @@ class Library:
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + option(text_index)
             + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
+            + self.directory.changes(self.facts())
         )
         back = (
             listed(map(self.move, names))

@@ -26,6 +26,7 @@ class Lodger:
 class WideRow:
     def __init__(self, scheme, lodgers, added, nth):
         self.lodgers, self.id = lodgers, uint(added, nth)
+        self.short_id = (added << 20) + nth + 1
         self.slots, self.is_shared = max(len(one.ranges) for one in lodgers), len(lodgers) > 1
         shared = [[b"".join(one.ranges[at : at + 1]) for one in lodgers] for at in range(self.slots)]
         width = round_up(ceiling(scheme.slot_bytes, scheme.lanes), 64)
@@ -40,7 +41,7 @@ class WideRow:
         return lodgers + listed(sha256(self.id + uint(at)) for at in range(len(self.stripes))) + option(None)
 
     def indexed(self):
-        return self.id + uint(self.slots) + listed(one.key().to_bytes(8, "little") for one in self.lodgers)
+        return self.id + uint(self.slots, len(self.lodgers)) + listed(one.key().to_bytes(8, "little") for one in self.lodgers)
 
 
 def fetch_ranges(scheme, library, label, name, slots, steps):

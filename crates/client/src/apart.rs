@@ -137,11 +137,16 @@ impl Apart {
         posted(received?.replies)
     }
 
-    fn post(&self, Order { part, head, index, scheme, secrets, .. }: Order) -> Vec<u8> {
+    fn post(&self, Order { part, head, index, finding, scheme, secrets, .. }: Order) -> Vec<u8> {
         let is_held = secrets.span() != Span::Blocks && self.posted_index.lock().replace(head.id) == Some(head.id);
         let copy = || index.at(head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
         let index = (!is_held).then(|| copy().into());
-        encode(&PostedOrder { part, head, index, scheme, secrets: secrets.into_bytes().into() })
+        let finding = finding.convert(|replies| match &*replies {
+            Replies::Fold(fold) => Ok(encode(fold).into()),
+            Replies::Answers(_) => Err(()),
+        });
+        let finding = finding.expect("it reaches no servers");
+        encode(&PostedOrder { part, head, index, finding, scheme, secrets: secrets.into_bytes().into() })
     }
 }
 

@@ -77,6 +77,7 @@ impl Up {
             scheme: self.shape.scheme()?,
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
+            large_from: self.shape.large_from,
             keeping: Keeping::new(self.restore_days, self.restore_gigabytes),
             unused_ports: 0,
             relays: self.relays.into(),

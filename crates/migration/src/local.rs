@@ -16,6 +16,7 @@ use lanternfold_node::genesis::{Founders, Genesis};
 use lanternfold_node::settings::{
     NodeKeys, NodeSettings, create_folder, read_secret_toml, read_toml, require_empty, write, write_binary, write_toml,
 };
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::trust::{Profile, PublicKey, Signed};
 
 use crate::{
@@ -106,7 +107,8 @@ async fn build(
         nodes.push(settings);
     }
     let founders = Founders::open(&nodes).await?;
-    let genesis = Genesis::of(&library, &tenant, version, &export.found(&roster, &founders, progress)?);
+    let catalog = export.found(&roster, &founders, progress)?;
+    let genesis = Genesis::of(&library, &tenant, version, Sizing::usual(roster.scheme), catalog);
     founders.install(&genesis).await?;
     for node in &nodes {
         begin_register(node, genesis.head.id).await?;

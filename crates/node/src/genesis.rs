@@ -13,8 +13,8 @@ use futures::future::join_all;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Catalog, Commit, CommitAttempt, Details, Entry, Head, Lodger, Manifest, Name, Piece, Seated, Seats,
-    Stripe, WideRow,
+    ArchiveChanges, Catalog, Commit, CommitAttempt, Head, Lodger, Manifest, Piece, Seated, Seats, Sizing, Stripe,
+    WideRow,
 };
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
@@ -43,23 +43,19 @@ pub struct Genesis {
 
 impl Genesis {
     /// The first snapshot of `library`, signed with its root key. A real library begins with no documents.
-    pub fn new(
-        library: &PublicKey,
-        root: &SigningKey,
-        documents: Vec<(Name, (Entry, Details))>,
-        stripes: Vec<Stripe>,
-    ) -> Self {
-        Self::of(library, root, 1, &Catalog::founding(documents.into_iter().collect(), stripes))
+    pub fn new(library: &PublicKey, root: &SigningKey, scheme: Scheme) -> Self {
+        Self::of(library, root, 1, Sizing::usual(scheme), Catalog::founding(Default::default(), Vec::new()))
     }
 
     /// The first snapshot of a library that begins with this catalog, and under this version of the roster.
-    pub fn of(library: &PublicKey, root: &SigningKey, roster: u64, catalog: &Catalog) -> Self {
+    pub fn of(library: &PublicKey, root: &SigningKey, roster: u64, sizing: Sizing, catalog: Catalog) -> Self {
+        let catalog = catalog.with_directory(sizing);
         let (checkpoint, blobs) = catalog.to_checkpoint().to_blobs();
         let (stripe_count, age_ms) = (catalog.stripes().len() as u32, catalog.archive().age_ms);
         let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };
         let documents = catalog.iter().count() as u64;
         let commit = Commit { number: 1, roster, documents, checkpoint, stripe_count, archive, ..Commit::default() };
-        let manifest = Manifest::new(commit);
+        let manifest = Manifest::new(Commit { directory: catalog.directory().changes_by(&commit), ..commit });
         Self {
             head: Head::sign(library, &manifest, root),
             manifest: manifest.bytes().clone(),

@@ -22,6 +22,17 @@ pub enum Span {
     Blocks,
     /// The wide rows, for one range of a long retrieval.
     Range(Range),
+    /// The stripes of the [directory](crate::catalog::Directory), for a bundle of buckets. Answers are no wider than those.
+    Directory(LookUp),
+}
+
+/// Whose buckets a look-up fetches. For each document it takes two, the second for the name of its text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LookUp {
+    /// That of a retrieval which follows at once.
+    Document,
+    /// Those that a search has found.
+    Results,
 }
 
 /// How many factors a set of queries is sent as. Every peer sees it, so it follows from the servers' state alone.
@@ -74,18 +85,40 @@ pub struct Aimed {
     pub axes: Axes,
 }
 
+impl LookUp {
+    /// How many documents it is for, however few are wanted.
+    pub const fn documents(self) -> usize {
+        if matches!(self, Self::Document) { 1 } else { 12 }
+    }
+}
+
 impl Span {
     /// The slots that one set of queries fetches.
     pub fn slots(self) -> usize {
         match self {
             Self::Documents | Self::Range(_) => 1,
             Self::Blocks => Scheme::BLOCKS_IN_AN_ANSWER,
+            Self::Directory(look_up) => 2 * look_up.documents(),
         }
+    }
+
+    /// The library's scheme, with answers as wide as those of one set.
+    pub fn scheme(self, library: &Scheme) -> Scheme {
+        if matches!(self, Self::Directory(_)) { library.for_buckets(self.slots()) } else { *library }
+    }
+
+    /// Whether its queries wait for a place on a server's scan.
+    pub fn is_scanned(self) -> bool {
+        matches!(self, Self::Documents | Self::Blocks)
     }
 
     /// The library's scheme, with answers as wide as one of those slots.
     pub fn narrowed(self, scheme: &Scheme) -> Result<Scheme, Refusal> {
-        let narrow = if self == Self::Blocks { scheme.for_blocks() } else { Some(*scheme) };
+        let narrow = match self {
+            Self::Documents | Self::Range(_) => Some(*scheme),
+            Self::Blocks => scheme.for_blocks(),
+            Self::Directory(_) => Some(scheme.for_buckets(1)),
+        };
         narrow.ok_or_else(|| Refusal::Invalid("this library's slots are too small for an index".into()))
     }
 
@@ -122,7 +155,11 @@ impl Span {
 
     /// How many stripes it has at the snapshot that a manifest makes.
     pub fn stripes(self, manifest: &Manifest) -> usize {
-        (if self == Self::Blocks { manifest.block_stripe_count } else { manifest.stripe_count }) as usize
+        match self {
+            Self::Documents | Self::Range(_) => manifest.stripe_count as usize,
+            Self::Blocks => manifest.block_stripe_count as usize,
+            Self::Directory(_) => manifest.directory.stripes as usize,
+        }
     }
 }
 
@@ -140,6 +177,13 @@ impl Axes {
     /// How many stripes such a query has coefficients for, in a span of so many. Those beyond the span are empty.
     pub fn stripes(self, in_span: usize) -> usize {
         Ask::stripes(in_span).next_multiple_of(if self == Self::One { Self::STRIPES_IN_A_STEP } else { 1 })
+    }
+}
+
+impl Aimed {
+    /// The scheme by which their answers are folded and decoded.
+    pub fn scheme(&self, library: &Scheme) -> Scheme {
+        self.axes.scheme(&self.span.scheme(library))
     }
 }
 

@@ -288,6 +288,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
         "01", text_index,                      // a switch to an index with a header and one generation
         "00 00",                               // no wide rows dropped or added
+        &zeros, "00 00 00",                    // the directory's root, its stripes, no new bucket, and a small library
     ]);
     let back = bytes(&[
         "01 cb978112ca1bbdca 01 09 01 02",     // one key moves from slot 9 to slot 2
@@ -313,6 +314,8 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
         text_index,
         "00 01",                               // no wide rows, and the longest plain document
+        "c50837052105450a0502d4bb314c7aa77b0b6a2bb2479c0a1a8901f9a1b87b64",  // the directory's root,
+        "01 00", "00", "18 c055",              // one fence, a small library, and stripes of blocks
     ]));
     assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
         "04 0100000000000000", &id, "01000000",                   // format, snapshot, names

@@ -3,10 +3,10 @@
 //! In each lane a stripe's parts are the values of one polynomial at the seats' points, and a share holds its value
 //! at the share's point. A *piece* is one share's lanes of one stripe, `width` bytes each, end to end.
 
-use lanternfold_field::multiply_add;
+use lanternfold_field::{inv, mul, multiply_add};
 
 use crate::Scheme;
-use crate::linear::{lagrange, product};
+use crate::linear::{lagrange, product, vanishing};
 
 impl Scheme {
     /// Every share's piece of a stripe. A free seat is an empty document.
@@ -22,6 +22,17 @@ impl Scheme {
             multiply_add(&matrix, &parts, &mut outputs);
         }
         pieces
+    }
+
+    /// Changes the piece of `share` as adding these bytes to a seat would. They fill its lanes one after another. Adding
+    /// them again takes them out.
+    pub fn add_seat(&self, share: usize, seat: usize, bytes: &[u8], piece: &mut [u8]) {
+        let (width, seats, alpha) = (piece.len() / self.lanes, Vec::from_iter(0..self.seats as u8), self.alpha(share));
+        for (lane, (part, coded)) in bytes.chunks(width).zip(piece.chunks_mut(width)).enumerate() {
+            let beta = self.beta(seat, lane);
+            let weight = mul(vanishing(alpha, &seats), inv(mul(alpha ^ beta, vanishing(beta, &seats))));
+            multiply_add(&[weight], &[part], &mut [coded]);
+        }
     }
 
     /// The piece of `share`, from those of `seats` other shares. Pieces of unequal lengths, or of none, give an empty one.

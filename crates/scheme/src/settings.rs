@@ -90,6 +90,8 @@ impl Scheme {
     pub const HEADER_BYTES: usize = 8;
     /// The blocks of a search index are so narrow that this many fit side by side in an answer.
     pub const BLOCKS_IN_AN_ANSWER: usize = 4;
+    /// The levels of the hash tree over the directory's stripes.
+    pub const DIRECTORY_HEIGHT: usize = 18;
 
     /// The fewest servers whose sums decode: the interference, and one more.
     pub fn fewest_answers(&self) -> usize {
@@ -192,6 +194,21 @@ impl Scheme {
     /// The most that one block holds. It is stored without a document's header.
     pub fn block_bytes(&self) -> usize {
         self.for_blocks().map_or(0, |narrow| narrow.slot_bytes + Self::HEADER_BYTES)
+    }
+
+    /// The size of a bucket of the directory: about 8 KB, or less where slots are small.
+    pub fn bucket_bytes(&self) -> usize {
+        self.lanes * self.part_bytes((self.slot_bytes / 32).clamp(256, 8 << 10))
+    }
+
+    /// The same code with answers as wide as `count` buckets, each with its proof.
+    ///
+    /// # Panics
+    /// If there are none, or so many that they would fill the largest slot.
+    pub fn for_buckets(&self, count: usize) -> Self {
+        let proof_bytes = self.lanes * self.part_bytes(32 * (self.seats + Self::DIRECTORY_HEIGHT));
+        let slot_bytes = count * (self.bucket_bytes() + proof_bytes) - self.binding_bytes() - Self::HEADER_BYTES;
+        Self::try_from(Settings { slot_bytes, ..self.0 }).expect("a few buckets fit a slot")
     }
 
     /// A document is cut evenly, into one part for each lane.

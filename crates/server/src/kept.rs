@@ -131,7 +131,7 @@ impl Kept {
         let Some((Unsent { lanes, .. }, asker, arrival)) = self.answers.remove(id) else { return };
         self.arrivals.entry(asker).or_default().remove(&arrival);
         if let Lanes::Here(lanes) = lanes
-            && (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES
+            && self.spare.iter().chain([&lanes]).map(Vec::len).sum::<usize>() <= SPARE_BYTES
         {
             self.spare.push(lanes);
         }

@@ -27,6 +27,9 @@ pub struct Shape {
     /// Give the generated documents names, titles and citations like those of real cases
     #[arg(long, help_heading = "For tests")]
     case_names: bool,
+    /// Have readers look names up, and hold none, once a new library has this many [default: 600000]
+    #[arg(long, value_name = "N", help_heading = "For tests")]
+    pub large_from: Option<u64>,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
     slot_bytes: usize,
     #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]

@@ -12,6 +12,7 @@ use lanternfold_disk::Disk;
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::{Register, RegisterError};
 use lanternfold_node::genesis::Genesis;
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::catalog::{Piece, SnapshotId};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
@@ -88,7 +89,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         }
         Ok(())
     };
-    let genesis = DOCUMENTS.genesis(tenant, &scheme, &keep, &ProgressBar::hidden()).unwrap();
+    let genesis = DOCUMENTS.genesis(tenant, Sizing::usual(scheme), &keep, &ProgressBar::hidden()).unwrap();
     let mut disks = disks.into_inner();
     disks.iter_mut().for_each(|disk| disk.extend(genesis.files()));
     Founding { keys, roster, profile, genesis, disks }

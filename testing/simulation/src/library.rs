@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options, Profile, Testing};
 use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
@@ -102,7 +103,8 @@ impl Library {
             }
             Ok(())
         };
-        let genesis = self.generated.genesis(&self.tenant, &roster.scheme, &sink, &ProgressBar::hidden());
+        let sizing = Sizing::new(roster.scheme, self.shape.large_from);
+        let genesis = self.generated.genesis(&self.tenant, sizing, &sink, &ProgressBar::hidden());
         let genesis = genesis.expect("the sink never fails");
         self.machines_of(&roster.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
         let manifest = genesis.files().into_iter().find_map(|(_, bytes)| Manifest::parse(bytes).ok());

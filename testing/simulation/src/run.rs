@@ -1,5 +1,6 @@
 //! One run, from a seed to its report.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -12,6 +13,10 @@ use crate::outages::observe;
 use crate::report::{self, Report};
 use crate::shape::Shape;
 use crate::{dice, ending, keys};
+
+thread_local! {
+    static LARGE_AFTER: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 /// A library, its load and its faults, all drawn from `seed`.
 pub fn at_random(seed: u64) -> Report {
@@ -48,6 +53,12 @@ pub fn with_changing_keys(seed: u64) -> Report {
     })
 }
 
+/// The same as `run`, except that its library is large: from the start, or once a few names have been added.
+pub fn in_a_large_library(added: u64, run: impl FnOnce() -> Report) -> Report {
+    LARGE_AFTER.set(Some(added));
+    run()
+}
+
 fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
     run(seed, shape, under_faults)
 }
@@ -69,7 +80,8 @@ pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Lo
     dice::seed(seed);
     let load = runtime.block_on(async {
         report::begin();
-        let shape = shape();
+        let mut shape = shape();
+        shape.large_from = shape.large_from.or(LARGE_AFTER.take().map(|added| shape.documents as u64 + added));
         tracing::info!("{shape:?}");
         report::count(if shape.scheme.servers == 40 { "runs of the [40, 24] code" } else { "runs of smaller codes" });
         Load::new(Library::found(shape))

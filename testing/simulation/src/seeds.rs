@@ -35,8 +35,9 @@ const CHANGING_KEYS: Family = Family { name: "changing-keys", run: with_changing
 const ADMINS: Family = Family { name: "admins", run: undoing::at_random, seeds: 100 };
 const ATTRITION: Family = Family { name: "attrition", run: attrition::at_random, seeds: 60 };
 const WORKERS: Family = Family { name: "workers", run: workers::at_random, seeds: 60 };
+const LARGE: Family = Family { name: "large", run: with_look_ups, seeds: 140 };
 
-const FAMILIES: [Family; 13] = [
+const FAMILIES: [Family; 14] = [
     USUAL,
     MANY_RELAYS,
     HOSTILE,
@@ -50,7 +51,14 @@ const FAMILIES: [Family; 13] = [
     ADMINS,
     ATTRITION,
     WORKERS,
+    LARGE,
 ];
+
+/// A seed of one of the other families, in a library whose readers look names up.
+fn with_look_ups(seed: u64) -> Report {
+    let families = [USUAL, HOSTILE, LONG_DOCUMENTS, OPEN_READERS, HOSTILE_AND_OPEN, TEXT_INDEX, ADMINS];
+    crate::run::in_a_large_library(seed % 3, || (families[seed as usize % families.len()].run)(seed))
+}
 
 #[test]
 fn every_seed_keeps_the_promises() {
@@ -162,6 +170,11 @@ fn seeds_with_every_disk_lost_in_time_keep_the_promises() {
 #[test]
 fn seeds_with_workers_keep_the_promises() {
     WORKERS.search().reaches(10, &["faults of workers", "lists of workers changed", "servers left without workers"]);
+}
+
+#[test]
+fn seeds_with_look_ups_keep_the_promises() {
+    LARGE.search().reaches(10, &["blocks fetched", "long documents retrieved", "retrievals sent ahead"]);
 }
 
 /// Each seed belongs to one family, and gets a line whether it fails or not. `scripts/seeds` runs this.

@@ -25,6 +25,8 @@ pub struct Shape {
     pub key_period: Duration,
     /// Whether its servers can be given workers.
     pub has_workers: bool,
+    /// With how many names its readers begin to look them up, if not the usual number.
+    pub large_from: Option<u64>,
 }
 
 impl Shape {
@@ -52,6 +54,7 @@ impl Shape {
             open_readers: false,
             key_period: KEY_PERIOD,
             has_workers: false,
+            large_from: None,
         }
     }
 
@@ -71,6 +74,7 @@ impl Shape {
             open_readers: false,
             key_period: KEY_PERIOD,
             has_workers: false,
+            large_from: None,
         }
     }
 

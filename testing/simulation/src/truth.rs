@@ -108,6 +108,7 @@ impl Truth {
             checkpoint: parent.checkpoint,
             stripe_count: parent.stripe_count,
             documents: parent.documents,
+            directory: parent.directory.unchanged(),
             ..Commit::default()
         }
     }

@@ -13,6 +13,7 @@ mod following;
 mod half;
 mod history;
 mod lineage;
+mod look_up;
 mod marks;
 mod mirror;
 mod one_axis;

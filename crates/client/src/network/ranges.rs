@@ -22,7 +22,7 @@ use super::retrieval::Snapshot;
 use super::route::Route;
 use super::transfers::Transfer;
 use crate::Error;
-use crate::handover::{Aim, Aimer, Order, Replies, Spooled};
+use crate::handover::{Aim, Aimer, Finding, Order, Replies, Spooled};
 
 /// So many have a budget of retries and a cap between them.
 const RANGES_IN_A_STRETCH: usize = 64;
@@ -35,6 +35,7 @@ struct Ranges<'a> {
     half: &'a NetworkHalf,
     aimer: &'a Aimer,
     snapshot: &'a Snapshot,
+    finding: Finding,
     first: Range,
     /// Of the present stretch.
     missing: Mutex<BTreeSet<u16>>,
@@ -63,12 +64,13 @@ impl NetworkHalf {
         aimer: &Aimer,
         class: Class,
         snapshot: &Snapshot,
+        finding: Finding,
         failover: Failover<'_>,
     ) -> Result<bool, Error> {
         let first = snapshot.index.wide().first_range(class, snapshot.head.number());
         let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
         let (missing, proven, has_expired) = Default::default();
-        let ranges = Ranges { half: self, aimer, snapshot, first, missing, proven, has_expired, transfer };
+        let ranges = Ranges { half: self, aimer, snapshot, finding, first, missing, proven, has_expired, transfer };
 
         let (turn, mut failover) = (failover.turn, Some(failover));
         for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
@@ -123,7 +125,15 @@ impl Ranges<'_> {
         let (members, span) = (half.members(), Span::Range(self.first));
         let (scheme, head) = (members.roster.scheme, *head);
         let Prepared { sealed, secrets } = attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared;
-        let order = Order { part: 0, head, index: index.clone(), scheme, narrow: scheme, secrets };
+        let order = Order {
+            part: 0,
+            head,
+            index: index.clone(),
+            finding: self.finding.clone(),
+            scheme,
+            narrow: scheme,
+            secrets,
+        };
         let Aim { number, bytes } = self.aimer.aim(order).await?;
         let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };
         Ok(Set { route: attempt.route.clone(), number, queries, id: rand::random(), has_left: false })

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{BlockNumber, Class, Index, Location, Name, NameKey, Part, Ranges, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, Class, Guide, Index, Location, Name, Part, Ranges, TextIndex};
 use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_protocol::trust::encoding::{Malformed, decode};
 use lanternfold_scheme::Slot;
@@ -16,7 +16,7 @@ use super::assembly::{Outcome, assemble};
 use super::opener::{MaskedSum, Opener, PlainFold};
 use super::query::Wanted;
 use crate::Error;
-use crate::handover::{Order, PostedOrder, PostedReplies};
+use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Replies};
 
 /// What lasts from one retrieval to the next.
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub struct SecretHalf {
 #[derive(Default)]
 pub struct Retrieval {
     order: Option<Order>,
+    /// The replies to a look-up that came with it, unmasked.
+    looked_up: PlainFold,
     openers: Vec<Opener>,
     /// For each opener. Attempts may have pinned different snapshots, and any of them may be the one that is answered.
     are_texts: Vec<bool>,
@@ -44,8 +46,8 @@ pub struct Retrieval {
 /// What a retrieval is to bring. It has been hashed, in a time that depends on the name's length.
 pub struct Wish {
     own: Wanted,
-    /// For a document: its name, and what to bring instead if it is long.
-    if_long: Option<(NameKey, Wanted)>,
+    /// For a document: whether to bring its text instead if it is long.
+    or_text: Option<bool>,
 }
 
 /// A retrieval that was verified.
@@ -61,28 +63,30 @@ impl Wish {
     /// With `or_text`, a document that is long at the pinned snapshot stands for its [text](Name::of_text), if it has one.
     /// The work is the same either way.
     pub fn document(name: &Name, class: Class, or_text: bool) -> Self {
-        let text = name.of_text().filter(|_| or_text).unwrap_or_else(|| name.clone());
-        let if_long = (name.key(), Wanted::new(&text, Class::Plain));
-        Self { own: Wanted::new(name, class), if_long: Some(if_long) }
+        Self { own: Wanted::new(name, class), or_text: Some(or_text) }
     }
 
     /// These blocks of the index of the text.
     pub fn blocks(index: &TextIndex, numbers: &[BlockNumber]) -> Result<Self, Error> {
-        Ok(Self { own: Wanted::blocks(index, numbers)?, if_long: None })
+        Ok(Self { own: Wanted::blocks(index, numbers)?, or_text: None })
     }
 }
 
 impl SecretHalf {
     /// Gives a retrieval its next order. Orders must come in the order in which they were made, and each only once.
     pub fn take_order(&mut self, retrieval: &mut Retrieval, posted: &[u8]) -> Result<(), Malformed> {
-        let PostedOrder { part, head, index, scheme, secrets } = decode(posted)?;
+        let PostedOrder { part, head, index, finding, scheme, secrets } = decode(posted)?;
         let secrets = Secrets::from_bytes(&secrets)?;
         let index = index.map(|index| Index::parse(&[index]).map(Arc::new)).or(self.index.clone().map(Ok));
         let (index, narrow) = (index.ok_or(Malformed)??, secrets.span().narrowed(&scheme).map_err(|_| Malformed)?);
         if secrets.span() != Span::Blocks {
             self.index = Some(index.clone());
         }
-        retrieval.order = Some(Order { part, head, index, scheme, narrow, secrets });
+        let finding = finding.convert(|fold| decode(&fold).map(|fold| Arc::new(Replies::Fold(fold))))?;
+        if let Finding::LookedUp(set, replies) = &finding {
+            retrieval.looked_up = retrieval.openers.get(*set).ok_or(Malformed)?.unmasked(replies);
+        }
+        retrieval.order = Some(Order { part, head, index, finding, scheme, narrow, secrets });
         Ok(())
     }
 }
@@ -90,22 +94,29 @@ impl SecretHalf {
 impl Retrieval {
     /// Looks up a name that is no secret in the order's index, and aims at nothing. That takes as long as for any name.
     pub fn rehearse(&self) {
-        let (Some(Order { index, scheme, head, secrets, .. }), Ok(name)) = (&self.order, Name::new("-")) else {
-            return;
-        };
-        std::hint::black_box(index.find(scheme, &name.key(), head.id).is_ok());
-        secrets.rehearse();
+        let (Some(order), Ok(name)) = (&self.order, Name::new("-")) else { return };
+        let location = std::hint::black_box(Wanted::new(&name, Class::Plain).find_one(order, None, 0));
+        if let Finding::LookedUp(..) = order.finding {
+            std::hint::black_box(Guide::open(&order.scheme, &location, &vec![0; order.narrow.padded_bytes()]));
+        }
+        order.secrets.rehearse();
     }
 
     /// Step 4 of a retrieval. Uses the order up, and returns the aim.
     pub fn aim(&mut self, wish: &Wish) -> Result<Bytes, Malformed> {
         let order = self.order.take().ok_or(Malformed)?;
-        let (mut locations, mut is_text) = (wish.own.find(&order), false);
-        if let Some((name, text)) = &wish.if_long {
+        let known = match &order.finding {
+            Finding::InTheIndex => None,
+            Finding::LookedUp(set, replies) => {
+                Some(self.openers[*set].open_buckets(&order.scheme, replies, &self.looked_up))
+            }
+        };
+        let (mut locations, mut is_text) = (wish.own.find(&order, known.as_deref()), false);
+        if let Some(or_text) = wish.or_text.filter(|_| !matches!(order.secrets.span(), Span::Directory(_))) {
             let stripes = order.index.stripes_at(order.head.id).ok().flatten().ok_or(Malformed)?;
             let is_present = |location: Location| location.slot.0 < order.scheme.slot(stripes, 0).0;
-            let (own, text) = (locations[0], text.find(&order)[0]);
-            let wants_text = order.index.wide().has(name, order.head.number()) & is_present(text);
+            let (own, text) = (locations[0], wish.own.find_one(&order, known.as_deref(), 1));
+            let wants_text = or_text & order.index.wide().has(&own, order.head.number()) & is_present(text);
             locations[0] = Location::select(wants_text, text, own);
             is_text = wants_text & !text.is_for_the_name_of(&own);
         }
@@ -162,7 +173,7 @@ impl Retrieval {
         // A search's absent blocks count too, or damage aimed at one would find out how many there are.
         let opened: Vec<_> = openers().zip(&self.plain).flat_map(|(opener, plain)| opener.open_plain(plain)).collect();
         let opened = opened.into_iter().collect::<Result<Vec<_>, _>>()?;
-        if wish.if_long.is_none() {
+        if wish.or_text.is_none() {
             return Ok(Opened::Blocks(opened.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect()));
         }
         let (snapshot, is_text) = (opened[0].snapshot, self.are_texts[self.replies[0].0]);

@@ -3,14 +3,14 @@
 use std::fmt;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Berth, Head, Location};
+use lanternfold_protocol::catalog::{Berth, Guide, Head, Location, Whereabouts};
 use lanternfold_protocol::messages::{Fold, Folded, Sum};
 use lanternfold_protocol::queries::{Masks, Span};
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::{Mask, MaskNonce};
 use lanternfold_scheme::{OfWidth, Scheme};
 
-use crate::handover::{Answers, Course};
+use crate::handover::{Answers, Course, Replies};
 use crate::{Error, Mismatch};
 
 /// What it takes to read the answers to one set of queries.
@@ -131,6 +131,31 @@ impl Opener {
             self.verify(location, &narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), location.slot))
         };
         self.locations.iter().enumerate().map(open).collect()
+    }
+
+    /// What each bucket of a look-up says of its name. `plain` is what [`Self::unmask`] gave, if the replies are a fold.
+    pub fn open_buckets(&self, library: &Scheme, replies: &Replies, plain: &PlainFold) -> Vec<Whereabouts> {
+        let Self { scheme, narrow, locations, .. } = self;
+        let unfold = |(position, bucket): (usize, &Location)| {
+            let (shares, fold) = plain.as_ref()?;
+            Some(narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), bucket.slot))
+        };
+        let lanes = match replies {
+            Replies::Fold(_) => Vec::from_iter(locations.iter().enumerate().map(unfold)),
+            Replies::Answers(answers) => self.corrected(answers).into_iter().map(|it| Some(it?.0)).collect(),
+        };
+        let lanes = lanes.into_iter().map(|lanes| lanes.unwrap_or_else(|| vec![0; narrow.padded_bytes()]));
+        let mut all = Vec::from_iter(lanes.zip(locations).map(|(lanes, bucket)| Guide::open(library, bucket, &lanes)));
+        // One fails them all, or damage aimed at one would find out whether it was needed.
+        let is_any_forged = all.iter().fold(false, |any, one| any | one.is_forged);
+        all.iter_mut().for_each(|one| one.is_forged = is_any_forged);
+        all
+    }
+
+    /// As [`Self::unmask`], with our own keystreams. Sums keep their masks until they are corrected.
+    pub fn unmasked(&self, replies: &Replies) -> PlainFold {
+        let Replies::Fold(fold) = replies else { return None };
+        self.unmask(fold, |sum, keystream| sum.mask.apply(sum.width, sum.nonce, keystream))
     }
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.

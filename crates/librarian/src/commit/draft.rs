@@ -164,7 +164,7 @@ impl<'a> Draft<'a> {
         }
         let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
         let (names, details) = plan.changes();
-        let commit = Commit {
+        let mut commit = Commit {
             attempt: choices.attempt,
             roster: members.roster.version,
             checkpoint,
@@ -183,6 +183,7 @@ impl<'a> Draft<'a> {
             archive: archived.changes,
             ..seating.catalog.next_commit()
         };
+        commit.directory = seating.catalog.directory().changes_by(&commit);
         let pieces = encoded
             .into_iter()
             .map(|stripe| stripe.pieces)

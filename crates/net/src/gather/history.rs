@@ -212,7 +212,7 @@ mod tests {
 
         async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
             if wanted.digest == Digest::default() {
-                Ok([&[1][..], &[1; 32], &[0; 3]].concat())
+                Ok([&[1][..], &[1; 32], &[0; Section::ALL.len() - 1]].concat())
             } else {
                 Err(Refusal::Missing)
             }

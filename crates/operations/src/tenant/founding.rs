@@ -6,6 +6,7 @@ use lanternfold_export::Export;
 use lanternfold_node::genesis::{Founders, Genesis};
 use lanternfold_node::settings::write_binary;
 use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::trust::{Charters, Endorsement, PublicKey, Roster};
 
 use super::description::Description;
@@ -56,7 +57,7 @@ impl Tenant {
         let file = self.dir.join(GENESIS);
         let founders = Founders::elsewhere(&file, &roster.scheme)?;
         let catalog = export.found(&roster, &founders, progress)?;
-        let genesis = Genesis::of(&self.library, self.key(), roster.version, &catalog);
+        let genesis = Genesis::of(&self.library, self.key(), roster.version, Sizing::usual(roster.scheme), catalog);
         founders.keep_catalog(&genesis)?;
         // A root key that replaced another must have endorsed a snapshot.
         let endorsement = Endorsement { since: roster.version, head: genesis.head };

@@ -151,7 +151,7 @@ impl Tenant {
         let published = self.published()?;
         let Some((_, in_force)) = published.last() else {
             self.require_new()?;
-            let genesis = Genesis::new(&self.library, self.key(), Vec::new(), Vec::new());
+            let genesis = Genesis::new(&self.library, self.key(), described.scheme);
             write_binary(&self.dir.join(GENESIS), &genesis)?;
             self.release(&described)?;
             return Ok((described, Vec::new()));

@@ -32,6 +32,8 @@ pub enum Section {
     Summary,
     /// The slot of each name in the listing, for nodes.
     Slots,
+    /// The [`Directory`](crate::catalog::Directory), for nodes.
+    Directory,
 }
 
 /// What someone keeps of a library. It begins from sections of a checkpoint, and then follows the manifests.
@@ -67,12 +69,12 @@ pub trait ReadersPart: Part {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub(crate) number: u64,
-    pub(crate) sections: [Bytes; 4],
+    pub(crate) sections: [Bytes; 5],
 }
 
 /// The hashes of each section's blobs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Contents([Vec<Digest>; 4]);
+pub struct Contents([Vec<Digest>; 5]);
 
 /// A compressed part of a checkpoint, named by the hash of its plain bytes: any node can serve it to anyone.
 #[derive(Clone, Debug)]
@@ -85,7 +87,7 @@ pub struct Blob {
 
 impl Section {
     /// Every section, in the order of a checkpoint's contents.
-    pub const ALL: [Self; 4] = [Self::Index, Self::Listing, Self::Summary, Self::Slots];
+    pub const ALL: [Self; 5] = [Self::Index, Self::Listing, Self::Summary, Self::Slots, Self::Directory];
 }
 
 impl Checkpoint {

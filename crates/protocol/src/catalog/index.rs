@@ -1,6 +1,7 @@
 //! All that a retrieval needs of the catalog: a short hash of each name in each slot, and a digest for each stripe.
 //!
 //! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
+//! In a large library it has the hashes of blocks alone, and a [`Guide`] for looking the other names up.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -13,7 +14,8 @@ use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
-    Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe, TextIndex, WideIndex,
+    Catalog, Fork, GenerationId, Guide, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe,
+    TextIndex, Whereabouts, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -31,6 +33,7 @@ pub struct Index {
     stripes: Vec<Bound>,
     text_index: Arc<TextIndex>,
     wide: WideIndex,
+    guide: Guide,
     /// Oldest first.
     steps: VecDeque<Arc<Step>>,
     empty: OnceLock<Digest>,
@@ -51,6 +54,8 @@ struct Step {
     slots: Vec<(u32, u64, u64)>,
     /// The stripes that changed, as they were.
     stripes: Vec<(u32, Bound)>,
+    /// The directory's root before it, and how many buckets that had.
+    directory: (Digest, usize),
 }
 
 /// The outcome of looking for a name.
@@ -65,9 +70,28 @@ impl Index {
     pub(crate) fn of(catalog: &Catalog) -> Self {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
         let text_index = catalog.text_index().clone().into();
-        let keys = catalog.iter().map(|(name, entry)| (entry.slot.0, NameKey::of(name).short()));
+        let is_kept = |&(name, _): &(&str, _)| !catalog.is_large() || GenerationId::of_block(name).is_some();
+        let keys = catalog.iter().take_while(is_kept).map(|(name, entry)| (entry.slot.0, NameKey::of(name).short()));
         let keys = keys.filter(|&(slot, _)| may_exist(slot, catalog.stripes().len())).collect();
-        Self { id: catalog.id(), keys, stripes, text_index, wide: WideIndex::of(catalog.wide()), ..Self::default() }
+        let (mut wide, guide) = (WideIndex::of(catalog.wide()), catalog.directory().guide());
+        if catalog.is_large() {
+            wide.forget_names();
+        }
+        Self { id: catalog.id(), keys, stripes, text_index, wide, guide, ..Self::default() }
+    }
+
+    /// Whether the library is [large](crate::catalog::Sizing::large_from), so that [`Self::find`] finds only blocks.
+    pub fn is_large(&self) -> bool {
+        self.guide.is_large()
+    }
+
+    /// For look-ups at the snapshot `pinned`. `None` as for [`Self::find`].
+    pub fn guide_at(&self, pinned: SnapshotId) -> Result<Option<Guide>, Fork> {
+        Ok(self.way_back(pinned)?.map(|(first, _)| self.guide_before(first)))
+    }
+
+    fn guide_before(&self, step: usize) -> Guide {
+        self.steps.get(step).map_or_else(|| self.guide.clone(), |step| self.guide.back_at(step.directory))
     }
 
     /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
@@ -100,26 +124,42 @@ impl Index {
 
     /// Where `name` lies at the snapshot `pinned`. `None` if the index is behind that, or too far ahead of it.
     pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
-        let Some((first, stripes)) = self.way_back(pinned)? else { return Ok(None) };
-        let (key, back) = (name.short(), || self.steps.range(first..).rev());
+        let Some((first, _)) = self.way_back(pinned)? else { return Ok(None) };
+        let (key, back) = (name.short(), self.steps.range(first..).rev());
 
         // One more than the slot, or 0.
         let mut found = self.keys.find(key);
-        for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
+        for &(slot, before, after) in back.flat_map(|step| step.slots.iter().rev()) {
             found = Mask::of(after == key).word(0, found);
             found = Mask::of(before == key).word(slot + 1, found);
         }
+        let whereabouts = Whereabouts { slot: found.wrapping_sub(1), ..self.wide.whereabouts(name, pinned.number) };
+        self.find_by(scheme, name, whereabouts, pinned)
+    }
+
+    /// The same for a name whose `whereabouts` at that snapshot have been looked up.
+    pub fn find_by(
+        &self,
+        scheme: &Scheme,
+        name: &NameKey,
+        whereabouts: Whereabouts,
+        pinned: SnapshotId,
+    ) -> Result<Option<Found>, Fork> {
+        let Some((first, stripes)) = self.way_back(pinned)? else { return Ok(None) };
         // Only a rogue librarian seats a document outside the library. It then counts as absent.
-        let (found, absent) = (found.wrapping_sub(1), scheme.slot(stripes, 0).0);
+        let (found, absent) = (whereabouts.slot, scheme.slot(stripes, 0).0);
         let slot = Slot(Mask::of(found < absent).word(found, absent));
 
         let number = scheme.stripe_and_seat(slot).0 as u32;
-        let then = back().flat_map(|step| step.stripes.iter().rev().copied());
+        let then = self.steps.range(first..).rev().flat_map(|step| step.stripes.iter().rev().copied());
         let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
         let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
         let digest =
             versions.fold(Digest::default(), |own, (at, other)| Mask::of(at == number).digest(other.digest, own));
-        Ok(Some(Found { location: Location { slot, name: *name, digest }, stripes }))
+        // No seat verifies under zeros.
+        let digest = Mask::of(whereabouts.is_forged).digest(Digest::default(), digest);
+        let berth = (whereabouts.row, whereabouts.seat);
+        Ok(Some(Found { location: Location { slot, name: *name, digest, berth }, stripes }))
     }
 
     /// The index of the snapshot `pinned` alone, without that of the text. `None` as for [`Self::find`].
@@ -140,6 +180,7 @@ impl Index {
             keys,
             stripes,
             wide: self.wide.at(pinned.number),
+            guide: self.guide_before(first),
             empty: self.empty.clone(),
             ..Self::default()
         }))
@@ -155,6 +196,12 @@ impl Index {
         let slots = numbers.into_iter().flat_map(|number| (0..scheme.seats).map(move |seat| scheme.slot(number, seat)));
         let keys = (0..).zip(slots).flat_map(|(new, old)| keys.in_slot(old.0).iter().map(move |&key| (new, key)));
         Ok(Some(Self { id: pinned, keys: keys.collect(), stripes, empty: self.empty.clone(), ..Self::default() }))
+    }
+
+    fn keeps_keys_of(&self, slot: u32) -> bool {
+        let (seats, width) = self.guide.stripes_of_blocks;
+        let stripe = slot.checked_div(seats).and_then(|number| self.stripes.get(number as usize));
+        if self.is_large() { stripe.is_some_and(|it| it.width == width) } else { may_exist(slot, self.stripes.len()) }
     }
 }
 
@@ -172,8 +219,8 @@ impl Part for Index {
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
         let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
         let keys = Keys::from_words(take(bytes, words)?);
-        let (text_index, wide) = decode(bytes)?;
-        Ok(Self { id, keys, stripes, text_index, wide, ..Self::default() })
+        let (text_index, wide, guide) = decode(bytes)?;
+        Ok(Self { id, keys, stripes, text_index, wide, guide, ..Self::default() })
     }
 
     fn id(&self) -> SnapshotId {
@@ -198,7 +245,7 @@ impl Part for Index {
             }
         }
         let taken = manifest.moves.iter().filter_map(|moved| Some((moved.to?.0, moved.key)));
-        for (slot, key) in taken.filter(|&(slot, _)| may_exist(slot, self.stripes.len())) {
+        for (slot, key) in Vec::from_iter(taken.filter(|&(slot, _)| self.keeps_keys_of(slot))) {
             self.keys.insert(slot, key);
             slots.push((slot, NONE, key));
         }
@@ -208,7 +255,14 @@ impl Part for Index {
         if let Some(new) = &manifest.text_index {
             self.text_index = new.clone().into();
         }
-        self.steps.push_back(Arc::new(Step { from, slots, stripes }));
+        let (was_large, directory) = (self.is_large(), self.guide.apply(&manifest.directory));
+        if self.is_large() {
+            self.wide.forget_names();
+        }
+        if self.is_large() && !was_large {
+            self.keys = self.keys.iter().filter(|&(slot, _)| self.keeps_keys_of(slot)).collect();
+        }
+        self.steps.push_back(Arc::new(Step { from, slots, stripes, directory }));
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
         Ok(())
     }
@@ -223,7 +277,7 @@ impl ReadersPart for Index {
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(words.into_flattened());
-        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number)))
+        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide))
     }
 }
 

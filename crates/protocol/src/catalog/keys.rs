@@ -58,6 +58,13 @@ impl Keys {
         }
     }
 
+    /// Each key, after its slot.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, u64)> {
+        (0..).zip(&self.buckets).flat_map(|(nth, bucket)| {
+            bucket.slots.iter().map(move |&own| nth * BUCKET + u32::from(own)).zip(bucket.keys.iter().copied())
+        })
+    }
+
     pub fn len(&self) -> usize {
         self.buckets.iter().map(|bucket| bucket.keys.len()).sum()
     }

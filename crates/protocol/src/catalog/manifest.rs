@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
 use crate::catalog::{
-    ArchiveChanges, Arrival, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex, WideChanges,
+    ArchiveChanges, Arrival, CheckpointId, Details, DirectoryChanges, Fork, Name, SnapshotId, Stripe, TextIndex,
+    WideChanges,
 };
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
@@ -68,6 +69,8 @@ pub struct Commit {
     pub text_index: Option<TextIndex>,
     /// The wide rows that it drops and adds.
     pub wide: WideChanges,
+    /// The directory afterwards.
+    pub directory: DirectoryChanges,
 
     /// One for each name that it changes.
     #[serde(skip)]
@@ -127,6 +130,11 @@ impl Statement for Approval {
 }
 
 impl Commit {
+    /// Whether the library is [large](crate::catalog::Sizing::large_from) afterwards.
+    pub fn is_large(&self) -> bool {
+        self.directory.is_large
+    }
+
     /// What the librarians of this library sign.
     pub fn approval(&self, library: &PublicKey) -> Approval {
         self.approval_in(library, &encode(self), &self.back()).expect("the signatures come last")
@@ -265,7 +273,7 @@ impl Manifest {
         let commit: Commit = decode(&rest[..length])?;
         let is_sound = id.is_none_or(|id| id.number == commit.number)
             && commit.checkpoint.number < commit.number
-            && commit.stripe_count.max(commit.block_stripe_count) <= MAX_STRIPES
+            && commit.stripe_count.max(commit.block_stripe_count).max(commit.directory.stripes) <= MAX_STRIPES
             && commit.earlier_checkpoints.iter().all(|&earlier| earlier <= commit.checkpoint.number);
         is_sound.then_some(Self { commit, front_bytes: front.len(), bytes: front, content, digest }).ok_or(Malformed)
     }

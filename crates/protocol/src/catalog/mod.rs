@@ -3,6 +3,7 @@
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 //! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
+//! In a large library the index has no names, and a reader looks them up in the [`Directory`].
 //! Long documents lie in [`WideRows`].
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
@@ -11,6 +12,7 @@ mod certificate;
 mod checkpoint;
 mod date;
 mod details;
+mod directory;
 mod filling;
 mod head;
 mod history;
@@ -36,6 +38,7 @@ pub use certificate::{Certificate, Vote};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use date::{Date, DateError, DateHabits};
 pub use details::{Details, DetailsError, EarlierDetails, Fields, Heading};
+pub use directory::{CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Whereabouts};
 pub use filling::{Bulk, Filling};
 pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};

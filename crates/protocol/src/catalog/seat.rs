@@ -39,6 +39,8 @@ pub struct Location {
     pub(crate) name: NameKey,
     /// Of the slot's stripe.
     pub(crate) digest: Digest,
+    /// Its wide row and its seat there, as [`Whereabouts`](crate::catalog::Whereabouts) has them.
+    pub(crate) berth: (u64, u32),
 }
 
 impl Seated {
@@ -59,7 +61,8 @@ impl Location {
     pub fn select(condition: bool, one: Self, other: Self) -> Self {
         let mask = Mask::of(condition);
         let [name, digest] = [(one.name.0, other.name.0), (one.digest, other.digest)].map(|(a, b)| mask.digest(a, b));
-        Self { slot: Slot(mask.word(one.slot.0, other.slot.0)), name: NameKey(name), digest }
+        let berth = (mask.long_word(one.berth.0, other.berth.0), mask.word(one.berth.1, other.berth.1));
+        Self { slot: Slot(mask.word(one.slot.0, other.slot.0)), name: NameKey(name), digest, berth }
     }
 
     /// Whether the two are for one name, with no branch. Two names may lie in one slot.

@@ -35,6 +35,12 @@ impl Mask {
 
     /// Likewise.
     #[inline]
+    pub fn long_word(self, one: u64, other: u64) -> u64 {
+        other ^ ((one ^ other) & (u64::from(self.0) << 32 | u64::from(self.0)))
+    }
+
+    /// Likewise.
+    #[inline]
     pub fn digest(self, one: Digest, other: Digest) -> Digest {
         Digest(std::array::from_fn(|at| other.0[at] ^ ((one.0[at] ^ other.0[at]) & self.0 as u8)))
     }

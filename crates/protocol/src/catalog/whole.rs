@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::table::{Row, Table};
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Commit, Details, Entry, GenerationId, History, Index, Listing, Manifest, Name, Part,
-    ReadersPart, Receipt, Section, SnapshotId, Stripe, TextIndex, WideRow, WideRows, WriteId,
+    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, History, Index, Listing, Manifest, Name,
+    NameKey, Part, ReadersPart, Receipt, Section, Sizing, SnapshotId, Stripe, TextIndex, WideRow, WideRows, WriteId,
 };
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -24,6 +24,7 @@ pub struct Catalog {
     /// With the slots, which a reader's listing lacks.
     listing: Listing,
     summary: Summary,
+    directory: Directory,
     /// See [`Self::listed_bytes`].
     listed_bytes: u64,
 }
@@ -71,8 +72,14 @@ impl Catalog {
         self
     }
 
+    /// The same with its directory, once it has all else that it begins with.
+    pub fn with_directory(self, sizing: Sizing) -> Self {
+        let slots = self.iter().map(|(name, entry)| (NameKey::of(name).short(), entry.slot));
+        Self { directory: Directory::founding(sizing, slots, self.wide().iter()), ..self }
+    }
+
     fn new(listing: Listing, summary: Summary) -> Self {
-        Self { listed_bytes: listing.rows("").map(bytes_of).sum(), listing, summary }
+        Self { listed_bytes: listing.rows("").map(bytes_of).sum(), listing, summary, directory: Directory::default() }
     }
 
     /// About how much memory one copy of all the names and their details takes.
@@ -114,6 +121,16 @@ impl Catalog {
     /// Where the long documents lie.
     pub fn wide(&self) -> &WideRows {
         self.summary.wide()
+    }
+
+    /// Where each name lies, by its key.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Whether the library is [large](Sizing::large_from).
+    pub fn is_large(&self) -> bool {
+        self.directory.is_large()
     }
 
     /// Every document's name and details.
@@ -159,17 +176,17 @@ impl Catalog {
     /// The whole catalog as a checkpoint.
     pub fn to_checkpoint(&self) -> Checkpoint {
         let [listing, slots] = self.listing.to_sections();
-        let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots];
+        let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots, self.directory.to_bytes()];
         Checkpoint { number: self.snapshot(), sections: sections.map(Bytes::from) }
     }
 }
 
 impl Part for Catalog {
-    const SECTIONS: &[Section] = &[Section::Summary, Section::Listing, Section::Slots];
+    const SECTIONS: &[Section] = &[Section::Summary, Section::Listing, Section::Slots, Section::Directory];
 
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
         let listing = Listing::new(Table::parse(&sections[1], Some(&sections[2]))?);
-        Ok(Self::new(listing, Summary::parse(sections)?))
+        Ok(Self { directory: Directory::parse(&sections[3..])?, ..Self::new(listing, Summary::parse(sections)?) })
     }
 
     fn id(&self) -> SnapshotId {
@@ -184,6 +201,7 @@ impl Part for Catalog {
         let others = self.listed_bytes.saturating_sub(bytes_in(&self.listing));
         self.listing.apply(manifest)?;
         self.listed_bytes = others + bytes_in(&self.listing);
+        self.directory.apply(manifest)?;
         self.summary.apply(manifest)
     }
 }

@@ -137,6 +137,13 @@ impl WideRows {
     }
 }
 
+impl RowId {
+    /// The number by which the directory knows it: 52 bits, and never 0.
+    pub(crate) fn short(self) -> u64 {
+        (self.added << 20).wrapping_add(self.nth.into()) % ((1 << 52) - 1) + 1
+    }
+}
+
 impl WideRow {
     /// Whether it has several documents.
     pub fn is_shared(&self) -> bool {

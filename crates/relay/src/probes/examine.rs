@@ -119,14 +119,14 @@ impl Relay {
 impl Case {
     /// Of the widest sums, which take in the whole shard.
     fn new(probe: Probe) -> Self {
-        let scheme = probe.members.roster.scheme;
+        let scheme = probe.queries.scheme(&probe.members.roster.scheme);
         let fingerprinter = Arc::new(Fingerprinter::new(scheme.answer_bytes(), &mut rand::rng()));
         Self { probe: Arc::new(probe), width: scheme.lanes, fingerprinter }
     }
 
     /// Sends each of these shares' servers the query that share number `round` had in the probe.
     async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, keys: Keys, round: usize) -> Fingerprints {
-        let (scheme, probe) = (self.probe.members.roster.scheme, self.probe.clone());
+        let (scheme, probe) = (self.probe.queries.scheme(&self.probe.members.roster.scheme), self.probe.clone());
         let seal = move || {
             // The query is finished already, and an aim of zeros leaves it as it is.
             let (same, aim) = (repeat_n(&probe.first_queries[round], scheme.servers), vec![0; probe.queries.aim.len()]);

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use lanternfold_node::genesis::{Founders, Genesis, Sink, code_row, code_stripe};
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Entry, Filling, Header, Limits, Lodger, Packed, Seated, Stripe, WideRow,
+    Bulk, Catalog, Entry, Filling, Header, Limits, Lodger, Packed, Seated, Sizing, Stripe, WideRow,
 };
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_scheme::Scheme;
@@ -18,13 +18,8 @@ type Seating = (u32, Vec<Vec<usize>>);
 
 impl Generated {
     /// Codes the generated documents, hands their pieces to `sink`, and signs the result as the tenant.
-    pub fn genesis(
-        &self,
-        tenant: &SigningKey,
-        scheme: &Scheme,
-        sink: &Sink,
-        progress: &ProgressBar,
-    ) -> Result<Genesis> {
+    pub fn genesis(&self, tenant: &SigningKey, sizing: Sizing, sink: &Sink, progress: &ProgressBar) -> Result<Genesis> {
+        let scheme = &sizing.scheme;
         let stripe = |(number, seating): (usize, &Seating)| {
             let (stripe, entries) = self.encode(scheme, number, seating, sink, progress)?;
             let listed = entries.into_iter().map(|(index, entry)| (self.name(index), (entry, self.details(index))));
@@ -33,7 +28,7 @@ impl Generated {
         let (stripes, entries): (Vec<_>, Vec<_>) =
             self.seating(scheme).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
         let catalog = Catalog::founding(entries.into_iter().flatten().collect(), stripes);
-        Ok(Genesis::of(&tenant.public(), tenant, 1, &catalog.with_wide_rows(self.wide_rows(scheme, sink)?)))
+        Ok(Genesis::of(&tenant.public(), tenant, 1, sizing, catalog.with_wide_rows(self.wide_rows(scheme, sink)?)))
     }
 
     /// Makes these servers' pieces in place, so that they need not cross the network.

@@ -15,6 +15,7 @@ use lanternfold_node::settings::{
     NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml,
 };
 use lanternfold_node::{BadInput, bad_input};
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey, Web};
 
 use super::{DEFAULT_PORT, Plan, Process, WorkerPlan};
@@ -167,12 +168,13 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     let founders = Founders::open(&all_settings).await?;
     progress.set_length(plan.generated.documents as u64);
     let (generated, progress) = (plan.generated, progress.clone());
+    let sizing = Sizing::new(scheme, plan.large_from);
     let generate = move || {
         let genesis = match export {
-            None => generated.genesis(&tenant, &scheme, &|pieces| founders.keep(pieces), &progress),
+            None => generated.genesis(&tenant, sizing, &|pieces| founders.keep(pieces), &progress),
             Some(export) => {
                 let catalog = export.found(&roster, &founders, &progress);
-                catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, &catalog))
+                catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, sizing, catalog))
             }
         };
         genesis.map(|genesis| (genesis, founders))

@@ -53,6 +53,8 @@ pub struct Plan {
     pub long_documents: bool,
     /// How long a write waits before it is acknowledged.
     pub settling_ms: u16,
+    /// With how many names it is [large](lanternfold_protocol::catalog::Sizing::large_from), if not the usual number.
+    pub large_from: Option<u64>,
     /// How much of what was deleted or replaced can be restored.
     #[serde(default)]
     pub keeping: Keeping,
@@ -113,6 +115,7 @@ impl Plan {
             scheme: Scheme::default(),
             long_documents: false,
             settling_ms: 0,
+            large_from: None,
             keeping: Keeping::default(),
             unused_ports: 0,
             relays: 1,

@@ -13,6 +13,7 @@ use indicatif::ProgressBar;
 use lanternfold_disk::create_private_folder;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write_binary, write_toml};
 use lanternfold_node::{BadInput, bad_input, require};
+use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::trust::{Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
@@ -110,7 +111,7 @@ impl Plan {
             write_toml(&part_file(dir, host), part)
         })?;
         let progress = ProgressBar::new(generated.documents as u64);
-        let genesis = generated.genesis(&tenant, &scheme, &|_| Ok(()), &progress)?;
+        let genesis = generated.genesis(&tenant, Sizing::new(scheme, self.shape.large_from), &|_| Ok(()), &progress)?;
         write_binary(&dir.join("genesis"), &genesis)?;
         println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
         Ok(())

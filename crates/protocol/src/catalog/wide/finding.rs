@@ -1,4 +1,4 @@
-//! What a reader's index has of the wide rows: the short hashes of the names in each.
+//! What a reader's index has of the wide rows: their shapes, and in a small library the short hashes of their names.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Class, RowId, WideRow, WideRows};
 use crate::catalog::select::Mask;
-use crate::catalog::{Commit, Location, NameKey};
+use crate::catalog::{Commit, Location, NameKey, Whereabouts};
 use crate::ranges::Range;
 
 /// The rows that queries cover, at one snapshot and at the few before it.
@@ -22,7 +22,8 @@ pub struct WideIndex {
 struct Indexed {
     id: RowId,
     slots: u16,
-    /// By seat.
+    lodgers: u16,
+    /// By seat. In a large library there are none.
     keys: Arc<[[u8; 8]]>,
     /// The first snapshot that no longer has it.
     #[serde(skip)]
@@ -60,6 +61,12 @@ impl WideIndex {
         rows.extend(commit.new_rows().filter_map(Indexed::of));
     }
 
+    pub(crate) fn forget_names(&mut self) {
+        if self.rows.last().is_some_and(|row| !row.keys.is_empty()) {
+            Arc::make_mut(&mut self.rows).iter_mut().for_each(|row| row.keys = Arc::default());
+        }
+    }
+
     /// That of one snapshot alone.
     pub(crate) fn at(&self, snapshot: u64) -> Self {
         let rows = self.covered(Class::TenTwentyFour, snapshot).map(|row| Indexed { dropped: None, ..row.clone() });
@@ -75,7 +82,7 @@ impl WideIndex {
     pub fn sharing(&self, snapshot: u64) -> [(Class, usize); Class::LONG.len()] {
         let mut smaller = 0;
         Class::LONG.map(|class| {
-            let all: usize = self.covered(class, snapshot).map(|row| row.keys.len()).sum();
+            let all: usize = self.covered(class, snapshot).map(|row| usize::from(row.lodgers)).sum();
             (class, all - std::mem::replace(&mut smaller, all))
         })
     }
@@ -87,26 +94,37 @@ impl WideIndex {
         Range { class, rows, number: 0 }
     }
 
-    /// Where the document that was looked up as `seat` lies among the rows of `class`. It reads every key, and branches on none.
-    pub fn find(&self, scheme: &Scheme, seat: &Location, class: Class, snapshot: u64) -> Berth {
-        let (is_key, empty) = (Mask::of_equal(seat.name.short()), self.first_range(class, snapshot).rows);
+    /// The row and the seat of `name`, in a small library. It reads every key, and branches on none.
+    pub(crate) fn whereabouts(&self, name: &NameKey, snapshot: u64) -> Whereabouts {
+        let (is_key, mut found) = (Mask::of_equal(name.short()), Whereabouts::NOWHERE);
+        for row in self.covered(Class::TenTwentyFour, snapshot) {
+            let id = row.id.short();
+            for (at, key) in (0..).zip(row.keys.iter()) {
+                let is_it = is_key(u64::from_le_bytes(*key));
+                (found.row, found.seat) = (is_it.long_word(id, found.row), is_it.word(at, found.seat));
+            }
+        }
+        found
+    }
+
+    /// Where the document that was found at `location` lies among the rows of `class`. It reads them all, and branches on none.
+    pub fn find(&self, scheme: &Scheme, location: &Location, class: Class, snapshot: u64) -> Berth {
+        let (is_row, empty) = (Mask::of_equal(location.berth.0), self.first_range(class, snapshot).rows);
+        // Only a rogue librarian gives a row more documents than seats.
+        let own = Mask::of((location.berth.1 as usize) < scheme.seats).word(location.berth.1, 0);
         let (mut rows, mut seat, mut numbers) = (empty, 0, [0; 2]);
         for row in self.covered(class, snapshot) {
-            let kind = row.kind();
-            for (at, key) in (0..scheme.seats as u32).zip(row.keys.iter()) {
-                let is_it = is_key(u64::from_le_bytes(*key));
-                (rows[kind], seat) = (is_it.word(numbers[kind], rows[kind]), is_it.word(at, seat));
-            }
+            let (kind, is_it) = (row.kind(), is_row(row.id.short()));
+            (rows[kind], seat) = (is_it.word(numbers[kind], rows[kind]), is_it.word(own, seat));
             numbers[kind] += 1;
         }
         Berth { rows, seat, is_own: Mask::of(rows[1] != empty[1]) }
     }
 
-    /// Whether `name` is a long document's, found in the same time for every name.
-    pub fn has(&self, name: &NameKey, snapshot: u64) -> bool {
-        let is_key = Mask::of_equal(name.short());
-        let keys = self.covered(Class::TenTwentyFour, snapshot).flat_map(|row| row.keys.iter());
-        keys.fold(0, |found, key| found | is_key(u64::from_le_bytes(*key)).word(1, 0)) == 1
+    /// Whether what was found at `location` is a long document. It takes the same time for every one.
+    pub fn has(&self, location: &Location, snapshot: u64) -> bool {
+        let (is_row, rows) = (Mask::of_equal(location.berth.0), self.covered(Class::TenTwentyFour, snapshot));
+        rows.fold(0, |found, row| found | is_row(row.id.short()).word(1, 0)) == 1
     }
 
     fn covered(&self, class: Class, snapshot: u64) -> impl Iterator<Item = &Indexed> {
@@ -118,12 +136,13 @@ impl WideIndex {
 impl Indexed {
     fn of((id, row): (RowId, &Arc<WideRow>)) -> Option<Self> {
         let keys = row.lodgers.iter().map(|lodger| lodger.key.to_le_bytes()).collect();
-        row.is_in(Class::TenTwentyFour).then_some(Self { id, slots: row.slots() as u16, keys, dropped: None })
+        let (slots, lodgers) = (row.slots() as u16, row.lodgers.len() as u16);
+        row.is_in(Class::TenTwentyFour).then_some(Self { id, slots, lodgers, keys, dropped: None })
     }
 
     /// Its position in [`Range::rows`].
     fn kind(&self) -> usize {
-        usize::from(self.keys.len() <= 1)
+        usize::from(self.lodgers <= 1)
     }
 }
 

@@ -1,0 +1,37 @@
+//! The look-up that comes before a retrieval in a large library, at the same snapshot and by the same route.
+//!
+//! Its replies go to the secret half unread, with the order for the retrieval's aim. So this half never learns whether
+//! the name was found, or whether the replies were right, and the retrieval follows all the same.
+
+use std::sync::Arc;
+
+use lanternfold_protocol::messages::Queries;
+use lanternfold_protocol::queries::{Aimed, Axes, LookUp, Prepared, Span};
+
+use super::NetworkHalf;
+use super::failover::{Attempt, AttemptError};
+use super::following::Ready;
+use super::retrieval::Snapshot;
+use crate::handover::{Aim, Aimer, Finding, Order};
+
+impl NetworkHalf {
+    pub(super) async fn look_up(
+        &self,
+        attempt: &Attempt<'_>,
+        aimer: &Aimer,
+        snapshot: &Snapshot,
+    ) -> Result<Finding, AttemptError> {
+        let (Snapshot { head, index, keys, .. }, members) = (snapshot.clone(), self.members());
+        let (scheme, span) = (members.roster.scheme, Span::Directory(LookUp::Document));
+        let stripes = index.guide_at(head.id).ok().flatten().ok_or(AttemptError::Afresh)?.stripes(&scheme);
+        let ready = attempt.preparing(Ready::new(members.clone(), keys, span, stripes)).await;
+        let Prepared { sealed, secrets } = ready.prepared;
+        let (narrow, finding, time_left) = (span.narrowed(&scheme)?, Finding::InTheIndex, attempt.time_left());
+        let Aim { number, bytes } = aimer.aim(Order { part: 0, head, index, finding, scheme, narrow, secrets }).await?;
+
+        let ways = (None, Queries::Enclosed(sealed.clone()));
+        let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };
+        let replies = self.send(&attempt.route, &members, queries, ways, time_left).await?.with_spares().await;
+        Ok(Finding::LookedUp(number, Arc::new(replies)))
+    }
+}

@@ -1,0 +1,101 @@
+use lanternfold_scheme::{OfWidth, Settings};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::catalog::{Location, Move, NameKey};
+
+fn scheme() -> Scheme {
+    Settings { slot_bytes: 4096, ..Settings::default() }.try_into().unwrap()
+}
+
+fn key(number: u32) -> NameKey {
+    NameKey(Digest::of(&number.to_le_bytes()))
+}
+
+fn founded(names: u32, large_from: u64) -> Directory {
+    let slots = (0..names).map(|number| (key(number).short(), Slot(number)));
+    Directory::founding(Sizing { scheme: scheme(), large_from }, slots, std::iter::empty())
+}
+
+fn commit(directory: &mut Directory, moves: impl Iterator<Item = (u64, Option<u32>)>) -> DirectoryChanges {
+    let moves = moves.map(|(key, to)| Move { key, from: None, to: to.map(Slot) }).collect();
+    let commit = Commit { number: directory.id.number + 1, parent: directory.id.manifest, moves, ..Commit::default() };
+    let changes = directory.changes_by(&commit);
+    directory.apply(&Manifest::new(Commit { directory: changes.clone(), ..commit })).unwrap();
+    changes
+}
+
+fn coded(directory: &Directory) -> Vec<CodedDirectory> {
+    (0..scheme().servers).map(|share| CodedDirectory::new(directory, share, None)).collect()
+}
+
+/// By a private retrieval from all the shares.
+fn fetch(shares: &[CodedDirectory], bucket: Slot) -> Vec<u8> {
+    let (scheme, narrow, stripes) = (scheme(), scheme().for_buckets(1), shares[0].stripes());
+    let (queries, pads) = scheme.prepare(stripes, &mut rand::rng());
+    let aim = scheme.aim(pads, bucket);
+    let sum = |(share, coded): (usize, &CodedDirectory)| {
+        let query = scheme.finish(share, &queries[share], &aim, stripes).unwrap();
+        let totals = coded.answer(&scheme, &scheme.expand(&query, stripes).unwrap());
+        let lanes = totals.chunks(narrow.answer_bytes()).map(<[u8]>::to_vec);
+        lanes.reduce(|sum, lane| sum.iter().zip(lane).map(|(a, b)| a ^ b).collect()).unwrap()
+    };
+    let sums = Vec::from_iter(shares.iter().enumerate().map(sum));
+    let answers = OfWidth { width: scheme.lanes, answers: sums.iter().map(Vec::as_slice).enumerate().collect() };
+    let corrected = narrow.correct(&[answers], bucket, &mut rand::rng()).unwrap();
+    assert!(!corrected.wrong.contains(&true));
+    corrected.lanes
+}
+
+#[test]
+fn look_ups_follow_a_model_through_splits_moves_and_deletions() {
+    let (scheme, mut rng, mut directory) = (scheme(), StdRng::seed_from_u64(1), founded(500, 1000));
+    let mut model = BTreeMap::from_iter((0..500).map(|number| (number, Some(number))));
+    let (mut guide, mut shares) = (directory.guide(), coded(&directory));
+    assert!(!guide.is_large());
+    for _ in 0..12 {
+        let mut draw = || (rng.random_range(0..4000), rng.random_bool(0.8).then(|| rng.random_range(0..1 << 24)));
+        let (changes, before) = (Vec::from_iter((0..300).map(|_| draw())), directory.clone());
+        guide.apply(&commit(&mut directory, changes.iter().map(|&(name, to)| (key(name).short(), to))));
+        model.extend(changes);
+        for (share, coded) in shares.iter_mut().enumerate() {
+            *coded = CodedDirectory::new(&directory, share, Some((&before, coded)));
+        }
+        for name in (0..20).map(|_| rng.random_range(0..4000)) {
+            let (bucket, expected) = (guide.bucket_of(&key(name)), model.get(&name).copied().flatten());
+            let found = Guide::open(&scheme, &bucket, &fetch(&shares, bucket.slot));
+            assert!(!found.is_forged);
+            assert_eq!(found.exists().then_some(found.slot), expected);
+            assert_eq!(directory.get(key(name).short()), expected.map(Slot));
+        }
+    }
+    assert_eq!(directory.names as usize, model.values().flatten().count());
+    assert!(guide.is_large() && guide.stripes(&scheme) > 2);
+    assert_eq!(encode(&Directory::parse(&[directory.to_bytes().into()]).unwrap().guide()), encode(&guide));
+}
+
+#[test]
+fn no_damaged_byte_passes_and_neither_does_another_bucket() {
+    let (scheme, directory, name) = (scheme(), founded(2000, 0), key(7));
+    let (guide, shares) = (directory.guide(), coded(&directory));
+    let bucket = guide.bucket_of(&name);
+    let lanes = fetch(&shares, bucket.slot);
+    for at in 0..lanes.len() {
+        let mut damaged = lanes.clone();
+        damaged[at] ^= 1;
+        let found = Guide::open(&scheme, &bucket, &damaged);
+        assert!(found == Whereabouts { is_forged: true, ..Whereabouts::NOWHERE }, "byte {at}");
+    }
+    let other = Location { slot: Slot(bucket.slot.0 ^ 1), ..bucket };
+    assert!(Guide::open(&scheme, &other, &fetch(&shares, other.slot)).is_forged);
+}
+
+#[test]
+fn keys_that_were_chosen_to_lie_together_only_split_their_bucket() {
+    let (mut directory, keys) = (founded(100, 3000), (0..3000).map(|nth| (1 << 40) + 2 * nth + 1));
+    assert!(commit(&mut directory, keys.clone().map(|key| (key, Some(5)))).is_large);
+    assert!(keys.clone().all(|key| directory.get(key) == Some(Slot(5))));
+    assert!(Directory::parse(&[directory.to_bytes().into()]).is_ok());
+    assert!(commit(&mut directory, keys.map(|key| (key, None))).is_large, "a library never becomes small again");
+}

@@ -1,0 +1,70 @@
+//! Look-ups. A server derives its pieces of the directory from the manifests, so it has them as soon as it has applied a
+//! snapshot, whatever else it lacks. They are in memory only.
+
+use std::sync::Arc;
+
+use lanternfold_net::gather::history::Update;
+use lanternfold_protocol::catalog::{CodedDirectory, Directory, Fork, Part, Summary};
+use lanternfold_protocol::messages::Ask;
+use lanternfold_protocol::timing::QUEUE_WAIT;
+use lanternfold_protocol::{Refusal, offload};
+use lanternfold_scheme::{Query, QueryLengthError};
+use tokio::time::timeout;
+
+use crate::Server;
+use crate::inventory::RETAINED_OF_A_BACKLOG;
+
+/// Each takes a thread for a millisecond or two.
+pub const LOOK_UPS_AT_ONCE: usize = 4;
+
+/// The directory after an update.
+pub struct Derived {
+    pub plain: Directory,
+    /// For each of its last manifests, as many as are retained.
+    pub coded: Vec<Arc<CodedDirectory>>,
+}
+
+impl Server {
+    /// Takes the directory out of an update, and brings it up to date. After a start that takes long, so it holds no lock.
+    pub(crate) async fn derive(
+        &self,
+        update: Update<(Summary, Directory)>,
+    ) -> Result<(Update<Summary>, Derived), Refusal> {
+        let Update { checkpoint, manifests, .. } = update;
+        let ((checkpoint, anew), share) = (checkpoint.unzip(), self.share);
+        let mut before = self.inventory.lock().newest_directory();
+        let mut plain = anew.or_else(|| Some(before.as_ref()?.0.clone())).ok_or(Refusal::Behind)?;
+        let derive = move || {
+            let mut coded = Vec::new();
+            for (done, manifest) in manifests.iter().enumerate() {
+                plain.apply(manifest)?;
+                if manifests.len() - done <= RETAINED_OF_A_BACKLOG {
+                    let last = before.as_ref().map(|(plain, coded)| (plain, &**coded));
+                    let next = Arc::new(CodedDirectory::new(&plain, share, last));
+                    before = Some((plain.clone(), next.clone()));
+                    coded.push(next);
+                }
+            }
+            Ok::<_, Fork>((Update { checkpoint, sections: Vec::new(), manifests }, Derived { plain, coded }))
+        };
+        Ok(offload(derive).await?)
+    }
+
+    /// Each lane's total for the bundle of queries in `ask`.
+    pub(crate) async fn look_up(&self, ask: &Ask, prepared: &Query) -> Result<Vec<u8>, Refusal> {
+        let (id, span) = (ask.head.id, ask.span);
+        let directory = self.soon(|inventory| inventory.directory_at(id)).await??;
+        let (scheme, stripes) = (ask.axes.scheme(&self.scheme), ask.axes.stripes(directory.stripes()));
+        let invalid = |error: QueryLengthError| Refusal::Invalid(error.to_string());
+        let queries = span.finish(&scheme, self.share, prepared, &ask.aim, stripes).map_err(invalid)?;
+
+        let place = timeout(QUEUE_WAIT, self.look_ups.clone().acquire_owned()).await.map_err(|_| Refusal::Busy)?;
+        let answer = move || {
+            let _place = place;
+            let answers = queries.iter().map(|query| Ok(directory.answer(&scheme, &scheme.expand(query, stripes)?)));
+            let answers = answers.collect::<Result<Vec<_>, _>>()?;
+            Ok(span.scheme(&scheme).side_by_side(&scheme.for_buckets(1), &answers, Vec::new()))
+        };
+        offload(answer).await.map_err(invalid)
+    }
+}

@@ -1,0 +1,115 @@
+//! In a large library a reader holds no names. It looks each one up, and what it then sends depends on nothing that it found.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use lanternfold_client::{Client, Error, Name, Options};
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::queries::{LookUp, Span};
+use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::following::Reader;
+use crate::load::Load;
+use crate::readers::tapped_with;
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+const ROUND_TRIP: Duration = Duration::from_millis(30);
+const LOOK_UP: Span = Span::Directory(LookUp::Document);
+
+/// An open reader, and the sets of queries that it sends.
+struct Watched {
+    client: Client,
+    sent: Arc<Mutex<Vec<(Instant, Span, usize)>>>,
+    spoils_look_ups: Arc<AtomicBool>,
+}
+
+impl Watched {
+    async fn open(load: &Load) -> Self {
+        let (sent, spoils_look_ups) = <(Arc<Mutex<Vec<_>>>, Arc<AtomicBool>)>::default();
+        let (notes, spoils) = (sent.clone(), spoils_look_ups.clone());
+        let client = tapped_with(load, Options::default(), move |_, request, reply| {
+            let Request::Retrieve(Retrieve { span, aim, .. }) = request else { return reply };
+            notes.lock().push((Instant::now(), span, aim.len()));
+            let damage = u8::from(matches!(span, Span::Directory(_)) && spoils.load(Relaxed));
+            async move {
+                sleep(ROUND_TRIP).await;
+                let fold: Fold = decode(&reply.await?)?;
+                let mut masked = fold.masked.to_vec();
+                *masked.last_mut().unwrap() ^= damage;
+                Ok(encode(&Fold { masked: masked.into(), ..fold }).into())
+            }
+            .boxed()
+        });
+        client.refresh().await.unwrap();
+        Self { client, sent, spoils_look_ups }
+    }
+
+    /// Also returns when each set left, with its span and its size, and last when the call returned.
+    async fn watch<T>(&self, call: impl Future<Output = T>) -> (T, Vec<(Duration, Span, usize)>, Duration) {
+        sleep(2 * SECOND).await;
+        self.sent.lock().clear();
+        let (began, outcome) = (Instant::now(), call.await);
+        let sent = self.sent.lock().drain(..).map(|(at, span, bytes)| (at - began, span, bytes)).collect();
+        (outcome, sent, began.elapsed())
+    }
+
+    async fn spans<T>(&self, call: impl Future<Output = T>) -> (T, Vec<Span>) {
+        let (outcome, sent, _) = self.watch(call).await;
+        (outcome, sent.into_iter().map(|(_, span, _)| span).collect())
+    }
+}
+
+fn large_from(names: u64) -> Shape {
+    Shape { relays: 1, documents: 200, large_from: Some(names), ..Shape::small() }.followed()
+}
+
+fn name(number: usize) -> Name {
+    Name::new(&format!("new-{number}")).unwrap()
+}
+
+#[test]
+fn a_retrieval_sends_the_same_whether_its_name_was_found_missing_or_forged() {
+    holds(large_from(0), async |load| {
+        let reader = Watched::open(load).await;
+        let (found, sent, took) = reader.watch(reader.client.get(&load.name(0))).await;
+        assert!(found.unwrap().bytes.is_some());
+        assert!(matches!(sent[..], [(Duration::ZERO, LOOK_UP, _), (_, Span::Documents, _)]), "{sent:?}");
+        // The network's own delays are drawn, so only the pause's lower bound can be seen here. The wiretap times it.
+        assert!(sent[1].0 > ROUND_TRIP && took > 2 * ROUND_TRIP);
+        let shapes =
+            |sent: &[(Duration, Span, usize)]| Vec::from_iter(sent.iter().map(|&(_, span, bytes)| (span, bytes)));
+
+        let (missing, again, _) = reader.watch(reader.client.get(&name(0))).await;
+        assert!(missing.unwrap().bytes.is_none());
+        assert_eq!(shapes(&again), shapes(&sent));
+
+        reader.spoils_look_ups.store(true, Relaxed);
+        for name in [load.name(0), name(0)] {
+            let (forged, again, _) = reader.watch(reader.client.get(&name)).await;
+            assert!(matches!(forged, Err(Error::Verification(_))), "{forged:?}");
+            assert_eq!(shapes(&again), shapes(&sent));
+        }
+    });
+}
+
+#[test]
+fn an_open_reader_reads_every_write_while_its_library_becomes_large() {
+    holds(large_from(205), async |load| {
+        let (reader, writer) = (Watched::open(load).await, load.person(Role::Writer).client);
+        Reader::honest(load).await.assert_one_round_trip(load).await;
+        for number in 0..10 {
+            writer.put(name(number), vec![number as u8; 20]).await.unwrap();
+            assert_eq!(reader.client.get(&name(number)).await.unwrap().bytes, Some(vec![number as u8; 20]));
+            let (first, spans) = reader.spans(reader.client.get(&name(0))).await;
+            assert_eq!(first.unwrap().bytes, Some(vec![0; 20]));
+            assert_eq!((reader.client.is_large(), spans.len()), if number < 4 { (false, 1) } else { (true, 2) });
+        }
+    });
+}
