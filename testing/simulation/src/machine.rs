@@ -70,6 +70,8 @@ pub struct State {
     /// What each query adds to a turn of its scan. It is zero unless a story needs a library that can be overloaded.
     pub time_for_a_query: Duration,
     pub reply_bytes_received: u64,
+    /// Every request and reply that has reached it, if a test wants those.
+    pub recording: Option<Vec<bytes::Bytes>>,
     /// Started, and not yet seen serving.
     pub recovering: bool,
     /// Pauses the process when it has passed this step so many more times.

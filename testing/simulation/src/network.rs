@@ -258,6 +258,11 @@ impl End {
             return None;
         }
         let frame = self.arriving.take()?.1?;
+        if let Frame::Caller(Outgoing::Call(_, message)) | Frame::Reply(_, Ok(message)) = &frame
+            && let Some(recording) = &mut here.state.lock().recording
+        {
+            recording.push(message.clone());
+        }
         // Never the bytes, which for queries and answers are truly random.
         let (from, to) = (&there.name, &here.name);
         match &frame {
