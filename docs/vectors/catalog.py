@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from directory import Directory
 from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
+from sealing import encrypted, sealed, tag
 from wide import Lodger, WideRow
 
 FORMAT = b"\4"
@@ -42,8 +43,17 @@ def pack(scheme, name, document):
     data = zstd(document) if compressed else document
     count = max(1, ceiling(max(len(data), ceiling(len(document), 4)), scheme.slot_bytes))
     header = le32(len(document)) + count.to_bytes(2, "little") + bytes([compressed, 0])
-    lodger = Lodger(name, data, cut(data.ljust(count * scheme.slot_bytes, b"\0"), scheme.slot_bytes))
-    return (header + lodger.stub(), lodger) if count > 1 else (header + data, None)
+    if count == 1:
+        return sealed("record", tag(name), header + data), None
+
+    def lodge(stored):
+        return Lodger(name, stored, cut(stored.ljust(count * scheme.slot_bytes, b"\0"), scheme.slot_bytes))
+
+    plain = lodge(data).digest()
+    key, stored = encrypted(name, plain, data)
+    lodger = lodge(stored)
+    lodger.seat = sealed("record", tag(name), header + lodger.stub() + key + plain[:20])
+    return lodger.seat, lodger
 
 
 def climb(scheme, seat, padded):

@@ -13,6 +13,7 @@ import roots
 from catalog import GENERATION, Library, block_name, climb, front_of, hash_of, root_of
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
+from sealing import SECRET
 from wide import fetch_ranges
 
 ROSTER_VERSION, UNTIL = 3, 4_102_444_800
@@ -255,7 +256,7 @@ class World:
         return {
             "settings": asdict(scheme),
             "library": self.tenant.public,
-            "secrets": {"tenant": self.tenant.secret, "reader": self.reader.secret, "opening_keys": self.opening_keys},
+            "secrets": {"library": SECRET, "tenant": self.tenant.secret, "reader": self.reader.secret, "opening_keys": self.opening_keys},
             "roster": self.roster(),
             "credential": self.credential(),
             "pass": {"node": self.relay.public, "until_unix_seconds": UNTIL, "bytes": self.pass_()},

@@ -100,14 +100,15 @@ def zstd(data):
     return frame
 
 
-def blake3(data):
-    """For pieces' labels, and the ranges of long documents. Neither Python nor `cryptography` has it."""
+def blake3(data, key=None):
+    """For pieces' labels, the ranges of long documents, and keys. Neither Python nor `cryptography` has it."""
     iv = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
+    start, mode = (struct.unpack("<8I", key), 16) if key else (iv, 0)
     columns = [(i, 4 + i, 8 + i, 12 + i) for i in range(4)]
     diagonals = [(i, 4 + (i + 1) % 4, 8 + (i + 2) % 4, 12 + (i + 3) % 4) for i in range(4)]
 
     def compress(state, block, counter, flags):
-        v, m = [*state, *iv[:4], counter, 0, len(block), flags], struct.unpack("<16I", block.ljust(64, b"\0"))
+        v, m = [*state, *iv[:4], counter, 0, len(block), flags | mode], struct.unpack("<16I", block.ljust(64, b"\0"))
         for _ in range(7):
             for i, (a, b, c, d) in enumerate(columns + diagonals):
                 for x, y, z, word, bits in (a, b, d, m[2 * i], 16), (c, d, b, 0, 12), (a, b, d, m[2 * i + 1], 8), (c, d, b, 0, 7):
@@ -120,8 +121,8 @@ def blake3(data):
         if len(data) > 1024:
             left = 1 << ((len(data) - 1) // 1024).bit_length() - 1
             halves = node(data[: left * 1024], chunk, 0) + node(data[left * 1024 :], chunk + left, 0)
-            return le32(*compress(iv, halves, 0, 4 | root))
-        state = iv
+            return le32(*compress(start, halves, 0, 4 | root))
+        state = start
         for at in range(0, len(data), 64):
             state = compress(state, data[at : at + 64], chunk, (at == 0) | (2 | root if at + 64 >= len(data) else 0))
         return le32(*state)

@@ -75,7 +75,7 @@ class Scheme:
         self.pin_quorum = max(self.servers - self.interference + self.colluders, self.servers // 2 + 1)
         self.levels = (self.seats - 1).bit_length()
         self.binding_bytes = 32 * self.levels + 36
-        self.answer_bytes = round_up(ceiling(self.binding_bytes + 8 + self.slot_bytes, self.lanes), 64)
+        self.answer_bytes = round_up(ceiling(self.binding_bytes + 40 + self.slot_bytes, self.lanes), 64)
         self.padded_bytes = self.answer_bytes * self.lanes
         widest = self.answer_bytes // 4 // 64 * 64
         self.block_width = widest if widest % 256 else widest - 64

@@ -12,6 +12,7 @@ class Lodger:
     name: str
     stored: bytes
     ranges: list
+    seat: bytes = b""
 
     def key(self):
         return int.from_bytes(sha256(self.name.encode())[:8], "little") | 1
@@ -37,7 +38,7 @@ class WideRow:
 
     def encode(self):
         """A reader does nothing with the roots, so they are of nothing that exists."""
-        lodgers = listed(uint(one.key(), len(one.stored), len(one.ranges)) + one.digest() for one in self.lodgers)
+        lodgers = listed(uint(one.key(), len(one.stored), len(one.ranges)) + one.digest() + one.seat for one in self.lodgers)
         return lodgers + listed(sha256(self.id + uint(at)) for at in range(len(self.stripes))) + option(None)
 
     def indexed(self):

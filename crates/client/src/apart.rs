@@ -137,7 +137,7 @@ impl Apart {
         posted(received?.replies)
     }
 
-    fn post(&self, Order { part, head, index, finding, scheme, secrets, .. }: Order) -> Vec<u8> {
+    fn post(&self, Order { part, head, index, finding, scheme, keyring, secrets, .. }: Order) -> Vec<u8> {
         let is_held = secrets.span() != Span::Blocks && self.posted_index.lock().replace(head.id) == Some(head.id);
         let copy = || index.at(head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
         let index = (!is_held).then(|| copy().into());
@@ -146,7 +146,7 @@ impl Apart {
             Replies::Answers(_) => Err(()),
         });
         let finding = finding.expect("it reaches no servers");
-        encode(&PostedOrder { part, head, index, finding, scheme, secrets: secrets.into_bytes().into() })
+        encode(&PostedOrder { part, head, index, finding, scheme, keyring, secrets: secrets.into_bytes().into() })
     }
 }
 

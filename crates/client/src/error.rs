@@ -3,6 +3,7 @@ use std::path::PathBuf;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Damaged, SnapshotId, TextIndex, Unfit};
+use lanternfold_protocol::keyring::{NoKey, Unopened};
 use lanternfold_protocol::trust::{Epoch, EpochCause, Role};
 
 /// No variant holds a name that was asked for, so errors are safe to log.
@@ -198,6 +199,21 @@ fn with_article(role: Role) -> String {
 impl From<Outage> for Error {
     fn from(outage: Outage) -> Self {
         Self::Refused(Cause::Unavailable(outage))
+    }
+}
+
+impl From<NoKey> for Error {
+    fn from(lack: NoKey) -> Self {
+        Refusal::from(lack).into()
+    }
+}
+
+impl From<Unopened> for Error {
+    fn from(why: Unopened) -> Self {
+        match why {
+            Unopened::NoKey(lack) => lack.into(),
+            Unopened::Damaged => Self::Verification(Mismatch::Packing),
+        }
     }
 }
 

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Loss, Name, NameTag, Person};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::encoding::encode;
 
 use crate::Mismatch;
 
@@ -77,23 +78,28 @@ pub enum Undo {
 
 impl Log {
     /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
-    pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
+    pub fn verify(archive: &Archive, keyring: &Keyring, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
         let versions = archive.volumes().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
         let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
         let pages = Vec::from_iter(pages.filter(|item| item.entry != Item::AFTER_A_MOVE));
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
-        for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
+        // The manifests hash the sealed pages. What people note down must outlast the keys, so that is of the plain ones.
+        let mut committed = LogEnd::default();
+        for (at, ref item @ Item { entry, .. }) in pages.into_iter().enumerate() {
             if entry == Item::AFTER_A_LOSS {
-                let Loss { end, .. } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
+                let Loss { end, .. } = item.open(keyring).map_err(|_| Mismatch::LogPages)?;
                 log.skip_to(end, archive)?;
+                committed = end;
                 continue;
             }
-            if Some(at) < last_mark && entry != log.committed_end().entries + 1 {
+            if Some(at) < last_mark && entry != log.resumed_end().entries + 1 {
                 log.skip_to(LogEnd { entries: entry.saturating_sub(1), ..LogEnd::default() }, archive)?;
             }
-            let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
-            let (before, count, page) = (log.committed_end(), entries.len() as u32, Digest::of(&bytes));
+            let plain: LogPage = item.open(keyring).map_err(|_| Mismatch::LogPages)?;
+            let (page, LogPage { snapshot, unix_seconds, entries }) = (Digest::of(&encode(&plain)), plain);
+            let (before, count) = (log.resumed_end(), entries.len() as u32);
+            committed = committed.after(count, Digest::of(&item.bytes));
             log.ends.push(before.after(count, page));
             log.ends_as_read.push(log.end().after(count, page));
             let logged = |(number, mut write): (u64, LogEntry)| {
@@ -107,7 +113,7 @@ impl Log {
             };
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }
-        if log.committed_end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
+        if committed == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
     }
 
     fn skip_to(&mut self, end: LogEnd, archive: &Archive) -> Result<(), Mismatch> {
@@ -122,14 +128,14 @@ impl Log {
         Ok(())
     }
 
-    /// Checks an earlier [`Self::committed_end`]. One that lies in the [gap](Self::gap) passes, since nothing can tell any more.
+    /// Checks an earlier [`Self::resumed_end`]. One that lies in the [gap](Self::gap) passes, since nothing can tell any more.
     pub(crate) fn may_continue(&self, earlier: LogEnd) -> Result<(), Mismatch> {
-        let is_in_gap = self.gap.is_some_and(|gap| (gap.intact + 1..gap.resumed).contains(&earlier.entries));
+        let is_in_gap = self.gap.is_some_and(|gap| (gap.intact + 1..=gap.resumed).contains(&earlier.entries));
         if is_in_gap || self.ends.contains(&earlier) { Ok(()) } else { self.continues(earlier) }
     }
 
-    /// Where the manifests say that it ends.
-    pub(crate) fn committed_end(&self) -> LogEnd {
+    /// Where it ends, by a hash that begins anew after each gap.
+    pub(crate) fn resumed_end(&self) -> LogEnd {
         self.ends.last().copied().unwrap_or_default()
     }
 

@@ -8,7 +8,7 @@ use lanternfold_net::gather::{
     Doubt, Past, Salvaged, is_lost, is_row_spoiled, is_spoiled, is_volume_spoiled, scarce_roots,
 };
 use lanternfold_protocol::catalog::{
-    Catalog, Change, Coded, GenerationId, Header, Lodger, Name, NameKey, Receipt, Shelf, SnapshotId, Stripe, WideRow,
+    Catalog, Change, Coded, GenerationId, Name, NameKey, Opened, Receipt, Shelf, SnapshotId, Stripe, WideRow,
 };
 use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::{Digest, Role};
@@ -106,16 +106,17 @@ impl Admin<'_> {
         names: BTreeSet<Name>,
         doubt: Doubt,
     ) -> Result<BTreeMap<Name, Remnant>, Error> {
+        let (keyring, limits) = (self.0.keyring(), self.0.limits());
         let salvage = |members: Arc<Members>| async move {
             let (past, mut remnants) = (Past::fetch(&members, snapshot, doubt).await?, BTreeMap::new());
             for (name, salvaged) in past.documents(&members, &names).await {
                 let Ok(Salvaged { version, is_current }) = salvaged else { continue };
-                let Ok(header) = Header::parse(members.roster.scheme.slot_bytes, &version.seat) else { continue };
-                let lodger = header.stub().map(|stub| Lodger::new(&name, stub));
+                let Ok(opened) = Opened::new(&keyring, limits, &name, &version.seat) else { continue };
+                let lodger = opened.lodger();
                 let stored =
                     past.long_documents(&members, lodger.as_slice()).await.unwrap_or_default().into_values().next();
                 remnants.extend(
-                    header.unpack(stored.unwrap_or_default()).map(|bytes| (name, Remnant { bytes, is_current })),
+                    opened.unpack(stored.unwrap_or_default()).map(|bytes| (name, Remnant { bytes, is_current })),
                 );
             }
             Ok::<_, Refusal>(remnants)

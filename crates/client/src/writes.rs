@@ -142,7 +142,9 @@ impl Client {
     /// Sends ahead what is too long for one write, and then makes that write.
     pub(crate) async fn store(&self, id: WriteId, name: Name, mut upload: Upload) -> Result<Receipt, Error> {
         self.require(Role::Writer, "writing")?;
-        if upload.document.length() as usize > self.limits().enclosed_bytes() {
+        let limits = self.limits();
+        if upload.document.length() as usize > limits.enclosed_bytes() {
+            upload.document = offload(move || upload.document.encrypted(limits)).await;
             let (name, stored) = (name.clone(), upload.document.stored().clone());
             let shelved = self.ask(|network| async move { network.send_chunks(name, stored).await }).await??;
             upload.document = upload.document.sent_ahead(shelved);

@@ -11,11 +11,11 @@ use indicatif::ProgressBar;
 use lanternfold_node::bad_input;
 use lanternfold_node::genesis::{Founders, code_row, code_stripe};
 use lanternfold_protocol::catalog::{
-    self, Archive, Bulk, Catalog, Coded, CommitAttempt, Details, Entry, Filling, Header, Item, KeptVersion, Limits,
-    Lodger, LogEnd, LogEntry, LogPage, Loss, MAX_STRIPES, Name, NameTag, Packed, Person, Seated, Shelf, Splice,
-    WideRow,
+    self, Archive, Bulk, Catalog, Coded, CommitAttempt, Details, Entry, Filling, Item, KeptVersion, Limits, Lodger,
+    LogEnd, LogEntry, LogPage, Loss, MAX_STRIPES, Name, NameTag, Packed, Person, RecordSealer, Sealed, Seated, Shelf,
+    Splice, WideRow,
 };
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::keyring::{CollectionId, Keyring, Sealer};
 use lanternfold_protocol::trust::{Digest, Roster};
 use lanternfold_scheme::{Scheme, Slot};
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ struct Founding<'a> {
     names: Names<'a>,
     scheme: Scheme,
     limits: Limits,
+    keyring: &'a Keyring,
+    staff: Sealer,
     founders: &'a Founders,
     progress: &'a ProgressBar,
 }
@@ -48,9 +50,16 @@ struct Founding<'a> {
 impl Export {
     /// Codes all of it for the library that has this roster, and gives the `founders` their pieces. Returns the catalog for
     /// the genesis, and says on standard error which names had to give way to others.
-    pub fn found(&self, roster: &Roster, founders: &Founders, progress: &ProgressBar) -> Result<Catalog> {
-        let (scheme, limits) = (roster.scheme, Limits::of(roster));
-        let founding = Founding { export: self, names: Names::of(self)?, scheme, limits, founders, progress };
+    pub fn found(
+        &self,
+        roster: &Roster,
+        keyring: &Keyring,
+        founders: &Founders,
+        progress: &ProgressBar,
+    ) -> Result<Catalog> {
+        let (scheme, limits, staff) = (roster.scheme, Limits::of(roster), keyring.sealer(CollectionId::STAFF)?);
+        let founding =
+            Founding { export: self, names: Names::of(self)?, scheme, limits, keyring, staff, founders, progress };
         progress.set_length((self.documents.len() + self.versions.len()) as u64);
         progress.set_position(0);
         let (catalog, mut rows) = founding.documents()?;
@@ -112,20 +121,19 @@ impl Founding<'_> {
     /// With its stored bytes, if it is long.
     fn occupant(&self, document: &Document) -> Result<(Occupant, Option<(Lodger, Bytes)>)> {
         let (name, is_text) = (self.names.get(&document.name), document.is_text());
-        let (packed, details) = (self.pack(&document.name, &document.saved, is_text)?, document.described.details()?);
-        let (bytes, length) = (packed.seat(), packed.length());
-        let entry =
-            Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots: Header::slots_of(&bytes), is_text };
-        let long = packed.stub().map(|stub| (Lodger::new(name, stub), packed.stored().clone()));
+        let (sealed, details) = (self.seal(name, &document.saved, is_text, 0)?, document.described.details()?);
+        let (slots, Sealed { seat: bytes, length, long }) = (sealed.slots(), sealed);
+        let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots, is_text };
         Ok((Occupant { seated: Seated { name: name.key(), bytes }, name: name.clone(), entry, details }, long))
     }
 
-    fn pack(&self, name: &str, saved: &Saved, is_text: bool) -> Result<Packed> {
+    fn seal(&self, name: &Name, saved: &Saved, is_text: bool, entry: u64) -> Result<Sealed> {
+        let (sealer, name) = (RecordSealer::new(self.keyring, name)?, name.as_str());
         let advice = "the new library must have slots as large as the old one's";
         let packed = Packed::new(self.limits, saved.read(&self.export.dir)?.into());
         let packed = packed.map_err(|unfit| bad_input!("{name}: {unfit}; {advice}"))?;
         ensure!(!is_text || !packed.is_long(), bad_input!("{name}: a PDF's text must fit one slot; {advice}"));
-        Ok(packed)
+        Ok(sealer.seal(self.limits, &entry.to_le_bytes(), packed))
     }
 
     /// Adds to the `rows` those of the versions that are long.
@@ -175,7 +183,7 @@ impl Founding<'_> {
         Ok(archive)
     }
 
-    /// A page comes out as the very bytes that it was, so the log ends at the hash that its admins have noted.
+    /// A page opens to the very bytes that it was, so the log ends at the hash that its admins have noted.
     fn log_item(&self, item: &LogItem, end: &mut LogEnd) -> Item {
         match *item {
             LogItem::Page { first, snapshot, unix_seconds, ref writes } => {
@@ -185,13 +193,14 @@ impl Founding<'_> {
                     action: (*deed).into(),
                     existed: *existed,
                 };
-                let bytes = encode(&LogPage { snapshot, unix_seconds, entries: writes.iter().map(entry).collect() });
-                *end = end.after(writes.len() as u32, Digest::of(&bytes));
-                Item { entry: first, bytes: bytes.into() }
+                let page = LogPage { snapshot, unix_seconds, entries: writes.iter().map(entry).collect() };
+                let item = Item::seal(&self.staff, first, &page);
+                *end = end.after(writes.len() as u32, Digest::of(&item.bytes));
+                item
             }
             LogItem::Loss { entries, hash, snapshot } => {
                 *end = LogEnd { entries, hash };
-                Item { entry: Item::AFTER_A_LOSS, bytes: encode(&Loss { end: *end, snapshot }).into() }
+                Item::seal(&self.staff, Item::AFTER_A_LOSS, &Loss { end: *end, snapshot })
             }
         }
     }
@@ -201,19 +210,21 @@ impl Founding<'_> {
         Version { entry, name, saved, described, text, is_text, .. }: &Version,
         keep_long: impl Fn(u64, Lodger, Bytes) -> Result<()>,
     ) -> Result<Item> {
-        let (packed, text) = (self.pack(name, saved, *is_text)?, text.as_ref().map(|text| self.pack(name, text, true)));
-        if let Some(stub) = packed.stub() {
-            keep_long(*entry, Lodger::new(self.names.get(name), stub), packed.stored().clone())?;
+        let name = self.names.get(name);
+        let Sealed { seat, length, long } = self.seal(name, saved, *is_text, *entry)?;
+        let text = name.of_text().zip(text.as_ref()).map(|(name, text)| self.seal(&name, text, true, *entry));
+        if let Some((lodger, stored)) = long {
+            keep_long(*entry, lodger, stored)?;
         }
         let version = catalog::Version {
-            name: self.names.get(name).clone(),
+            name: name.clone(),
             details: described.details()?,
-            length: packed.length(),
+            length,
             is_text: *is_text,
-            seat: packed.seat(),
-            text: text.transpose()?.map(|text| (text.length(), text.seat())),
+            seat,
+            text: text.transpose()?.map(|text| (text.length, text.seat)),
         };
-        Ok(Item { entry: *entry, bytes: encode(&version).into() })
+        Ok(Item::seal(&self.staff, *entry, &version))
     }
 
     fn volume(&self, nth: usize, items: &[Item]) -> Result<Coded> {

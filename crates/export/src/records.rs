@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 
 use lanternfold_protocol::catalog::{Action, Details, DetailsError, Fields, Item, LogEnd, LogEntry, LogPage, Loss};
-use lanternfold_protocol::trust::encoding::{Malformed, decode};
+use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -156,15 +156,15 @@ impl Document {
 
 impl LogItem {
     /// From an item of the log's volumes. The mark that follows an earlier import is left out.
-    pub fn of(item: &Item) -> Result<Option<Self>, Malformed> {
+    pub fn of(keyring: &Keyring, item: &Item) -> Result<Option<Self>, Unopened> {
         Ok(Some(match item.entry {
             Item::AFTER_A_MOVE => return Ok(None),
             Item::AFTER_A_LOSS => {
-                let Loss { end: LogEnd { entries, hash }, snapshot } = decode(&item.bytes)?;
+                let Loss { end: LogEnd { entries, hash }, snapshot } = item.open(keyring)?;
                 Self::Loss { entries, hash, snapshot }
             }
             first => {
-                let LogPage { snapshot, unix_seconds, entries } = decode(&item.bytes)?;
+                let LogPage { snapshot, unix_seconds, entries } = item.open(keyring)?;
                 Self::Page { first, snapshot, unix_seconds, writes: entries.into_iter().map(Write::from).collect() }
             }
         }))

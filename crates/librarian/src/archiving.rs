@@ -15,10 +15,10 @@ use lanternfold_protocol::catalog::{
     Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
     Shelf, Splice, Volume,
 };
+use lanternfold_protocol::keyring::{Keyring, Sealer};
 use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
@@ -111,7 +111,13 @@ impl Archivist {
     }
 
     /// Reads the versions of as many of these entries as one commit should restore.
-    pub async fn fetch(&self, members: &Members, archive: &Archive, entries: BTreeSet<u64>) -> Fetched {
+    pub async fn fetch(
+        &self,
+        members: &Members,
+        keyring: &Arc<Keyring>,
+        archive: &Archive,
+        entries: BTreeSet<u64>,
+    ) -> Fetched {
         let (mut fetched, mut wanted) = (Fetched::new(), BTreeMap::<Digest, (&Volume, Vec<u64>)>::new());
         for entry in entries {
             match archive.holder_of(entry) {
@@ -121,17 +127,23 @@ impl Archivist {
         }
         let mut reads = Vec::new();
         for (volume, entries) in wanted.into_values().take(VOLUMES_IN_A_COMMIT) {
-            reads.push(self.fetch_from(members, volume, entries));
+            reads.push(self.fetch_from(members, keyring.clone(), volume, entries));
         }
         fetched.extend(join_all(reads).await.into_iter().flatten());
         fetched
     }
 
-    async fn fetch_from(&self, members: &Members, volume: &Volume, entries: Vec<u64>) -> Fetched {
+    async fn fetch_from(
+        &self,
+        members: &Members,
+        keyring: Arc<Keyring>,
+        volume: &Volume,
+        entries: Vec<u64>,
+    ) -> Fetched {
         let (items, scheme) = (self.read(members, volume).await.unwrap_or_default(), members.roster.scheme);
         let version = move |entry: u64| {
             let item = items.iter().find(|item| item.entry == entry);
-            let put = item.and_then(|item| Put::of_version(&scheme, decode(&item.bytes).ok()?));
+            let put = item.and_then(|item| Put::of_version(&scheme, &keyring, item.open(&keyring).ok()?));
             put.ok_or_else(|| Refusal::Unavailable("too few servers have that version".into()))
         };
         offload(move || entries.into_iter().map(|entry| (entry, version(entry))).collect()).await
@@ -141,6 +153,7 @@ impl Archivist {
     pub async fn write(
         &self,
         members: &Members,
+        staff: &Sealer,
         catalog: &Catalog,
         &Choices { attempt, age_ms, unix_seconds, housekeeping, is_cautious, .. }: &Choices,
         deeds: Deeds,
@@ -149,14 +162,14 @@ impl Archivist {
         let Deeds { first_entry, entries, displaced, purged, remains, .. } = deeds;
         let count = entries.len() as u32;
         let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds, entries };
-        let page = (count > 0).then(|| Item { entry: first_entry, bytes: encode(&page).into() });
+        let page = (count > 0).then(|| Item::seal(staff, first_entry, &page));
         let hashed = page.as_ref().map(|page| (count, Digest::of(&page.bytes)));
         let changes = ArchiveChanges { age_ms, page: hashed, purged, splices: Vec::new() };
 
         let tags = displaced.iter().map(|(entry, put)| (*entry, put.tag())).collect();
         let version = |(entry, put): (u64, Put)| {
             let version = put.to_version(|occupant| sources.document_of(occupant));
-            Item { entry, bytes: encode(&version).into() }
+            Item::seal(staff, entry, &version)
         };
         let versions = displaced.into_iter().map(version).collect();
 
@@ -176,7 +189,7 @@ impl Archivist {
             has_lost_pages |= draft.replace_lost(remains).await;
         }
         let loss = Loss { end: catalog.archive().log, snapshot: catalog.snapshot() };
-        let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&loss).into() };
+        let mark = || Item::seal(staff, Item::AFTER_A_LOSS, &loss);
         draft.append(Shelf::Log, has_lost_pages.then(mark).into_iter().chain(page).collect(), &BTreeMap::new()).await;
         draft.append(Shelf::Versions, versions, &tags).await;
         if housekeeping || !(draft.archived.changes.purged.is_empty() || is_cautious) {

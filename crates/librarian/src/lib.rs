@@ -36,6 +36,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
@@ -150,6 +151,11 @@ impl Librarian {
         })
     }
 
+    /// Every collection's keys.
+    pub fn keyring(&self) -> Arc<Keyring> {
+        Keyring::provisional()
+    }
+
     /// Tells it how much memory it may use. It takes no more uploads once the catalog needs half of that.
     pub fn limit_memory(&self, kib: u64) {
         self.memories.lock().insert(self.key.public(), kib);
@@ -193,16 +199,18 @@ impl Librarian {
         write: AnyWrite,
     ) -> Result<Receipt, Refusal> {
         let (let_in_by, place, is_settled) = (self.membership.members(), account.take_write()?, write.is_settled());
-        let witness = Witness { write, from: self.key.public(), by, unix_seconds: (self.calendar)() };
+        let (keyring, unix_seconds) = (self.keyring(), (self.calendar)());
+        let witness = Witness { write, from: self.key.public(), by, unix_seconds, generation: keyring.generation() };
         let (members, passed_on) = (let_in_by.clone(), self.pass_on(&let_in_by, witness.clone()));
-        let check = move || Ok((Known::new(members.library, &witness)?, Subject::new(&members.roster, witness)?));
+        let check =
+            move || Ok((Known::new(members.library, &witness)?, Subject::new(&members.roster, &keyring, witness)?));
         let (testimonies, (known, subject)) = tokio::try_join!(biased; passed_on, account.offload(check))?;
         // Or its commit would fail, and with it everybody else's writes.
         if let Some(Supply::Shelved(roots)) = subject.long().map(|long| &long.supply) {
             let lacking = |refusal| Refusal::Unavailable(format!("too few servers have all of the upload: {refusal}"));
             wide::see_that_they_are_shelved(&let_in_by, roots).await.map_err(lacking)?;
         }
-        let size = subject.long().filter(|long| long.has_company).and_then(|long| long.stub.size_group());
+        let size = subject.long().filter(|long| long.has_company).and_then(|long| long.lodger.stub.size_group());
         let (reply, outcome) = oneshot::channel();
         let (in_doubt, turned_down, seats) = (false, None, let_in_by.roster.scheme.seats);
         let pending = Pending { known, subject, testimonies, let_in_by, in_doubt, turned_down, place, reply };

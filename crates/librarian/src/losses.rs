@@ -10,6 +10,7 @@ use lanternfold_net::gather::{
     Doubt, Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume,
 };
 use lanternfold_protocol::catalog::{Catalog, GenerationId, Name, Person, Seats, TextIndex};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -119,7 +120,14 @@ impl Losses {
     }
 
     /// Adds it to a commit that has nothing else. Returns whether that changes anything.
-    pub fn add_to(self, plan: &mut SeatingPlan, deeds: &mut Deeds, members: &Members, by: &Person) -> bool {
+    pub fn add_to(
+        self,
+        plan: &mut SeatingPlan,
+        deeds: &mut Deeds,
+        members: &Members,
+        keyring: &Keyring,
+        by: &Person,
+    ) -> bool {
         self.stripes.iter().chain(&self.remembered).for_each(|&number| plan.rewrite(number));
         self.mended.into_iter().for_each(|(number, seats)| plan.rewrite_with(number, &seats));
         // A text whose stripe had to wait meets its fate here, in a later commit than its PDF.
@@ -141,7 +149,7 @@ impl Losses {
                 Some(_) => {}
                 None => {
                     texts.extend(name.of_text());
-                    let earlier = salvaged.and_then(|it| Put::of_version(&members.roster.scheme, it.version));
+                    let earlier = salvaged.and_then(|it| Put::of_version(&members.roster.scheme, keyring, it.version));
                     // If it is a text, the PDF that it was made from is not the one that stands.
                     deeds.note_lost(by, name, earlier.map(Put::alone));
                 }

@@ -11,10 +11,12 @@ mod versions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Header, Manifest, Move, Name, NameKey, Packed, Part, Seated,
-    Stub, TextIndex, Unfit, Upload,
+    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Limits, Lodger, Manifest, Move, Name, NameKey, Packed, Part,
+    RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
 };
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_scheme::{Scheme, Slot};
 
 use self::space::{Sketch, Space};
@@ -105,9 +107,8 @@ impl Occupant {
     }
 
     /// The same for a document that may be long.
-    fn of_seat(name: Name, seat: Bytes, length: u32, is_text: bool) -> Self {
-        let (slots, new) = (Header::slots_of(&seat), Self::new(name, seat, length, is_text));
-        Self { entry: Entry { slots, ..new.entry }, ..new }
+    fn with_lodger(self, lodger: Option<Lodger>) -> Self {
+        Self { entry: Entry { slots: lodger.map_or(1, |it| it.stub.slots() as u16), ..self.entry }, ..self }
     }
 
     pub fn key(&self) -> NameKey {
@@ -120,22 +121,27 @@ impl Occupant {
 }
 
 impl Put {
-    /// `upload` must have been checked against the library's limits.
-    pub fn new(scheme: &Scheme, name: &Name, upload: &Upload) -> Result<Self, Unfit> {
-        let occupant =
-            |name, packed: &Packed, is_text| Occupant::of_seat(name, packed.seat(), packed.length(), is_text);
-        let long = |stub: Stub| {
-            let supply = match upload.document.shelved() {
-                Some(chunks) => Supply::Shelved(chunks.roots(scheme, name, stub).ok_or(Unfit::Inconsistent)?),
-                None => Supply::Enclosed(upload.document.stored().clone()),
-            };
-            Ok(Long { stub, supply, has_company: upload.has_company }.into())
+    /// Seals an `upload`, which must have been checked against the library's limits.
+    pub fn new(scheme: &Scheme, keyring: &Keyring, id: WriteId, name: &Name, upload: Upload) -> Result<Self, Refusal> {
+        let seal = |name: Name, packed: Packed, is_text| {
+            let limits = Limits { slot_bytes: scheme.slot_bytes };
+            let Sealed { seat, length, long } = RecordSealer::new(keyring, &name)?.seal(limits, &id.0, packed);
+            Ok::<_, Refusal>((Occupant::new(name, seat, length, is_text), long))
         };
+        let chunks = upload.document.shelved().zip(upload.document.stub());
+        let inconsistent = || Refusal::Invalid(Unfit::Inconsistent.to_string());
+        let roots =
+            chunks.map(|(chunks, stub)| chunks.roots(scheme, name, stub).ok_or_else(inconsistent)).transpose()?;
+        let (document, long) = seal(name.clone(), upload.document, false)?;
+        let text = name.of_text().zip(upload.text).map(|(name, text)| seal(name, text, true)).transpose()?;
+        let supply = |stored| roots.map_or(Supply::Enclosed(stored), Supply::Shelved);
         Ok(Self {
-            document: occupant(name.clone(), &upload.document, false),
-            long: upload.document.stub().map(long).transpose()?,
-            text: name.of_text().zip(upload.text.as_ref()).map(|(name, text)| occupant(name, text, true)),
-            details: upload.details.clone(),
+            document: document.with_lodger(long.as_ref().map(|(lodger, _)| *lodger)),
+            long: long.map(|(lodger, stored)| {
+                Long { lodger, supply: supply(stored), has_company: upload.has_company }.into()
+            }),
+            text: text.map(|(text, _)| text),
+            details: upload.details,
             earlier: upload.earlier,
             is_alone: false,
         })
@@ -280,7 +286,7 @@ impl SeatingPlan<'_> {
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
             [document].into_iter().chain(text).for_each(|occupant| self.seat(occupant));
-            long.into_iter().for_each(|long| self.wide.seat(name, *long));
+            long.into_iter().for_each(|long| self.wide.seat(*long));
         }
         existed
     }

@@ -2,6 +2,7 @@
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, Limits, Name, Person};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::{Witness, Write};
 use lanternfold_protocol::trust::{Digest, Roster};
 use lanternfold_protocol::warrant::AnyWrite;
@@ -11,7 +12,7 @@ use crate::seating::{Edit, Put};
 use crate::text_index::IndexWrite;
 use crate::wide::Long;
 
-/// What a write asks for, checked and hashed.
+/// What a write asks for, checked and sealed.
 #[allow(clippy::large_enum_variant, reason = "most are of documents")]
 pub enum Subject {
     Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
@@ -20,8 +21,16 @@ pub enum Subject {
 }
 
 impl Subject {
-    pub fn new(roster: &Roster, Witness { write, by, unix_seconds, .. }: Witness) -> Result<Self, Refusal> {
-        let Write { name, change, seen, .. } = match write {
+    pub fn new(
+        roster: &Roster,
+        keyring: &Keyring,
+        Witness { write, by, unix_seconds, generation, .. }: Witness,
+    ) -> Result<Self, Refusal> {
+        // One of the two librarians has yet to hear of a change of keys.
+        if generation != keyring.generation() {
+            return Err(Refusal::OtherLibrarian);
+        }
+        let Write { id, name, change, seen, .. } = match write {
             AnyWrite::Document(write) => *write,
             AnyWrite::Index(write) => return IndexWrite::new(&roster.scheme, write.change).map(Self::Index),
         };
@@ -36,8 +45,8 @@ impl Subject {
                 if let Some(heading) = upload.heading.take() {
                     upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
                 }
-                let put = upload.afresh(Limits::of(roster)).and_then(|upload| Put::new(&roster.scheme, &name, &upload));
-                Edit::Put(put.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
+                let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
+                Edit::Put(Put::new(&roster.scheme, keyring, id, &name, upload)?)
             }
         };
         Ok(Self::Document { by, name, edit, seen })

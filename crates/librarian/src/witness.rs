@@ -104,9 +104,10 @@ impl Librarian {
         // Its writer gets new stamps for the next try.
         let stamped = self.stamps.given(&warrant.stamps).filter(is_recent);
         let stamped = stamped.ok_or(Refusal::OtherLibrarian)?;
+        let keyring = self.keyring();
         let check = move || {
             let (known, bytes) = (Known::new(members.library, &witness)?, encode(&witness).len());
-            let subject = Subject::new(&members.roster, witness)?;
+            let subject = Subject::new(&members.roster, &keyring, witness)?;
             Ok::<_, Refusal>((Witnessed { known, subject, stamped, let_in_by: members }, bytes))
         };
         let (witnessed, bytes) = account.offload(check).await?;

@@ -107,7 +107,7 @@ async fn build(
         nodes.push(settings);
     }
     let founders = Founders::open(&nodes).await?;
-    let catalog = export.found(&roster, &founders, progress)?;
+    let catalog = export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, progress)?;
     let genesis = Genesis::of(&library, &tenant, version, Sizing::usual(roster.scheme), catalog);
     founders.install(&genesis).await?;
     for node in &nodes {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CheckpointId, CommitAttempt, Head, Person, SnapshotId};
+use crate::keyring::Generation;
 use crate::messages::Lacking;
 use crate::trust::encoding::{at_most, encode};
 use crate::trust::{Digest, PublicKey, Signature, Statement};
@@ -38,12 +39,14 @@ pub struct Witness {
     pub by: Option<Person>,
     /// When it came, for guessing the century of a date.
     pub unix_seconds: u64,
+    /// What both seal it under.
+    pub generation: Generation,
 }
 
 impl Witness {
     /// The hash of all that goes into a commit with the write, whose `intent` this is.
     pub fn digest(&self, intent: &Intent) -> Digest {
-        Digest::of(&encode(&(intent, &self.by, self.unix_seconds)))
+        Digest::of(&encode(&(intent, &self.by, self.unix_seconds, self.generation)))
     }
 }
 

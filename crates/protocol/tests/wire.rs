@@ -54,7 +54,7 @@ fn requests_keep_their_bytes() {
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (
             write(Change::Put(Packed::verbatim("abc".into()).into())).into(),
-            "0b dd*16 09 02 c3a9 01 03 00 03 616263 00 00 00*5 00 00 00*3",
+            "0b dd*16 09 02 c3a9 01 03 00 03 616263 00 00 00 00*5 00 00 00*3",
         ),
         (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00*3"),
         (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07 00*3"),

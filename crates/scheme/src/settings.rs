@@ -86,8 +86,8 @@ impl Scheme {
     pub const RECORD_BYTES: usize = 4 + 32;
     /// A seat's bytes are [dealt](Self::deal) to the lanes so many at a time. Every width is a multiple of it.
     pub const DEALT_BYTES: usize = 64;
-    /// A seat has this much room beyond the largest document, for saying how the document is stored.
-    pub const HEADER_BYTES: usize = 8;
+    /// A seat has this much room beyond the largest document, for saying how the document is stored, and for its seal.
+    pub const HEADER_BYTES: usize = 8 + 32;
     /// The blocks of a search index are so narrow that this many fit side by side in an answer.
     pub const BLOCKS_IN_AN_ANSWER: usize = 4;
     /// The levels of the hash tree over the directory's stripes.

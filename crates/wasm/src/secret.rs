@@ -3,7 +3,8 @@
 use js_sys::{Array, Uint8Array};
 use lanternfold_client::apart::{self, Opened};
 use lanternfold_client::{BlockNumber, Class, Generation, Limits, TextIndex};
-use lanternfold_protocol::catalog::{Packed, unpack};
+use lanternfold_protocol::catalog::{self, Name, Packed, RecordSealer};
+use lanternfold_protocol::keyring::Keyring;
 use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -29,14 +30,17 @@ struct Blocks {
 
 #[wasm_bindgen]
 impl SecretHalf {
-    /// Code is compiled when it is first run, and again once it has run for a while. So this expands a few documents, or
+    /// Code is compiled when it is first run, and again once it has run for a while. So this opens a few documents, or
     /// the first one that is compressed would take longer than others.
     #[wasm_bindgen(constructor)]
     pub fn start() -> Self {
         let limits = Limits { slot_bytes: 1 << 16 };
         let sample = Vec::from_iter((0..1 << 16).map(|at: u64| ((at * at) >> 5) % 61).map(|byte| byte as u8));
-        let seat = Packed::new(limits, sample.into()).expect("it fits a slot").seat();
-        (0..8).for_each(|_| drop(std::hint::black_box(unpack(limits.slot_bytes, &seat))));
+        let (keyring, name) = (Keyring::from_seed([0; 32], &[]), Name::new("-").expect("that is a name"));
+        let sealer = RecordSealer::new(&keyring, &name).expect("the keyring has everybody's key");
+        let seat = sealer.seal(limits, b"", Packed::new(limits, sample.into()).expect("it fits a slot")).seat;
+        let open = || catalog::Opened::new(&keyring, limits, &name, &seat).map(|opened| opened.unpack(Vec::new()));
+        (0..8).for_each(|_| drop(std::hint::black_box(open())));
         Self(apart::SecretHalf::default())
     }
 

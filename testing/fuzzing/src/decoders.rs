@@ -10,8 +10,10 @@ use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::{NodeKeys, NodeSettings};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Packed, Part, ReadersPart, Summary,
+    Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Opened, Packed, Part, ReadersPart,
+    RecordSealer, Summary,
 };
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Digest, OpeningKey, Profile, Role, Roster, Signed};
@@ -75,7 +77,16 @@ pub fn files() -> Vec<Vec<u8>> {
     let record = b"\x09\0\0\0\x26\x39\xf4\xcb123456789".to_vec();
     let binary = [encode(&FOUNDING.roster), encode(&FOUNDING.profile.roster), encode(&FOUNDING.genesis), record];
     let packed = Packed::new(Limits { slot_bytes: 4096 }, "So ordered. ".repeat(99).into()).unwrap();
-    files.into_iter().chain(staged).chain(binary).chain([packed.seat().into()]).collect()
+    let unsealed = [&packed.length().to_le_bytes()[..], &[1, 0, 1, 0], packed.stored()].concat();
+    files.into_iter().chain(staged).chain(binary).chain([unsealed]).collect()
+}
+
+/// As the body of a record, and as what a thief of the keys has sealed in one.
+fn record(input: &[u8]) {
+    let (keyring, name) = (Keyring::from_seed([0; 32], &[]), DOCUMENTS.name(1));
+    for seat in [input, &RecordSealer::new(&keyring, &name).unwrap().seal_plain(b"", input)] {
+        _ = Opened::new(&keyring, Limits { slot_bytes: 4096 }, &name, seat).map(|opened| opened.unpack(Vec::new()));
+    }
 }
 
 /// What servers and readers keep on disk, and what is decoded once a hash or a signature has vouched for it.
@@ -84,7 +95,7 @@ pub fn file(input: &[u8]) {
     black_box((parse_head(input), parse_piece(input, &Digest::default(), 0), split_record(input)));
     _ = Blob { digest: Digest::default(), compressed: bytes.clone() }.open();
     _ = OpeningKey::from_seed(&[0; 32]).open(b"", input);
-    _ = lanternfold_protocol::catalog::unpack(4096, input);
+    record(input);
     round_trip::<Head>(input);
     round_trip::<Genesis>(input);
     round_trip::<Credential>(input);

@@ -89,7 +89,15 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         }
         Ok(())
     };
-    let genesis = DOCUMENTS.genesis(tenant, Sizing::usual(scheme), &keep, &ProgressBar::hidden()).unwrap();
+    let genesis = DOCUMENTS
+        .genesis(
+            tenant,
+            Sizing::usual(scheme),
+            &lanternfold_protocol::keyring::Keyring::provisional(),
+            &keep,
+            &ProgressBar::hidden(),
+        )
+        .unwrap();
     let mut disks = disks.into_inner();
     disks.iter_mut().for_each(|disk| disk.extend(genesis.files()));
     Founding { keys, roster, profile, genesis, disks }

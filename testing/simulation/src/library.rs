@@ -11,6 +11,7 @@ use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::catalog::{Manifest, Piece};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, PublicKey, Role, Roster, Share, Signed, SigningKey};
@@ -104,7 +105,7 @@ impl Library {
             Ok(())
         };
         let sizing = Sizing::new(roster.scheme, self.shape.large_from);
-        let genesis = self.generated.genesis(&self.tenant, sizing, &sink, &ProgressBar::hidden());
+        let genesis = self.generated.genesis(&self.tenant, sizing, &self.keyring(), &sink, &ProgressBar::hidden());
         let genesis = genesis.expect("the sink never fails");
         self.machines_of(&roster.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
         let manifest = genesis.files().into_iter().find_map(|(_, bytes)| Manifest::parse(bytes).ok());
@@ -142,6 +143,11 @@ impl Library {
 
     pub fn key(&self) -> PublicKey {
         self.tenant.public()
+    }
+
+    /// Every key.
+    pub fn keyring(&self) -> Arc<Keyring> {
+        Keyring::provisional()
     }
 
     /// The root key in force.

@@ -71,7 +71,13 @@ async fn kept_back(load: &Load) -> Write {
 /// Has the second librarian witness a write. Returns what it then knows it by.
 async fn witness(load: &Load, by: Option<Person>, write: impl Into<AnyWrite>) -> Result<Digest, Refusal> {
     let (library, write) = (&load.library, write.into());
-    let witness = Witness { write, from: library.machine("librarian-0").key.public(), by, unix_seconds: 0 };
+    let witness = Witness {
+        write,
+        from: library.machine("librarian-0").key.public(),
+        by,
+        unix_seconds: 0,
+        generation: library.keyring().generation(),
+    };
     let digest = witness.digest(&witness.write.intent(library.key()));
     call(&library.machine("librarian-1"), witness).await.map(|()| digest)
 }
@@ -93,7 +99,14 @@ async fn would_be_committed(load: &Load, write: &Write) -> bool {
 fn only_a_librarian_may_have_a_write_witnessed() {
     holds_once(three(), async |load| {
         let (write, from) = (kept_back(load).await.into(), load.library.key());
-        let request = encode(&Request::from(Witness { write, from, by: None, unix_seconds: 0 })).into();
+        let request = encode(&Request::from(Witness {
+            write,
+            from,
+            by: None,
+            unix_seconds: 0,
+            generation: load.library.keyring().generation(),
+        }))
+        .into();
         for role in [Role::Reader, Role::Writer, Role::Admin, Role::Indexer, Role::Relay, Role::Server] {
             assert!(matches!(Request::decode_from(role, &request), Err(Refusal::Denied(_))), "{role}");
         }

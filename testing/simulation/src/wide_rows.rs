@@ -249,7 +249,7 @@ fn a_write_can_name_no_chunks_but_its_own_and_no_other_bytes_than_theirs() {
         let swapped = Shelved { labels: shelved.labels.iter().rev().cloned().collect(), ..shelved.clone() };
         for (text, forged) in [
             ("another", packed.clone()),
-            ("read", other.sent_ahead(shelved)),
+            ("read", other.encrypted(writer.limits()).sent_ahead(shelved)),
             ("read", packed.clone().sent_ahead(swapped)),
         ] {
             assert!(write(text, forged).await.is_err() && rows(load).await.is_empty());

@@ -1,8 +1,16 @@
 use lanternfold_protocol::catalog::ArchiveChanges;
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::trust::encoding::encode;
 
 use super::*;
+
+fn keyring() -> Keyring {
+    Keyring::from_seed([0; 32], &[])
+}
+
+fn sealed(entry: u64, contents: &impl serde::Serialize) -> Item {
+    Item::seal(&keyring().sealer(CollectionId::STAFF).unwrap(), entry, contents)
+}
 
 fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
     let by = Person { key: PublicKey([holder.as_bytes()[0]; 32]), holder: holder.into() };
@@ -230,14 +238,14 @@ fn a_clock_that_is_set_back_hides_no_later_write() {
 fn a_log_that_is_altered_cut_or_reordered_is_noticed() {
     let page = |holder: &str| {
         let page = LogPage { snapshot: 2, unix_seconds: 0, entries: vec![write(holder, Action::Delete, true)] };
-        Item { entry: 0, bytes: encode(&page).into() }
+        sealed(0, &page)
     };
     let verify = |committed: &str, read: &str| {
         let mut archive = Archive::default();
         for item in committed.split(' ').map(page) {
             archive.apply(&ArchiveChanges { page: Some((1, Digest::of(&item.bytes))), ..ArchiveChanges::default() });
         }
-        Log::verify(&archive, read.split(' ').map(page))
+        Log::verify(&archive, &keyring(), read.split(' ').map(page))
     };
     let honest = verify("h t h", "h t h").unwrap();
     for forged in ["h h h", "h h", "h t", "t h h", "h t h h"] {
@@ -252,7 +260,7 @@ fn a_log_that_is_altered_cut_or_reordered_is_noticed() {
 fn a_mark_of_loss_does_not_let_a_rewritten_log_pass_for_one_that_has_only_grown() {
     let page = |entry: u64, holder: &str| {
         let page = LogPage { snapshot: 2, unix_seconds: 0, entries: vec![write(holder, Action::Delete, true)] };
-        Item { entry, bytes: encode(&page).into() }
+        sealed(entry, &page)
     };
     let after = |count: u64| {
         let mut archive = Archive::default();
@@ -261,11 +269,13 @@ fn a_mark_of_loss_does_not_let_a_rewritten_log_pass_for_one_that_has_only_grown(
         }
         archive
     };
-    let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&Loss { end: after(2).log, snapshot: 2 }).into() };
-    let verify = |count, items: Vec<Item>| Log::verify(&after(count), items.into_iter()).unwrap();
+    let mark = || sealed(Item::AFTER_A_LOSS, &Loss { end: after(2).log, snapshot: 2 });
+    let verify = |count, items: Vec<Item>| Log::verify(&after(count), &keyring(), items.into_iter()).unwrap();
 
     let forged = verify(3, vec![page(1, "t"), page(2, "t"), mark(), page(3, "h")]);
-    assert!(forged.continues(after(2).log).is_err() && forged.continues(after(3).log).is_err());
+    let honest = |count| verify(count, (1..=count).map(|entry| page(entry, "h")).collect());
+    assert!(honest(3).continues(honest(2).end()).is_ok());
+    assert!(forged.continues(honest(2).end()).is_err() && forged.continues(honest(3).end()).is_err());
     // After a real loss, an end that is noted down guards what is left.
     let noted = verify(3, vec![page(1, "h"), mark(), page(3, "h")]).end();
     assert!(verify(4, vec![page(1, "h"), mark(), page(3, "h"), page(4, "h")]).continues(noted).is_ok());

@@ -27,7 +27,9 @@ impl NetworkHalf {
         let ready = attempt.preparing(Ready::new(members.clone(), keys, span, stripes)).await;
         let Prepared { sealed, secrets } = ready.prepared;
         let (narrow, finding, time_left) = (span.narrowed(&scheme)?, Finding::InTheIndex, attempt.time_left());
-        let Aim { number, bytes } = aimer.aim(Order { part: 0, head, index, finding, scheme, narrow, secrets }).await?;
+        let Aim { number, bytes } = aimer
+            .aim(Order { part: 0, head, index, finding, scheme, narrow, keyring: self.keyring(), secrets })
+            .await?;
 
         let ways = (None, Queries::Enclosed(sealed.clone()));
         let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };

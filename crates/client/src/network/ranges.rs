@@ -132,6 +132,7 @@ impl Ranges<'_> {
             finding: self.finding.clone(),
             scheme,
             narrow: scheme,
+            keyring: half.keyring(),
             secrets,
         };
         let Aim { number, bytes } = self.aimer.aim(order).await?;

@@ -75,7 +75,7 @@ impl Wish {
 impl SecretHalf {
     /// Gives a retrieval its next order. Orders must come in the order in which they were made, and each only once.
     pub fn take_order(&mut self, retrieval: &mut Retrieval, posted: &[u8]) -> Result<(), Malformed> {
-        let PostedOrder { part, head, index, finding, scheme, secrets } = decode(posted)?;
+        let PostedOrder { part, head, index, finding, scheme, keyring, secrets } = decode(posted)?;
         let secrets = Secrets::from_bytes(&secrets)?;
         let index = index.map(|index| Index::parse(&[index]).map(Arc::new)).or(self.index.clone().map(Ok));
         let (index, narrow) = (index.ok_or(Malformed)??, secrets.span().narrowed(&scheme).map_err(|_| Malformed)?);
@@ -86,7 +86,7 @@ impl SecretHalf {
         if let Finding::LookedUp(set, replies) = &finding {
             retrieval.looked_up = retrieval.openers.get(*set).ok_or(Malformed)?.unmasked(replies);
         }
-        retrieval.order = Some(Order { part, head, index, finding, scheme, narrow, secrets });
+        retrieval.order = Some(Order { part, head, index, finding, scheme, narrow, keyring, secrets });
         Ok(())
     }
 }
@@ -177,7 +177,7 @@ impl Retrieval {
             return Ok(Opened::Blocks(opened.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect()));
         }
         let (snapshot, is_text) = (opened[0].snapshot, self.are_texts[self.replies[0].0]);
-        Ok(match assemble(&scheme, opened[0].bytes.as_deref(), &ranges, decoded)? {
+        Ok(match assemble(&self.openers[self.replies[0].0], opened[0].bytes.as_deref(), &ranges, decoded)? {
             Outcome::Document(bytes) => Opened::Found { snapshot, bytes, is_text },
             Outcome::Missing => Opened::Missing { snapshot },
             Outcome::Long(parts) => Opened::Long { snapshot, parts },

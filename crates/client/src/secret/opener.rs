@@ -1,9 +1,11 @@
 //! Turning the replies to one set of queries into verified bytes.
 
 use std::fmt;
+use std::sync::Arc;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Berth, Guide, Head, Location, Whereabouts};
+use lanternfold_protocol::catalog::{Berth, Guide, Head, Limits, Location, Opened, Whereabouts};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
 use lanternfold_protocol::messages::{Fold, Folded, Sum};
 use lanternfold_protocol::queries::{Masks, Span};
 use lanternfold_protocol::ranges::Range;
@@ -21,6 +23,8 @@ pub struct Opener {
     /// No document of one slot is longer at that snapshot.
     pub longest_plain: usize,
     pub head: Head,
+    pub keyring: Arc<Keyring>,
+    pub collection: CollectionId,
     /// One for a document, and several for blocks, whose answers lie side by side.
     pub locations: Vec<Location>,
     /// One for each share.
@@ -62,7 +66,7 @@ impl Opener {
         let mut location = self.locations[0];
         location.slot = berth.slot_of(&self.scheme, number);
         let masks = masks.of(Span::Range(Range { number: number as u16, ..*first }));
-        Some(Self { locations: vec![location], masks, ranges: None, ..*self })
+        Some(Self { locations: vec![location], masks, ranges: None, keyring: self.keyring.clone(), ..*self })
     }
 
     /// Each slot's outcome, from all the sums, of which the spare ones correct any that are wrong.
@@ -156,6 +160,16 @@ impl Opener {
     pub fn unmasked(&self, replies: &Replies) -> PlainFold {
         let Replies::Fold(fold) = replies else { return None };
         self.unmask(fold, |sum, keystream| sum.mask.apply(sum.width, sum.nonce, keystream))
+    }
+
+    /// Opens what a verified seat has for the name. Somebody who lacks the collection's key has asked for a tag that no
+    /// document has, and must not take that for the document's absence.
+    pub fn unseal(&self, seat: Option<&[u8]>) -> Result<Option<Opened>, Unopened> {
+        let (limits, name) =
+            (Limits { slot_bytes: self.scheme.slot_bytes }, (self.collection, self.locations[0].name()));
+        let opened = seat.map(|seat| Opened::by_key(&self.keyring, limits, name, seat));
+        self.keyring.sealer(self.collection)?;
+        opened.transpose()
     }
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.

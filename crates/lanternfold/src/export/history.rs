@@ -7,9 +7,8 @@ use anyhow::Result;
 use futures::StreamExt;
 use lanternfold_client::{Client, Error, Log, Mismatch};
 use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
-use lanternfold_protocol::catalog::{self, Catalog, Header, Item, KeptVersion, NameTag, Shelf, Volume, unpack};
+use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, NameTag, Opened, Shelf, Volume};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::decode;
 
 use crate::terminal::bar;
 
@@ -110,13 +109,14 @@ impl<'a> History<'a> {
         if self.has(entry) {
             return Ok(None);
         }
-        let slot_bytes = self.client.limits().slot_bytes;
+        let keyring = self.client.keyring();
+        let unseal = |name: &_, seat: &[u8]| Opened::new(&keyring, self.client.limits(), name, seat).ok();
         let version: Option<catalog::Version> =
-            items.iter().find(|item| item.entry == entry).and_then(|item| decode(&item.bytes).ok());
-        let header = version.as_ref().and_then(|version| Header::parse(slot_bytes, &version.seat).ok());
+            items.iter().find(|item| item.entry == entry).and_then(|item| item.open(&keyring).ok());
+        let opened = version.as_ref().and_then(|version| unseal(&version.name, &version.seat));
         let mut stored = Vec::new();
-        if let Some((version, stub)) = version.as_ref().zip(header.as_ref().and_then(Header::stub)) {
-            match self.client.admin().read_long_version(catalog, &version.name, stub).await {
+        if let Some(lodger) = opened.as_ref().and_then(Opened::lodger) {
+            match self.client.admin().read_long_version(catalog, lodger).await {
                 Ok(Some(found)) => stored = found,
                 Ok(None) => {
                     self.given_up.insert(entry);
@@ -126,8 +126,10 @@ impl<'a> History<'a> {
             }
         }
         let open = |version: &catalog::Version| {
-            let text = version.text.as_ref().map(|(_, seat)| unpack(slot_bytes, seat)).transpose().ok()?;
-            Some((header?.unpack(stored).ok()?, text))
+            let text =
+                version.text.as_ref().map(|(_, seat)| unseal(&version.name.of_text()?, seat)?.unpack(Vec::new()).ok());
+            let text = text.map(|text| text.ok_or(())).transpose().ok()?;
+            Some((opened?.unpack(stored).ok()?, text))
         };
         let Some(((bytes, text), version)) = version.as_ref().and_then(open).zip(version.as_ref()) else {
             self.damaged.insert(entry, format!("the version of entry {entry}"));
@@ -160,8 +162,9 @@ impl<'a> History<'a> {
     pub fn log(&self, catalog: &Catalog) -> Result<Vec<LogItem>, Mismatch> {
         let volumes = || catalog.archive().shelf(Shelf::Log).iter();
         let items = || volumes().filter_map(|volume| self.pages.get(&root(volume))).flatten();
-        Log::verify(catalog.archive(), items().cloned())?;
-        items().filter_map(|item| LogItem::of(item).map_err(|_| Mismatch::LogPages).transpose()).collect()
+        let keyring = self.client.keyring();
+        Log::verify(catalog.archive(), &keyring, items().cloned())?;
+        items().filter_map(|item| LogItem::of(&keyring, item).map_err(|_| Mismatch::LogPages).transpose()).collect()
     }
 }
 

@@ -75,7 +75,7 @@ impl Deeds {
         if new.as_ref().is_some_and(|put| plan.clashes(put)) {
             return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));
         }
-        new.as_ref().and_then(Put::long).map_or(Ok(()), |long| plan.wide.check(name, long))?;
+        new.as_ref().and_then(Put::long).map_or(Ok(()), |long| plan.wide.check(long))?;
         let old = plan.standing(name);
         // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
         for owner in old.iter().chain(&new).map(Put::owner) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternfold_protocol::catalog::{Catalog, Item, LogPage, Loss, Name, Shelf};
-use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::{Members, Refusal};
 
 use super::Archivist;
@@ -34,7 +34,13 @@ impl Written {
 
 impl Archivist {
     /// Reads the log back to snapshot `oldest`, or as far as it can.
-    pub async fn written_since(&self, members: &Members, catalog: &Catalog, oldest: Option<u64>) -> Written {
+    pub async fn written_since(
+        &self,
+        members: &Members,
+        keyring: &Keyring,
+        catalog: &Catalog,
+        oldest: Option<u64>,
+    ) -> Written {
         let mut written = Written { last: BTreeMap::new(), since: catalog.snapshot(), beyond: Refusal::Changed };
         let Some(oldest) = oldest.filter(|&oldest| oldest < written.since) else { return written };
         let unreadable = || Refusal::Unavailable("part of the log cannot be read; look again, and repeat it".into());
@@ -49,10 +55,10 @@ impl Archivist {
                 }
                 // What came before this may be among the pages that were given up.
                 if item.entry == Item::AFTER_A_LOSS {
-                    let since = decode(&item.bytes).map_or(written.since, |loss: Loss| loss.snapshot);
+                    let since = item.open(keyring).map_or(written.since, |loss: Loss| loss.snapshot);
                     return Written { since, ..written };
                 }
-                let Ok(LogPage { snapshot, entries, .. }) = decode(&item.bytes) else {
+                let Ok(LogPage { snapshot, entries, .. }) = item.open(keyring) else {
                     return Written { beyond: unreadable(), ..written };
                 };
                 count += entries.len();

@@ -186,8 +186,16 @@ impl Committer {
         let subjects = Vec::from_iter(applied.iter().map(|write| &write.subject));
         let gives_up = subjects.iter().any(|subject| subject.roots_to_give_up().is_some());
         require(!gives_up || subjects.len() == 1 && !choices.housekeeping)?;
-        let mut draft =
-            Draft::begin(members, parent, &mut self.stripe_cache, &self.archivist, choices, &subjects).await;
+        let mut draft = Draft::begin(
+            members,
+            self.librarian.keyring(),
+            parent,
+            &mut self.stripe_cache,
+            &self.archivist,
+            choices,
+            &subjects,
+        )
+        .await;
         for write in applied {
             require(!draft.must_wait(write.known.id, &write.subject))?;
             draft.apply(choices, write.known.id, &write.subject).await?.map_or(Ok(()), Err)?;

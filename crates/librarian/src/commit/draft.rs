@@ -3,7 +3,10 @@
 //! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
 //! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
 
+use std::sync::Arc;
+
 use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, WriteId};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -22,6 +25,7 @@ const STRIPES_IN_A_COMMIT: usize = 24;
 /// A commit in the making.
 pub(super) struct Draft<'a> {
     members: &'a Members,
+    keyring: Arc<Keyring>,
     parent: &'a Current,
     stripe_cache: &'a mut StripeCache,
     archivist: &'a Archivist,
@@ -49,6 +53,7 @@ impl<'a> Draft<'a> {
     /// Reads what any of these `subjects` needs of the archive, and plans what comes before the writes.
     pub async fn begin(
         members: &'a Members,
+        keyring: Arc<Keyring>,
         parent: &'a Current,
         stripe_cache: &'a mut StripeCache,
         archivist: &'a Archivist,
@@ -57,9 +62,9 @@ impl<'a> Draft<'a> {
     ) -> Self {
         let (seating, catalog) = (&parent.seating, &parent.seating.catalog);
         let wanted = subjects.iter().filter_map(|subject| subject.version_to_restore()).collect();
-        let fetched = archivist.fetch(members, catalog.archive(), wanted).await;
+        let fetched = archivist.fetch(members, &keyring, catalog.archive(), wanted).await;
         let oldest_seen = subjects.iter().filter_map(|subject| subject.seen()).min();
-        let written = archivist.written_since(members, catalog, oldest_seen).await;
+        let written = archivist.written_since(members, &keyring, catalog, oldest_seen).await;
 
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
         plan.avoid(&choices.avoided);
@@ -69,6 +74,7 @@ impl<'a> Draft<'a> {
         let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
         Self {
             members,
+            keyring,
             parent,
             stripe_cache,
             archivist,
@@ -118,7 +124,11 @@ impl<'a> Draft<'a> {
                     && let Some(rival) = plan.rival_of(put)
                 {
                     sources.read(members, seating, self.stripe_cache, rival.occupants().collect()).await?;
-                    repeat = put.as_repeat_of(rival.to_version(|old| sources.document_of(old)), &seating.scheme);
+                    repeat = put.as_repeat_of(
+                        rival.to_version(|old| sources.document_of(old)),
+                        &seating.scheme,
+                        &self.keyring,
+                    );
                     if repeat.is_some() && put.leaves(&rival) {
                         self.applied.push((id, true));
                         return Ok(None);
@@ -129,7 +139,7 @@ impl<'a> Draft<'a> {
             Subject::Index(write) => Ok(write.add_to(plan)),
             Subject::GiveUp { by, roots } => {
                 let losses = Losses::establish(members, seating, &choices.remembered, self.archivist, roots);
-                losses.await.map(|losses| losses.add_to(plan, deeds, members, by))
+                losses.await.map(|losses| losses.add_to(plan, deeds, members, &self.keyring, by))
             }
         };
         Ok(outcome.map(|existed| self.applied.push((id, existed))).err())
@@ -151,10 +161,11 @@ impl<'a> Draft<'a> {
         let staying = plan.rows.values().flat_map(|row| row.values().map(|(_, occupant)| occupant));
         let occupants = staying.chain(deeds.displaced.iter().flat_map(|(_, put)| put.occupants())).collect();
         sources.read(members, seating, stripe_cache, occupants).await?;
+        let staff = self.keyring.sealer(CollectionId::STAFF)?;
         let (encoded, archived) = tokio::join!(
             biased;
             stripes::encode(&sources, stripe_cache, choices.attempt, &plan),
-            archivist.write(members, &seating.catalog, choices, deeds, &sources),
+            archivist.write(members, &staff, &seating.catalog, choices, deeds, &sources),
         );
         let widened = wide::write(members, choices.attempt, &plan.wide, &archived.changes).await?;
         let erases = choices.housekeeping && seating.catalog.archive().holds_purged();

@@ -1,7 +1,7 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Fields, Limits, Seats};
+use lanternfold_protocol::catalog::{Fields, Opened, Seats};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Settings;
 use proptest::collection::vec;
@@ -37,14 +37,13 @@ impl Model {
             let name = Name::new(&number.to_string()).unwrap();
             let upload = length.map(|length| upload(self.versions, length));
             let new = upload.as_ref().map(|upload| put(&name, upload));
-            assert_eq!(plan.write(&name, new, 1), self.documents.remove(&name).is_some());
+            assert_eq!(plan.write(&name, new.clone(), 1), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
             let earlier = self.details.remove(&name).unwrap_or_default();
-            if let Some(Upload { document, text, details, earlier: fate, .. }) = upload {
+            if let Some((Upload { details, earlier: fate, .. }, new)) = upload.zip(new) {
                 let keeps = details == Details::default() && fate == EarlierDetails::Keep;
                 self.details.insert(name.clone(), if keeps { earlier } else { details });
-                self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.seat())));
-                self.documents.insert(name, document.seat());
+                self.documents.extend(new.occupants().cloned().map(|it| (it.name, it.document.unwrap().bytes)));
             }
         }
         let tidied = tidy && plan.tidy();
@@ -76,7 +75,12 @@ impl Model {
 
     fn check(&self) {
         let Seating { scheme, catalog, names, space, keys } = &self.seating;
-        let expected = self.documents.iter().map(|(name, seat)| (name.as_str(), Header::slots_of(seat).into()));
+        let keyring = keyring();
+        let lodger = |name, seat| Opened::new(&keyring, LIMITS, name, seat).unwrap().lodger();
+        let expected = self
+            .documents
+            .iter()
+            .map(|(name, seat)| (name.as_str(), lodger(name, seat).map_or(1, |it| it.stub.slots())));
         assert!(catalog.listing().iter().map(|one| (one.name, one.parts)).eq(expected.clone()));
         assert_eq!(
             self.stored.values().flat_map(Seats::documents).count(),
@@ -104,8 +108,13 @@ impl Model {
     }
 }
 
+fn keyring() -> Keyring {
+    Keyring::from_seed([0; 32], &[])
+}
+
 fn put(name: &Name, upload: &Upload) -> Put {
-    Put::new(&Scheme::default(), name, upload).unwrap()
+    let scheme = Settings { slot_bytes: LIMITS.slot_bytes, ..Settings::default() }.try_into().unwrap();
+    Put::new(&scheme, &keyring(), WriteId([0; 16]), name, upload.clone()).unwrap()
 }
 
 /// Bytes that do not compress. Every other long one has a text.

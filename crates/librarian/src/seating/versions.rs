@@ -1,7 +1,8 @@
 //! Between a document in its seats and a version in the archive.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{EarlierDetails, Header, Name, NameTag, Seated, Version, unpack};
+use lanternfold_protocol::catalog::{EarlierDetails, Limits, Name, NameTag, Opened, RecordSealer, Seated, Version};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_scheme::Scheme;
 
 use super::{Occupant, Put, SeatingPlan};
@@ -42,17 +43,18 @@ impl SeatingPlan<'_> {
 }
 
 impl Put {
-    /// The put that brings a version back. `None` if no honest librarian could have kept it.
-    pub fn of_version(scheme: &Scheme, version: Version) -> Option<Self> {
+    /// The put that brings a version back, under the newest generation. `None` if no honest librarian could have kept it.
+    pub fn of_version(scheme: &Scheme, keyring: &Keyring, version: Version) -> Option<Self> {
         let Version { name, details, length, is_text, seat, text } = version;
-        let room = scheme.seat_bytes() - scheme.binding_bytes();
-        let occupant = |name: Name, length, is_text, bytes: Bytes| {
-            (bytes.len() <= room).then(|| Occupant::of_seat(name, bytes, length, is_text))
+        let (room, limits) = (scheme.seat_bytes() - scheme.binding_bytes(), Limits { slot_bytes: scheme.slot_bytes });
+        let occupant = |name: Name, length, is_text, seat: Bytes| {
+            let opened = Opened::new(keyring, limits, &name, &seat).ok().filter(|_| seat.len() <= room)?;
+            let seat = RecordSealer::new(keyring, &name).ok()?.afresh(&seat, &opened);
+            Some((Occupant::new(name, seat, length, is_text).with_lodger(opened.lodger()), opened.lodger()))
         };
-        let stub = Header::parse(scheme.slot_bytes, &seat).ok().and_then(|header| header.stub());
-        let long = stub.map(|stub| Long { stub, supply: Supply::Held, has_company: false }.into());
-        let document = occupant(name.clone(), length, is_text, seat)?;
-        let text = text.and_then(|(length, bytes)| occupant(name.of_text()?, length, true, bytes));
+        let (document, lodger) = occupant(name.clone(), length, is_text, seat)?;
+        let long = lodger.map(|lodger| Long { lodger, supply: Supply::Held, has_company: false }.into());
+        let text = text.and_then(|(length, seat)| Some(occupant(name.of_text()?, length, true, seat)?.0));
         Some(Self { document, long, text, details, earlier: EarlierDetails::Clear, is_alone: false })
     }
 
@@ -73,11 +75,11 @@ impl Put {
     }
 
     /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.
-    pub fn as_repeat_of(&self, rival: Version, scheme: &Scheme) -> Option<Self> {
+    pub fn as_repeat_of(&self, rival: Version, scheme: &Scheme, keyring: &Keyring) -> Option<Self> {
         let seats = [self.to_version(|new| new.document.clone()).seat, rival.seat];
-        // One writer may have compressed it and the other not.
-        let [new, old] = seats.each_ref().map(|seat| unpack(scheme.slot_bytes, seat).ok());
-        (seats[0] == seats[1] || new? == old?).then(|| Self { earlier: EarlierDetails::Keep, ..self.clone() })
+        let limits = Limits { slot_bytes: scheme.slot_bytes };
+        let [new, old] = seats.map(|seat| Opened::new(keyring, limits, self.name(), &seat).ok());
+        new?.is_same_as(&old?).then(|| Self { earlier: EarlierDetails::Keep, ..self.clone() })
     }
 
     /// What the archive keeps of it. `document_of` has the bytes of those occupants that are not new.

@@ -21,7 +21,7 @@ pub async fn store_chunk(members: &Members, account: &Arc<Account>, chunk: Store
         return Err(Refusal::Invalid("no document has such a chunk".into()));
     }
     let _place = account.take_write()?;
-    let upload = (NameTag::of(&id.name), id.salt);
+    let upload = (NameTag::of(&id.name), id.upload());
     shelve(members, upload, account.offload(move || id.encode(&scheme, &bytes)).await).await
 }
 

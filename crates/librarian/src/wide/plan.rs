@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Lodger, Name, RowId, Stub, WideRow};
+use lanternfold_protocol::catalog::{Catalog, Lodger, Name, RowId, WideRow};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 
@@ -15,7 +15,7 @@ const STRIPES_IN_A_COMMIT: [usize; 2] = [16, 40];
 /// A long document that is to be stored.
 #[derive(Clone)]
 pub struct Long {
-    pub stub: Stub,
+    pub lodger: Lodger,
     pub supply: Supply,
     /// See [`Upload::has_company`](lanternfold_protocol::catalog::Upload::has_company).
     pub has_company: bool,
@@ -75,13 +75,13 @@ impl<'a> WidePlan<'a> {
         let new_rows = counts.iter().map(|(&slots, count)| count / seats * slots + slots.min(count % seats));
         let displaced = self.arrivals.keys().filter(|lodger| self.standing_of(lodger) != Some(Standing::Live)).count();
         let stripes = new_rows.chain(self.rewritten.values().copied()).sum::<usize>() + displaced;
-        let fills = new.and_then(|new| counts.get(&new.stub.size_group()?)).is_some_and(|count| count % seats > 0);
+        let fills =
+            new.and_then(|new| counts.get(&new.lodger.stub.size_group()?)).is_some_and(|count| count % seats > 0);
         stripes < STRIPES_IN_A_COMMIT[usize::from(fills)]
     }
 
     /// Whether [`Self::seat`] may be called.
-    pub fn check(&self, name: &Name, Long { stub, supply, .. }: &Long) -> Result<(), Refusal> {
-        let lodger = Lodger::new(name, *stub);
+    pub fn check(&self, &Long { lodger, ref supply, .. }: &Long) -> Result<(), Refusal> {
         match supply {
             Supply::Enclosed(_) => Ok(()),
             _ if self.has(lodger) => Ok(()),
@@ -119,8 +119,7 @@ impl<'a> WidePlan<'a> {
     }
 
     /// Makes it the name's document. If the name has had these bytes before, and a row still has them, they stay there.
-    pub fn seat(&mut self, name: &Name, Long { stub, supply, .. }: Long) {
-        let lodger = Lodger::new(name, stub);
+    pub fn seat(&mut self, Long { lodger, supply, .. }: Long) {
         if !self.has(lodger) {
             self.arrivals.insert(lodger, supply);
         }

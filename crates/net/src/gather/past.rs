@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Packed, Part, Piece, Seats, SnapshotId, Stripe, Version,
+    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Part, Piece, Seats, SnapshotId, Stripe, Version,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -89,7 +89,7 @@ impl Past {
             if let Some((lodger, Place { mut found, .. })) =
                 newest.wide().standing(name).zip(Place::of(scheme, &newest, name))
             {
-                found.version.seat = Packed::of_stub(found.version.length, lodger.stub).seat();
+                found.version.seat = lodger.seat();
                 salvaged.insert(name.clone(), Ok(found));
                 places.remove(name);
             }

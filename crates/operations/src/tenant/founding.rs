@@ -56,7 +56,8 @@ impl Tenant {
     fn found(&self, mut roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
         let file = self.dir.join(GENESIS);
         let founders = Founders::elsewhere(&file, &roster.scheme)?;
-        let catalog = export.found(&roster, &founders, progress)?;
+        let catalog =
+            export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, progress)?;
         let genesis = Genesis::of(&self.library, self.key(), roster.version, Sizing::usual(roster.scheme), catalog);
         founders.keep_catalog(&genesis)?;
         // A root key that replaced another must have endorsed a snapshot.

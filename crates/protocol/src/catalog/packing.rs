@@ -1,20 +1,13 @@
-//! From a document to what its seat holds, and back.
-//!
-//! ```text
-//! the document's length (u32) | slots (u16) | 1 if zstd, else 0 | 0 | with one slot, the stored bytes
-//!                                                                   | with more, their length (u32) and digest
-//! ```
-//!
-//! Numbers are little-endian. A long document's stored bytes lie in a [wide row](crate::catalog::WideRow).
+//! Compressing a document, before it is [sealed](super::record).
 //!
 //! The writer compresses. The librarian compresses afresh, because whoever chooses a zstd frame also chooses how long it
 //! takes to expand, and could mark a document that way. The reader expands only what it has verified, and never past the
 //! declared length, which is bounded by the number of slots that it fetched.
 
 use bytes::Bytes;
-use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
+use super::record::LongKey;
 use crate::catalog::{Class, Details, EarlierDetails, Heading, Shelved, Stub};
 use crate::messages::Lacking;
 use crate::trust::{Digest, Role};
@@ -29,22 +22,15 @@ const LEVEL: i32 = 9;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
     /// The length of the document itself.
-    length: u32,
-    compressed: bool,
+    pub(super) length: u32,
+    pub(super) compressed: bool,
     /// Empty if it has gone ahead in chunks.
-    stored: Bytes,
+    pub(super) stored: Bytes,
     /// If it is long.
-    stub: Option<Box<Stub>>,
-    shelved: Option<Box<Shelved>>,
-}
-
-/// What a verified seat says.
-pub struct Header<'a> {
-    length: usize,
-    compressed: bool,
-    stub: Option<Stub>,
-    /// The stored bytes of a document that is not long.
-    rest: &'a [u8],
+    pub(super) stub: Option<Box<Stub>>,
+    /// Once a long one has been [encrypted](Self::encrypted).
+    pub(super) key: Option<Box<LongKey>>,
+    pub(super) shelved: Option<Box<Shelved>>,
 }
 
 /// What a write does to its name. All but a purge keep the version that they displace.
@@ -171,18 +157,20 @@ impl Packed {
 
     /// For one slot, with no try at compressing it.
     pub fn verbatim(document: Bytes) -> Self {
-        Self { length: document.len() as u32, compressed: false, stored: document, stub: None, shelved: None }
+        Self {
+            length: document.len() as u32,
+            compressed: false,
+            stored: document,
+            stub: None,
+            key: None,
+            shelved: None,
+        }
     }
 
     fn of_stored(limits: Limits, length: usize, stored: Bytes) -> Self {
         let slots = limits.slots(length, stored.len());
         let stub = (slots > 1).then(|| Stub::of(limits.slot_bytes, slots, &stored).into());
-        Self { length: length as u32, compressed: stored.len() < length, stored, stub, shelved: None }
-    }
-
-    /// The long document of this length that a stub stands for, without its bytes.
-    pub fn of_stub(length: u32, stub: Stub) -> Self {
-        Self { length, compressed: stub.stored < length, stored: Bytes::new(), stub: Some(stub.into()), shelved: None }
+        Self { length: length as u32, compressed: stored.len() < length, stored, stub, key: None, shelved: None }
     }
 
     /// The same without its bytes, which the servers have.
@@ -215,23 +203,14 @@ impl Packed {
         self.shelved.as_deref()
     }
 
-    /// What its seat holds.
-    pub fn seat(&self) -> Bytes {
-        let ([a, b, c, d], [e, f]) = (self.length.to_le_bytes(), self.stub().map_or(1, |it| it.slots).to_le_bytes());
-        let header: [u8; Scheme::HEADER_BYTES] = [a, b, c, d, e, f, self.compressed.into(), 0];
-        match self.stub() {
-            Some(stub) => [&header[..], &stub.stored.to_le_bytes(), &stub.digest.0].concat().into(),
-            None => [&header[..], &self.stored].concat().into(),
-        }
-    }
-
     /// The same document with a stub of our own making, and in a frame of our own if it is compressed.
     fn afresh(self, limits: Limits) -> Result<Self, Unfit> {
         let length = self.length as usize;
         limits.admit(length as u64)?;
         if length > limits.enclosed_bytes() {
             let fits = |stub: Stub| (stub.stored, stub.slots()) == (self.length, limits.slots(length, length));
-            let is_sound = self.shelved.is_some() && !self.compressed && self.stub().is_some_and(fits);
+            let was_sent_ahead = self.shelved.is_some() && self.key.is_some();
+            let is_sound = was_sent_ahead && !self.compressed && self.stub().is_some_and(fits);
             return if is_sound { Ok(self) } else { Err(Unfit::Inconsistent) };
         }
         match self.compressed {
@@ -278,56 +257,8 @@ impl From<Packed> for Upload {
     }
 }
 
-impl<'a> Header<'a> {
-    /// Reads what a seat holds.
-    pub fn parse(slot_bytes: usize, seat: &'a [u8]) -> Result<Self, Damaged> {
-        let Some((&[a, b, c, d, e, f, compressed @ (0 | 1), 0], rest)) = seat.split_first_chunk() else {
-            return Err(Damaged);
-        };
-        let (length, slots) = (u32::from_le_bytes([a, b, c, d]) as usize, u16::from_le_bytes([e, f]));
-        if usize::from(slots) > Limits::MOST_SLOTS || length > (Limits { slot_bytes }).expanded_bytes(slots.into()) {
-            return Err(Damaged);
-        }
-        let stub = || {
-            let (&stored, digest) = rest.split_first_chunk()?;
-            Some(Stub { stored: u32::from_le_bytes(stored), slots, digest: Digest(digest.try_into().ok()?) })
-        };
-        let stub = (slots > 1).then(|| stub().ok_or(Damaged)).transpose()?;
-        Ok(Self { length, compressed: compressed == 1, stub, rest })
-    }
-
-    /// How many slots the document has whose seat this is.
-    pub fn slots_of(seat: &[u8]) -> u16 {
-        seat.get(4..).and_then(<[u8]>::first_chunk).map_or(1, |&slots| u16::from_le_bytes(slots))
-    }
-
-    /// If the document is long.
-    pub fn stub(&self) -> Option<Stub> {
-        self.stub
-    }
-
-    /// The document. For a long one, `ranges` are its verified bytes as they are stored, and perhaps their padding. The time
-    /// this takes tells of the document.
-    pub fn unpack(&self, mut ranges: Vec<u8>) -> Result<Vec<u8>, Damaged> {
-        ranges.truncate(self.stub.map_or(0, |stub| stub.stored as usize));
-        ranges.shrink_to_fit();
-        let document = match (self.compressed, self.stub) {
-            (true, Some(_)) => expand(&ranges, self.length),
-            (true, None) => expand(self.rest, self.length),
-            (false, Some(_)) => Some(ranges),
-            (false, None) => Some(self.rest.to_vec()),
-        };
-        document.filter(|document| document.len() == self.length).ok_or(Damaged)
-    }
-}
-
-/// A document that is not long, from what its verified seat holds.
-pub fn unpack(slot_bytes: usize, seat: &[u8]) -> Result<Vec<u8>, Damaged> {
-    Header::parse(slot_bytes, seat)?.unpack(Vec::new())
-}
-
 /// `None` unless it comes to exactly `length`. It never takes more memory than that.
-fn expand(frame: &[u8], length: usize) -> Option<Vec<u8>> {
+pub(super) fn expand(frame: &[u8], length: usize) -> Option<Vec<u8>> {
     zstd::bulk::decompress(frame, length).ok().filter(|document| document.len() == length)
 }
 
@@ -342,6 +273,8 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::catalog::{Name, Opened, RecordSealer};
+    use crate::keyring::Keyring;
 
     const SLOT: usize = 1000;
     const LIMITS: Limits = Limits { slot_bytes: SLOT };
@@ -352,12 +285,18 @@ mod tests {
         bytes
     }
 
+    fn round_trip(packed: Packed) -> Option<Vec<u8>> {
+        let (keyring, name) = (Keyring::from_seed([1; 32], &[]), Name::new("a").unwrap());
+        let sealed = RecordSealer::new(&keyring, &name).unwrap().seal(LIMITS, b"", packed);
+        assert!(sealed.seat.len() <= lanternfold_scheme::Scheme::HEADER_BYTES + SLOT);
+        let ranges = sealed.long.map(|(_, stored)| stored.into()).unwrap_or_default();
+        Opened::new(&keyring, LIMITS, &name, &sealed.seat).ok()?.unpack(ranges).ok()
+    }
+
     fn slots_after_round_trip(document: Vec<u8>) -> usize {
         let packed = Packed::new(LIMITS, document.clone().into()).unwrap();
-        let seat = packed.seat();
-        assert!(seat.len() <= Scheme::HEADER_BYTES + SLOT);
-        assert_eq!(Header::parse(SLOT, &seat).unwrap().unpack(packed.stored.to_vec()), Ok(document));
-        Header::slots_of(&seat).into()
+        assert_eq!(round_trip(packed.clone()), Some(document));
+        packed.stub().map_or(1, |stub| stub.slots())
     }
 
     #[test]
@@ -386,7 +325,7 @@ mod tests {
         let honest = zstd::bulk::compress(&[0; 900], 1).unwrap();
         for (length, stored) in [(4000, &bomb), (16 << 20, &bomb), (899, &honest), (901, &honest), (900, &noise(99))] {
             let packed = Packed { length, compressed: true, ..Packed::verbatim(stored.clone().into()) };
-            assert_eq!(unpack(SLOT, &packed.seat()), Err(Damaged));
+            assert_eq!(round_trip(packed), None);
         }
     }
 
@@ -405,7 +344,7 @@ mod tests {
 
     #[test]
     fn a_librarian_believes_nothing_that_a_writer_says_of_the_slots() {
-        let slots = |packed: Packed| packed.afresh(LIMITS).map(|packed| Header::slots_of(&packed.seat()));
+        let slots = |packed: Packed| packed.afresh(LIMITS).map(|packed| packed.stub().map_or(1, |stub| stub.slots()));
         let (long, longest) = (Packed::new(LIMITS, noise(2000).into()).unwrap(), noise(16_001));
         assert_eq!(slots(Packed::verbatim(noise(1001).into())), Ok(2));
         assert_eq!(slots(Packed { stub: long.stub.clone(), ..Packed::verbatim(noise(10).into()) }), Ok(1));
@@ -413,8 +352,10 @@ mod tests {
 
         let longest = Packed::new(LIMITS, longest.into()).unwrap();
         assert_eq!(slots(longest.clone()), Err(Unfit::Inconsistent));
-        let longest = longest.sent_ahead(Shelved { salt: [0; 16], labels: Vec::new(), hashes: Vec::new() });
+        let longest =
+            longest.encrypted(LIMITS).sent_ahead(Shelved { salt: [0; 16], labels: Vec::new(), hashes: Vec::new() });
         assert_eq!(slots(longest.clone()), Ok(17));
+        assert_eq!(slots(Packed { key: None, ..longest.clone() }), Err(Unfit::Inconsistent));
         assert_eq!(slots(Packed { compressed: true, ..longest.clone() }), Err(Unfit::Inconsistent));
         assert_eq!(slots(Packed { stub: long.stub, ..longest }), Err(Unfit::Inconsistent));
     }

@@ -65,6 +65,11 @@ impl Location {
         Self { slot: Slot(mask.word(one.slot.0, other.slot.0)), name: NameKey(name), digest, berth }
     }
 
+    /// The name that was looked up.
+    pub fn name(&self) -> NameKey {
+        self.name
+    }
+
     /// Whether the two are for one name, with no branch. Two names may lie in one slot.
     pub fn is_for_the_name_of(&self, other: &Self) -> bool {
         self.name.short() == other.name.short()

@@ -2,18 +2,22 @@
 
 use bytes::Bytes;
 use lanternfold_scheme::Scheme;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Coded, CommitAttempt, Details, Name, Piece};
+use crate::keyring::{CollectionId, Keyring, Sealer, Unopened};
 use crate::trust::PublicKey;
 use crate::trust::encoding::{Malformed, decode, encode};
+
+const PURPOSE: &str = "archive";
 
 /// A volume is a list of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
     /// The first entry of the page, or the entry that replaced or deleted the version.
     pub entry: u64,
-    /// A [`LogPage`] or a [`Version`], encoded.
+    /// A [`LogPage`] or a [`Version`], encoded and [sealed](Self::seal).
     pub bytes: Bytes,
 }
 
@@ -24,6 +28,17 @@ impl Item {
     /// Likewise marks an empty item that is no page. The pages before it came from an export, and their snapshots are
     /// another library's.
     pub const AFTER_A_MOVE: u64 = u64::MAX - 1;
+
+    /// A page tells of many collections, so the sealer must be the [staff's](CollectionId::STAFF), which no reader has.
+    pub fn seal(staff: &Sealer, entry: u64, contents: &impl Serialize) -> Self {
+        Self { entry, bytes: staff.seal(PURPOSE, &entry.to_le_bytes(), &encode(contents)).into() }
+    }
+
+    /// Its contents.
+    pub fn open<T: DeserializeOwned>(&self, keyring: &Keyring) -> Result<T, Unopened> {
+        let plain = keyring.open(CollectionId::STAFF, PURPOSE, &self.entry.to_le_bytes(), &self.bytes)?;
+        decode(&plain).map_err(|_| Unopened::Damaged)
+    }
 }
 
 /// Where the log stood when some of its pages were given up.

@@ -12,13 +12,14 @@ mod finding;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunks::{ChunkId, Shelved};
 pub use self::class::Class;
 pub use self::coding::{Ranges, Stub};
 pub use self::finding::{Berth, WideIndex};
-use crate::catalog::{Commit, Entry, Limits, Name};
+use crate::catalog::{Commit, Entry, Limits, Name, NameKey};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -61,6 +62,8 @@ pub struct Lodger {
     pub key: u64,
     /// Which version it is.
     pub stub: Stub,
+    /// A copy of its sealed record, which has its key. So it outlives the stripe that it has a seat in.
+    seat: [[u8; 32]; 4],
 }
 
 /// What one commit does to the wide rows, in the order of the fields.
@@ -162,9 +165,15 @@ impl WideRow {
 }
 
 impl Lodger {
-    /// This version of the document with this name.
-    pub fn new(name: &Name, stub: Stub) -> Self {
-        Self { key: name.key().short(), stub }
+    /// `None` unless `seat` has the length of a stub's record.
+    pub(super) fn new(name: NameKey, stub: Stub, seat: &[u8]) -> Option<Self> {
+        let (seat, []) = seat.as_chunks() else { return None };
+        Some(Self { key: name.short(), stub, seat: seat.try_into().ok()? })
+    }
+
+    /// The body of its record.
+    pub fn seat(&self) -> Bytes {
+        Bytes::copy_from_slice(self.seat.as_flattened())
     }
 }
 

@@ -90,6 +90,11 @@ impl Keyring {
         Self::derive(&[Key::from(seed)], Generations::default(), all)
     }
 
+    /// Stands in until each library has keys of its own.
+    pub fn provisional() -> std::sync::Arc<Self> {
+        Self::from_seed([0; 32], &[]).into()
+    }
+
     /// `secrets` has one for each era of the `generations`.
     fn derive<'a>(
         secrets: &[Key],
@@ -176,5 +181,14 @@ impl fmt::Debug for CollectionId {
 impl fmt::Debug for Keyring {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Keyring(..)")
+    }
+}
+
+impl From<NoKey> for crate::Refusal {
+    fn from(lack: NoKey) -> Self {
+        match lack {
+            NoKey::NotAMember => Self::Denied(lack.to_string()),
+            NoKey::Behind => Self::Unavailable(lack.to_string()),
+        }
     }
 }

@@ -60,7 +60,7 @@ mod tests {
         let mut lengths = Vec::from_iter((0..2000).map(|index| generated.document(&scheme, index).len()));
         lengths.sort();
         assert!((7400..8600).contains(&lengths[1000]));
-        let stored: usize = (0..2000).map(|index| generated.packed(&scheme, index).seat().len()).sum();
+        let stored: usize = (0..2000).map(|index| generated.packed(&scheme, index).stored().len()).sum();
         let ratio = lengths.iter().sum::<usize>() as f64 / stored as f64;
         assert!((2.7..3.4).contains(&ratio), "{ratio}");
     }

@@ -171,9 +171,16 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     let sizing = Sizing::new(scheme, plan.large_from);
     let generate = move || {
         let genesis = match export {
-            None => generated.genesis(&tenant, sizing, &|pieces| founders.keep(pieces), &progress),
+            None => generated.genesis(
+                &tenant,
+                sizing,
+                &lanternfold_protocol::keyring::Keyring::provisional(),
+                &|pieces| founders.keep(pieces),
+                &progress,
+            ),
             Some(export) => {
-                let catalog = export.found(&roster, &founders, &progress);
+                let catalog =
+                    export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, &progress);
                 catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, sizing, catalog))
             }
         };

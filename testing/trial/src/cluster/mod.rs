@@ -111,7 +111,13 @@ impl Plan {
             write_toml(&part_file(dir, host), part)
         })?;
         let progress = ProgressBar::new(generated.documents as u64);
-        let genesis = generated.genesis(&tenant, Sizing::new(scheme, self.shape.large_from), &|_| Ok(()), &progress)?;
+        let genesis = generated.genesis(
+            &tenant,
+            Sizing::new(scheme, self.shape.large_from),
+            &lanternfold_protocol::keyring::Keyring::provisional(),
+            &|_| Ok(()),
+            &progress,
+        )?;
         write_binary(&dir.join("genesis"), &genesis)?;
         println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
         Ok(())

@@ -15,7 +15,7 @@ use crate::trust::encoding::{at_most, encode};
 pub struct ChunkId {
     /// The document's name.
     pub name: Name,
-    /// Drawn at random for each upload.
+    /// Drawn at random for each upload. Servers must not learn it, or a label would confirm a guess at the name.
     pub salt: [u8; 16],
     /// Counted from 0.
     pub number: u16,
@@ -38,6 +38,11 @@ impl ChunkId {
     /// The length of every chunk but the last.
     pub fn chunk_bytes(scheme: &Scheme) -> usize {
         scheme.seats * scheme.slot_bytes
+    }
+
+    /// What servers know the upload by.
+    pub fn upload(&self) -> [u8; 16] {
+        *Digest::of(&self.salt).0.first_chunk().expect("a digest has 32 bytes")
     }
 
     /// Every share's piece of it.
