@@ -33,6 +33,9 @@ class Row:
         return (2**31 + len(self.stored)).to_bytes(4, "big") + sha256(name.encode()) + self.stored
 
 
+DELETED = Row(0, b"", 0, False, "", 0)
+
+
 def block_name(number):
     return "\x02{:016x}{:08x}{:08x}".format(*GENERATION, number)
 
@@ -109,6 +112,14 @@ def columns(rows):
     return cells
 
 
+def segment(number, table, compresses):
+    body = zstd(table) if compresses else table
+    padded = le32(2 * len(body) + compresses) + body
+    step = max(128, (1 << len(padded).bit_length() - 1) // 64)
+    whole = sealed("listing", b"", padded.ljust(step * ceiling(len(padded), step), b"\0"), number.to_bytes(8, "little"))
+    return bytes(2) + le32(len(whole)) + whole
+
+
 def front_of(manifest):
     return manifest[: 37 + int.from_bytes(manifest[33:37], "little")]
 
@@ -136,7 +147,7 @@ class Library:
         self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
         self.manifests, self.changed, self.vacated = [], [], {}
         self.text_index, self.wide, self.new_wide = NO_TEXT_INDEX, [], []
-        self.serials, self.last_serial = {}, 0
+        self.serials, self.last_serial, self.logged = {}, 0, b""
         self.directory = Directory(scheme)
 
     def delete(self, name):
@@ -190,26 +201,27 @@ class Library:
                 facts[one.key(), 2], facts[one.key(), 3] = divmod(row.short_id << 8 | seat, 2**30)
         return facts
 
-    def sorted_rows(self):
-        return sorted((name.encode(), row) for name, row in self.rows.items())
-
     def give_serials(self, names):
-        """A document keeps its serial while it keeps its length. Blocks have 0."""
+        """Blocks have none."""
         for name in names:
-            length, serial = self.serials.pop(name, (None, 0))
-            if name in self.rows:
-                if length != self.rows[name].length and name >= " ":
-                    serial = self.last_serial = self.last_serial + 1
-                self.serials[name] = self.rows[name].length, serial
+            self.serials.pop(name, None)
+            if name in self.rows and name >= " ":
+                self.serials[name] = self.last_serial = self.last_serial + 1
 
-    def listing(self):
-        rows = self.sorted_rows()
-        lengths, cells = planes([row.length | row.is_text << 31 for _, row in rows]), columns(rows)
-        lengths += planes([row.slots for _, row in rows])
-        serials = [self.serials[name.decode()][1] for name, _ in rows]
+    def table(self, names):
+        """Its part for the listing, and that for the slots."""
+        rows = [self.rows.get(name, DELETED) for name in names]
+        cells = columns(zip(map(str.encode, names), rows))
+        lengths = planes([row.length | row.is_text << 31 for row in rows]) + planes([row.slots for row in rows])
+        serials = [self.serials.get(name, 0) for name in names]
         steps = [2 * (new - old) if new >= old else 2 * (old - new) - 1 for old, new in zip([0] + serials, serials)]
         steps = planes([step % 2**32 for step in steps]) + planes([step >> 32 for step in steps])
-        return self.header(len(rows), *map(len, cells)) + lengths + self.last_serial.to_bytes(8, "little") + steps + b"".join(cells)
+        listing = uint(self.last_serial, len(rows), *map(len, cells)) + lengths + steps + b"".join(cells)
+        return listing, planes([row.slot for row in rows]) + planes([len(row.stored) for row in rows])
+
+    def listing(self):
+        """As a device stores it: the checkpoint's run, and then each manifest's."""
+        return self.sections[1] + self.logged
 
     def found(self):
         """Ends snapshot 0."""
@@ -220,10 +232,12 @@ class Library:
         summary += listed(row.id + row.encode() for row in self.wide) + uint(0) + self.longest_plain()
         summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
         summary += listed([]) + listed([])  # And no history.
-        slots = planes([row.slot for _, row in self.sorted_rows()]) + planes([len(row.stored) for _, row in self.sorted_rows()])
+        segments = [segment(0, part, True) for part in self.table(sorted(self.rows))]
+        listing, slots = (self.header(2 * len(one)) + one for one in segments)
         self.directory.hold(self.facts())
-        self.sections = [self.index(), self.listing(), summary, slots, self.id() + self.directory.section()]
-        self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
+        self.sections = [self.index(), listing, summary, slots, self.id() + self.directory.section()]
+        self.contents = b"".join(listed([sha256(section)]) for section in [self.sections[0], summary, self.sections[4], listing, slots])
+        self.contents += listed([uint(len(self.rows), 0, 0)])
         self.changed, self.new_wide = [], []
 
     def archive_changes(self, number, writes):
@@ -266,13 +280,14 @@ class Library:
             + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
             + self.directory.changes(self.facts())
         )
+        named = segment(number, b"".join(self.table(names)), False) if names else b""
         back = (
             listed(map(self.move, names))
-            + listed(string(name) + option(self.rows[name].entry() if name in self.rows else None) for name in names)
-            + listed(string(self.rows[name].details if name in self.rows else "") for name in names)
+            + string(named)
             + listed(write + uint(existed) for write, existed in writes)
             + self.archive_changes(number, writes)
             + listed([])  # No signatures, with one librarian.
         )
         self.manifests.append(FORMAT + sha256(back) + le32(len(front)) + front + back)
+        self.logged += self.header(2 * len(named) + 1) + named
         self.changed, self.vacated, self.new_wide = [], {}, []

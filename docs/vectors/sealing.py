@@ -26,9 +26,9 @@ def tag(name: str) -> bytes:
     return sha256(name.encode())
 
 
-def sealed(purpose: str, context: bytes, plain: bytes) -> bytes:
+def sealed(purpose: str, context: bytes, plain: bytes, salt: bytes = b"") -> bytes:
     key = derive(KEY, purpose, context)
-    nonce = derive(derive(key, "salt"), "nonce", plain)[:12]
+    nonce = derive(derive(key, "salt", salt), "nonce", plain)[:12]
     return le32(0) + nonce + ChaCha20Poly1305(derive(key, "cipher")).encrypt(nonce, plain, b"")
 
 

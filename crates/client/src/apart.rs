@@ -99,7 +99,7 @@ impl Apart {
     /// Whether there is a listing to be had without sending.
     pub async fn has_listing(&self) -> bool {
         self.client.network.listing.load().await;
-        self.client.listing().is_some()
+        self.client.network.listing.id().is_some()
     }
 
     /// Blobs done and blobs in all, of the index and of the listing, while each is being downloaded.
@@ -107,6 +107,11 @@ impl Apart {
     pub fn progress(&self) -> [Option<(u64, u64)>; 4] {
         let [index, listing] = self.client.network.progress_of_each();
         [index, listing, self.client.download_progress(), self.client.upload_progress()]
+    }
+
+    /// See [`Client::keyring`].
+    pub fn keyring(&self) -> Arc<lanternfold_protocol::keyring::Keyring> {
+        self.client.keyring()
     }
 
     /// The commits that the catalog has taken in since the last call, or the newest of them.

@@ -8,7 +8,7 @@ use lanternfold_net::gather::{
     Doubt, Past, Salvaged, is_lost, is_row_spoiled, is_spoiled, is_volume_spoiled, scarce_roots,
 };
 use lanternfold_protocol::catalog::{
-    Catalog, Change, Coded, GenerationId, Name, NameKey, Opened, Receipt, Shelf, SnapshotId, Stripe, WideRow,
+    Catalog, Change, Coded, GenerationId, Name, Opened, Receipt, Shelf, SnapshotId, Stripe, WideRow,
 };
 use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::{Digest, Role};
@@ -63,11 +63,11 @@ impl Admin<'_> {
         for (name, entry) in catalog.iter() {
             let stripe = catalog.stripes().get(scheme.stripe_and_seat(entry.slot).0).and_then(Option::as_ref);
             if stripe.is_some_and(|stripe| roots.contains(&stripe.root))
-                || entry.is_long() && long.contains(&NameKey::of(name).short())
+                || entry.is_long() && long.contains(&name.key().short())
             {
-                match GenerationId::of_block(name) {
+                match GenerationId::of_block(name.as_str()) {
                     Some(_) => losses.has_blocks = true,
-                    None => losses.documents.extend(Name::stored(name)),
+                    None => losses.documents.extend([name]),
                 }
             }
         }
@@ -108,7 +108,8 @@ impl Admin<'_> {
     ) -> Result<BTreeMap<Name, Remnant>, Error> {
         let (keyring, limits) = (self.0.keyring(), self.0.limits());
         let salvage = |members: Arc<Members>| async move {
-            let (past, mut remnants) = (Past::fetch(&members, snapshot, doubt).await?, BTreeMap::new());
+            let (past, mut remnants) =
+                (Past::fetch(&members, keyring.clone(), snapshot, doubt).await?, BTreeMap::new());
             for (name, salvaged) in past.documents(&members, &names).await {
                 let Ok(Salvaged { version, is_current }) = salvaged else { continue };
                 let Ok(opened) = Opened::new(&keyring, limits, &name, &version.seat) else { continue };

@@ -105,7 +105,7 @@ impl Founding<'_> {
             waiting = left.into_iter().map(|nth| waiting[nth].clone()).collect();
             self.progress.inc(batch.len() as u64);
         }
-        Ok((Catalog::founding(documents, stripes), wide))
+        Ok((Catalog::founding(self.keyring.clone().into(), documents, stripes), wide))
     }
 
     /// Codes long documents. Those that may yet find others to share a row with are left `waiting`.

@@ -10,7 +10,8 @@ use lanternfold_client::{
     Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt, Retrieved,
 };
 use lanternfold_intake::pdf::Sandbox;
-use lanternfold_protocol::catalog::{Commit, Manifest, Part};
+use lanternfold_protocol::catalog::{Manifest, Outcome};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
 use serde_json::{Value, json};
@@ -53,7 +54,8 @@ impl Library for Recorder {
                 ),
             )
         };
-        let usual = || Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into();
+        let usual =
+            || Catalog::founding(Default::default(), CATALOG.map(document).into(), Vec::new()).listing().clone().into();
         self.listing.lock().unwrap().clone().or_else(|| self.has_catalog.then(usual))
     }
     fn snapshot(&self) -> Option<u64> {
@@ -397,13 +399,14 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
     let visit = Visit::start(true, 0).await;
     let first = visit.library.listing().unwrap();
     for (name, commits) in [("forged.txt", 3), ("other.txt", 3), ("genuine.txt", 1)] {
-        let (mut listing, entry) =
-            (Listing::clone(&first), Entry { slot: Slot(0), stored: 0, length: 1, slots: 1, is_text: false });
-        for number in 1..=commits {
-            let (names, parent) = (vec![(Name::new(name).unwrap(), Some(entry))], listing.id().manifest);
-            listing.apply(&Manifest::new(Commit { number, parent, names, ..Commit::default() })).unwrap();
+        let mut catalog = Catalog::empty(Keyring::from_seed([0; 32], &[]).into());
+        let entry = Entry { slot: Slot(0), stored: 0, length: 1, slots: 1, is_text: false };
+        let put = |name| (Name::new(name).unwrap(), Outcome::Put(entry, Details::default()));
+        for _ in 0..commits {
+            let outcomes = first.iter().map(|listed| listed.name).chain([name]).map(put).collect();
+            catalog.apply(&Manifest::new(catalog.commit_of(&outcomes).unwrap())).unwrap();
         }
-        *visit.library.listing.lock().unwrap() = Some(listing.into());
+        *visit.library.listing.lock().unwrap() = Some(catalog.listing().clone().into());
         assert_eq!(visit.ask("POST", "refresh", "").await.status, 200);
         let found = visit.ask("GET", "search", "").await;
         assert!(found.body.contains(name) && found.json()["total"] == 3, "{name} in {}", found.body);

@@ -21,6 +21,7 @@ mod receipts;
 mod recovery;
 pub mod register;
 mod rounds;
+mod runs;
 mod seating;
 mod settling;
 mod stripes;
@@ -38,6 +39,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::messages::{CountersignRuns, GetBlob};
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
 use lanternfold_protocol::warrant::{AnyWrite, SignIns};
@@ -89,6 +91,9 @@ pub struct Librarian {
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
     /// instead of a whole stripe's worth from its peers. Each goes once its server has caught up.
     undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
+    made: Mutex<runs::Made>,
+    /// Held while a run is made, which may take hundreds of MB.
+    merging: Arc<tokio::sync::Mutex<()>>,
     /// How much memory each server last said that it has, and how much we have, in KiB.
     memories: Mutex<BTreeMap<PublicKey, u64>>,
     /// The servers that denied it when they last replied, as all do once it is revoked.
@@ -141,6 +146,8 @@ impl Librarian {
             sign_ins: OnceLock::new(),
             register_asked: Mutex::default(),
             undelivered,
+            made: Mutex::default(),
+            merging: Arc::default(),
             memories: Mutex::default(),
             denied_by: Mutex::default(),
         });
@@ -247,6 +254,8 @@ impl Service for Librarian {
             Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),
+            Request::CountersignRuns(CountersignRuns(id)) => CountersignRuns::reply(self.countersign_runs(id).await),
+            Request::GetBlob(wanted) => GetBlob::reply(self.blob_of_run(wanted)),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(wanted) => GetProof::reply(self.prove(account, wanted).await),
             Request::ReadRegister(_) => ReadRegister::reply(self.reading_for_a_server().await),

@@ -93,7 +93,8 @@ impl Losses {
             .for_each(|name| _ = losses.names.remove(name));
 
         let unknown = |refusal| Refusal::Unavailable(format!("cannot read the library's history: {refusal}"));
-        let past = Past::fetch(members, catalog.id(), Doubt::Fails).await.map_err(unknown)?;
+        let past =
+            Past::fetch(members, catalog.keyring().clone(), catalog.id(), Doubt::Fails).await.map_err(unknown)?;
         for (name, salvaged) in past.documents(members, &losses.names.keys().cloned().collect()).await {
             losses.names.insert(name, Some(salvaged?));
         }

@@ -13,10 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Details, EarlierDetails, Entry, Fork, Limits, Lodger, Manifest, Move, Name, NameKey, Packed, Part,
+    Bulk, Catalog, Commit, Details, EarlierDetails, Entry, Limits, Lodger, Manifest, Name, NameKey, Outcome, Packed,
     RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
 };
-use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_scheme::{Scheme, Slot};
 
 use self::space::{Sketch, Space};
@@ -157,11 +157,11 @@ impl Seating {
         let mut names = vec![BTreeMap::new(); catalog.stripes().len()];
         for (name, entry) in catalog.iter() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            if let (Some(seats), Ok(name)) = (names.get_mut(stripe), Name::stored(name)) {
+            if let Some(seats) = names.get_mut(stripe) {
                 seats.insert(name, Place { seat: seat as u32, stored: entry.stored });
             }
         }
-        let keys = catalog.iter().map(|(name, _)| NameKey::of(name).short()).collect();
+        let keys = catalog.iter().map(|(name, _)| name.key().short()).collect();
         let mut seating = Self { scheme, catalog, names, space: Space::new(scheme), keys };
         seating.measure(0..seating.names.len());
         seating
@@ -178,8 +178,9 @@ impl Seating {
 
     /// The manifest may be a thief's, which stays when the key is revoked. So this goes by the catalog alone, and a name
     /// that lies outside the library is one that has no seat.
-    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        let vacated: Vec<_> = manifest.names.iter().filter_map(|(name, _)| Some((name, self.seat_of(name)?))).collect();
+    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
+        let names = manifest.names(self.catalog.keyring())?;
+        let vacated: Vec<_> = names.iter().filter_map(|name| Some((name, self.seat_of(name)?))).collect();
         self.catalog.apply(manifest)?;
         let mut changed = BTreeSet::from_iter(manifest.stripes.iter().map(|&(stripe, _)| stripe as usize));
         for (name, (stripe, _)) in vacated {
@@ -187,7 +188,7 @@ impl Seating {
             changed.insert(stripe);
         }
         self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
-        for (name, _) in &manifest.names {
+        for name in &names {
             let Some(entry) = self.catalog.get(name) else {
                 self.keys.remove(&name.key().short());
                 continue;
@@ -377,41 +378,22 @@ impl SeatingPlan<'_> {
         true
     }
 
-    /// The names that the plan changes, and the details of each. A document that only moves keeps its own.
-    pub fn changes(&self) -> (Vec<(Name, Option<Entry>)>, Vec<Details>) {
-        let changes = self.names.iter().flat_map(|(name, &entry)| {
-            // A listing would take other bytes of the same length for a move, and keep their serial. So the old are deleted first.
-            let is_put = self.keys.contains_key(&name.key().short()) && self.described.contains_key(name);
-            let looks_moved =
-                self.seating.catalog.get(name).zip(entry).is_some_and(|(old, new)| old.length == new.length);
-            let deletion = (is_put && looks_moved).then(|| ((name.clone(), None), Details::default()));
-            deletion.into_iter().chain([((name.clone(), entry), self.details_of(name))])
-        });
-        changes.unzip()
+    /// All that its commit says of names. A document that only moves keeps its details.
+    pub fn to_commit(&self) -> Result<Commit, Unopened> {
+        let outcome = |name: &Name, entry| match entry {
+            None => Outcome::Deleted,
+            Some(entry) if self.keys.contains_key(&name.key().short()) => Outcome::Put(entry, self.details_of(name)),
+            Some(entry) => Outcome::Kept(entry, self.details_of(name)),
+        };
+        let outcomes = self.names.iter().map(|(name, &entry)| (name.clone(), outcome(name, entry)));
+        Ok(self.catalog().commit_of(&outcomes.collect())?)
     }
 
     /// As the plan so far leaves them.
     fn details_of(&self, name: &Name) -> Details {
         let is_as_it_was = self.entry(name).is_some() && !self.keys.contains_key(&name.key().short());
-        let old = self.seating.catalog.listing().get(name.as_str()).filter(|_| is_as_it_was);
+        let old = self.seating.catalog.listed(name).filter(|_| is_as_it_was);
         self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
-    }
-
-    /// Where the names that the plan changes lay before it, and lie after it.
-    pub fn moves(&self) -> Vec<Move> {
-        let from = |name| self.seating.seat_of(name).map(|(stripe, seat)| self.seating.scheme.slot(stripe, seat));
-        let moved = |(name, entry): (_, &Option<Entry>)| Move {
-            from: from(name),
-            key: name.key().short(),
-            to: entry.map(|entry| entry.slot),
-        };
-        self.names.iter().map(moved).collect()
-    }
-
-    /// How many names the plan leaves.
-    pub fn documents(&self) -> usize {
-        let replaced = self.names.keys().filter(|name| self.seating.catalog.get(name).is_some()).count();
-        (self.seating.documents() + self.names.values().flatten().count()).saturating_sub(replaced)
     }
 
     pub fn stripe_count(&self) -> usize {

@@ -44,7 +44,7 @@ pub struct Genesis {
 impl Genesis {
     /// The first snapshot of `library`, signed with its root key. A real library begins with no documents.
     pub fn new(library: &PublicKey, root: &SigningKey, scheme: Scheme) -> Self {
-        Self::of(library, root, 1, Sizing::usual(scheme), Catalog::founding(Default::default(), Vec::new()))
+        Self::of(library, root, 1, Sizing::usual(scheme), Catalog::empty(Default::default()))
     }
 
     /// The first snapshot of a library that begins with this catalog, and under this version of the roster.
@@ -53,7 +53,7 @@ impl Genesis {
         let (checkpoint, blobs) = catalog.to_checkpoint().to_blobs();
         let (stripe_count, age_ms) = (catalog.stripes().len() as u32, catalog.archive().age_ms);
         let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };
-        let documents = catalog.iter().count() as u64;
+        let documents = catalog.names() as u64;
         let commit = Commit { number: 1, roster, documents, checkpoint, stripe_count, archive, ..Commit::default() };
         let manifest = Manifest::new(Commit { directory: catalog.directory().changes_by(&commit), ..commit });
         Self {

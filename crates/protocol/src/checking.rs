@@ -97,8 +97,6 @@ impl Choices {
 /// A checkpoint that the servers have built.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Naming {
-    /// The snapshot that it holds.
-    pub snapshot: SnapshotId,
     /// The checkpoint.
     pub checkpoint: CheckpointId,
     /// Whether all manifests before it may go, as after a purge.

@@ -1,12 +1,14 @@
 //! The catalog against a plain map, and the formats that it is stored in.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::Move;
 use lanternfold_protocol::catalog::*;
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::catalog::{Move, NewRun, Outcome, Runs, SealedListing, Sizing, Table};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_scheme::{Scheme, Slot};
 use proptest::collection::{btree_map, vec};
 use proptest::option;
@@ -29,8 +31,16 @@ fn after(catalog: &Catalog, commit: Commit) -> Manifest {
     Manifest::new(Commit { history, number, parent, ..commit })
 }
 
+fn keyring() -> Arc<Keyring> {
+    Keyring::from_seed([0; 32], &["A"]).into()
+}
+
+fn reopened(catalog: &Catalog) -> Catalog {
+    Catalog::open(catalog.to_checkpoint().open().unwrap(), keyring()).unwrap()
+}
+
 fn empty() -> Catalog {
-    Catalog::default()
+    Catalog::empty(keyring())
 }
 
 /// Some of whose words are also in names.
@@ -50,92 +60,183 @@ fn documents() -> impl Strategy<Value = (Entry, Details)> {
 
 /// Few enough names that commits meet, and many that begin with one another.
 fn names() -> impl Strategy<Value = Name> {
-    "[ab/é𝄞]{1,4}".prop_map(|text| name(&text))
+    ("[ab/é𝄞]{1,4}", 0..2u16).prop_map(|(text, collection)| name(&text).within(CollectionId(collection)))
 }
 
-fn commits() -> impl Strategy<Value = Commit> {
-    let names = btree_map(names(), option::of(documents()), 0..12);
+fn commits() -> impl Strategy<Value = (BTreeMap<Name, Outcome>, Commit)> {
+    let outcomes = (option::of(documents()), any::<bool>()).prop_map(|outcome| match outcome {
+        (None, _) => Outcome::Deleted,
+        (Some((entry, details)), true) => Outcome::Put(entry, details),
+        (Some((entry, details)), false) => Outcome::Kept(entry, details),
+    });
     let stripes = btree_map(0..8u32, option::of(any::<u32>().prop_map(stripe)), 0..4);
-    (names, stripes, 0..8u32, vec((any::<[u8; 16]>().prop_map(WriteId), any::<bool>()), 0..3)).prop_map(
-        |(names, stripes, stripe_count, writes)| Commit {
-            names: names.iter().map(|(name, new)| (name.clone(), new.as_ref().map(|(entry, _)| *entry))).collect(),
-            details: names.into_values().map(|new| new.map(|(_, details)| details).unwrap_or_default()).collect(),
+    let rest = (stripes, 0..8u32, vec((any::<[u8; 16]>().prop_map(WriteId), any::<bool>()), 0..3), 0..10).prop_map(
+        |(stripes, stripe_count, writes, die)| Commit {
             stripes: stripes.into_iter().collect(),
             stripe_count,
             writes,
+            archive: ArchiveChanges {
+                purged: vec![NameTag::of(&name("a")); usize::from(die == 0)],
+                ..Default::default()
+            },
             ..Commit::default()
         },
-    )
+    );
+    (btree_map(names(), outcomes, 0..12), rest)
+}
+
+/// What servers keep of the names.
+#[derive(Default)]
+struct Kept {
+    runs: Runs,
+    blobs: BTreeMap<Digest, Vec<u8>>,
+    log: Vec<Manifest>,
+}
+
+impl Kept {
+    fn new(catalog: &Catalog) -> Self {
+        let ((id, blobs), mut kept) = (catalog.to_checkpoint().to_blobs(), Self::default());
+        kept.add(blobs);
+        Self { runs: Contents::parse(&kept.blobs[&id.contents]).unwrap().runs, ..kept }
+    }
+
+    fn add(&mut self, blobs: Vec<Blob>) {
+        self.blobs.extend(blobs.into_iter().map(|blob| (blob.digest, blob.open().unwrap())));
+    }
+
+    fn with_log(&self, digests: [Vec<Digest>; 2]) -> SealedListing {
+        let [listing, slots] =
+            digests.map(|all| Arc::new(Bytes::from_iter(all.iter().flat_map(|it| self.blobs[it].clone()))));
+        SealedListing::new(listing, Some(slots)).unwrap().then(&self.log)
+    }
+
+    fn listing(&self) -> SealedListing {
+        let mut contents = Contents::default();
+        contents.runs = self.runs.clone();
+        self.with_log([Section::Listing, Section::Slots].map(|section| contents.blobs(section).to_vec()))
+    }
+
+    fn make_a_checkpoint(&mut self) {
+        let due = self.runs.take_due(self.log.iter());
+        let run = NewRun::merge(self.runs.clone(), &self.with_log(due), &keyring()).unwrap();
+        self.add(run.to_blobs());
+        (self.runs, self.log) = (run.runs, Vec::new());
+    }
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
     #[test]
     fn a_catalog_is_a_map_however_often_it_is_checkpointed(
-        founding in btree_map(names(), documents(), 0..30),
-        history in vec((commits(), 0..3, names()), 0..20),
+        founding in btree_map(names(), documents(), 0..400),
+        history in vec((commits(), any::<bool>(), names()), 0..20),
     ) {
-        let mut replayed = Catalog::founding(founding.clone(), Vec::new());
-        let mut listing: Listing = replayed.to_checkpoint().open().unwrap();
-        let (mut compacted, mut model, mut stripes) = (replayed.clone(), founding, BTreeMap::new());
-        for (commit, compact, probe) in history {
-            let (model_before, listing_before) = (model.clone(), listing.clone());
-            for ((name, entry), details) in commit.names.iter().cloned().zip(&commit.details) {
-                model.remove(&name);
-                model.extend(entry.map(|entry| (name, (entry, details.clone()))));
+        let (keyring, mut replayed) = (keyring(), Catalog::founding(keyring(), founding.clone(), Vec::new()));
+        let (mut kept, mut restarted, mut model, mut stripes) = (Kept::new(&replayed), replayed.clone(), founding, BTreeMap::new());
+        for ((outcomes, commit), is_checkpointed, probe) in history {
+            let (model_before, collection) = (model.clone(), probe.collection());
+            let listing_before = Listing::open(&kept.listing(), &keyring, collection).unwrap();
+            for (name, outcome) in outcomes.clone() {
+                match outcome {
+                    Outcome::Deleted => model.remove(&name),
+                    Outcome::Put(entry, details) | Outcome::Kept(entry, details) => model.insert(name, (entry, details)),
+                };
             }
             stripes.extend(commit.stripes.clone());
             stripes.retain(|&number, _| number < commit.stripe_count);
-            let manifest = Manifest::parse(after(&replayed, commit).bytes().clone()).unwrap();
+            let Commit { moves, named, documents, .. } = restarted.commit_of(&outcomes).unwrap();
+            prop_assert_eq!(documents as usize, model.len());
+            prop_assert_eq!(&named, &replayed.commit_of(&outcomes).unwrap().named);
+            let manifest = Manifest::parse(after(&replayed, Commit { moves, named, ..commit }).bytes().clone()).unwrap();
             replayed.apply(&manifest).unwrap();
-            compacted.apply(&manifest).unwrap();
-            listing.apply(&manifest).unwrap();
-            match compact {
-                0 => (compacted, listing) = (compacted.to_checkpoint().open().unwrap(), Listing::parse(&[listing.to_bytes().into()]).unwrap()),
-                1 => (_, listing) = (compacted.compact(), listing.compacted()),
-                _ => {}
+            restarted.apply(&manifest).unwrap();
+            let stripe_count = manifest.stripe_count;
+            kept.log.push(manifest);
+            if is_checkpointed {
+                let has_purged = kept.log.iter().any(|manifest| !manifest.archive.purged.is_empty());
+                kept.make_a_checkpoint();
+                restarted = reopened(&restarted);
+                let afresh = replayed.to_checkpoint().id();
+                prop_assert!(!has_purged || replayed.public().to_checkpoint(kept.runs.clone()).id() == afresh, "the past shows");
             }
 
-            for catalog in [&replayed, &compacted] {
-                prop_assert!(catalog.iter().eq(model.iter().map(|(name, (entry, _))| (name.as_str(), *entry))));
+            for catalog in [&replayed, &restarted] {
+                prop_assert!(catalog.iter().eq(model.iter().map(|(name, (entry, _))| (name.clone(), *entry))));
                 prop_assert!(model.keys().chain([&probe]).all(|name| catalog.get(name) == model.get(name).map(|one| one.0)));
-                let expected = (0..manifest.stripe_count).map(|at| stripes.get(&at).cloned().flatten());
+                let expected = (0..stripe_count).map(|at| stripes.get(&at).cloned().flatten());
                 prop_assert!(catalog.stripes().iter().cloned().eq(expected));
             }
-            let seen = |listed: Listed| (listed.bytes, listed.details.owned());
+            let listing = listing_before.follow(&kept.listing(), &keyring, collection).unwrap();
+            let pages: Vec<_> = kept.listing().pages(&keyring, collection).map(Result::unwrap).collect();
+            let own = || model.iter().filter(|(name, _)| name.collection() == collection);
+            prop_assert!(listing.iter().eq(replayed.listing_of(collection).iter()));
+            prop_assert_eq!(listing.last_serial(), replayed.listing_of(collection).last_serial());
+            prop_assert!(pages.iter().flat_map(Table::entries).eq(listing.iter().zip(own().map(|(_, (entry, _))| *entry))));
+            prop_assert!(listing_before.updated(&listing.update_from(Some(&listing_before))).unwrap().iter().eq(listing.iter()));
+
+            let seen = |listed: Listed| (listed.bytes, listed.is_text, listed.details.owned());
             let due = |model: &BTreeMap<Name, (Entry, Details)>, name: &Name| {
-                model.get(name).map(|(entry, details)| (entry.length, details.clone()))
+                model.get(name).map(|(entry, details)| (entry.length, entry.is_text, details.clone()))
             };
-            let listed = listing.starting_with(probe.as_str()).map(|listed| (name(listed.name), Some(seen(listed))));
-            let matching = model.keys().filter(|name| name.as_str().starts_with(probe.as_str()));
-            prop_assert!(listed.eq(matching.map(|name| (name.clone(), due(&model, name)))));
-            let changed = model.keys().chain(model_before.keys()).filter(|name| due(&model, name) != due(&model_before, name));
-            let changed: BTreeMap<_, _> = changed.map(|name| (name.as_str(), due(&model, name))).collect();
+            let listed = listing.starting_with(probe.as_str()).map(|listed| (listed.name, Some(seen(listed))));
+            let matching = own().filter(|(name, _)| name.as_str().starts_with(probe.as_str()));
+            prop_assert!(listed.eq(matching.map(|(name, _)| (name.as_str(), due(&model, name)))));
+            let changed = outcomes.keys().filter(|it| it.collection() == collection && due(&model, it) != due(&model_before, it));
+            let changed = changed.map(|name| (name.as_str(), due(&model, name)));
             prop_assert!(listing.changes_since(&listing_before).map(|(name, now)| (name, now.map(seen))).eq(changed));
 
             // Servers build checkpoints for themselves, from whichever earlier one they happen to hold.
-            prop_assert!(replayed.to_checkpoint() == compacted.to_checkpoint());
-            prop_assert!(*replayed.to_checkpoint().section(Section::Listing) == listing.to_bytes());
+            prop_assert!(replayed.to_checkpoint() == restarted.to_checkpoint());
         }
     }
 }
 
 #[test]
+fn a_checkpoint_after_a_few_changes_adds_only_a_small_run() {
+    let documents = (0..10_000).map(|at| (name(&format!("doc-{at}")), (entry(at), Details::default()))).collect();
+    let catalog = Catalog::founding(keyring(), documents, Vec::new());
+    let mut kept = Kept::new(&catalog);
+    let before = kept.blobs.clone();
+    kept.log.push(Manifest::new(catalog.commit_of(&[(name("doc-7"), Outcome::Deleted)].into()).unwrap()));
+    kept.make_a_checkpoint();
+    let added = kept.runs.blobs().filter(|digest| !before.contains_key(digest));
+    assert!(added.map(|digest| kept.blobs[&digest].len()).sum::<usize>() < 500);
+    assert_eq!(Listing::open(&kept.listing(), &keyring(), CollectionId::EVERYBODY).unwrap().iter().count(), 9_999);
+}
+
+#[test]
+fn names_whose_key_is_missing_are_an_error_and_a_manifest_s_damaged_ones_change_nothing() {
+    let put = [(name("a").within(CollectionId(1)), Outcome::Put(entry(1), Details::default()))].into();
+    let (commit, outsider) = (empty().commit_of(&put).unwrap(), Arc::new(Keyring::from_seed([0; 32], &[])));
+    let (manifest, mut lacking) = (Manifest::new(commit.clone()), Catalog::empty(outsider.clone()));
+    assert!(lacking.apply(&manifest).is_err() && lacking.snapshot() == 0);
+    assert!(Listing::open(&SealedListing::of(&manifest), &outsider, CollectionId(1)).is_err());
+    assert!(Listing::open(&SealedListing::of(&manifest), &outsider, CollectionId::EVERYBODY).is_ok());
+
+    let (mut named, mut catalog, library) = (commit.named.to_vec(), empty(), SigningKey::generate().public());
+    named[40] ^= 1;
+    let damaged = Commit { named: named.into(), ..commit.clone() };
+    assert_ne!(encode(&damaged.approval(&library)), encode(&commit.approval(&library)));
+    catalog.apply(&Manifest::new(damaged)).unwrap();
+    assert_eq!((catalog.snapshot(), catalog.names()), (1, 0));
+}
+
+#[test]
 fn a_serial_is_kept_through_a_move_and_a_checkpoint_and_is_never_given_again() {
     let mut catalog = empty();
-    let mut commit = |changes: &[(&str, Option<(u32, u32)>)]| {
-        let entry = |(slot, length)| Entry { slot: Slot(slot), stored: 0, length, slots: 1, is_text: false };
-        let names = changes.iter().map(|(text, new)| (name(text), new.map(entry))).collect();
-        catalog.apply(&after(&catalog, Commit { names, ..Commit::default() })).unwrap();
-        // What has been given must be remembered by a device that starts here too.
-        let checkpoint = catalog.to_checkpoint();
-        let sections = Vec::from_iter(Catalog::SECTIONS.iter().map(|&section| checkpoint.section(section).clone()));
-        catalog = Catalog::parse(&sections).unwrap();
+    let mut commit = |changes: &[(&str, &Outcome)]| {
+        let outcomes = changes.iter().map(|&(text, outcome)| (name(text), outcome.clone())).collect();
+        catalog.apply(&Manifest::new(catalog.commit_of(&outcomes).unwrap())).unwrap();
+        // What has been given must be remembered by a librarian that starts here too.
+        catalog = reopened(&catalog);
         Vec::from_iter(catalog.listing().iter().map(|listed| listed.serial))
     };
-    assert_eq!(commit(&[("b", Some((0, 5))), ("c", Some((1, 5)))]), [1, 2]);
-    assert_eq!(commit(&[("a", Some((2, 5))), ("b", Some((3, 5)))]), [3, 1, 2]);
-    assert_eq!(commit(&[("a", None)]), [1, 2]);
-    assert_eq!(commit(&[("a", Some((2, 5))), ("c", Some((1, 6)))]), [4, 1, 5]);
+    let (put, moved) = (&Outcome::Put(entry(1), Details::default()), &Outcome::Kept(entry(2), Details::default()));
+    assert_eq!(commit(&[("b", put), ("c", put)]), [1, 2]);
+    assert_eq!(commit(&[("a", put), ("b", moved)]), [3, 1, 2]);
+    assert_eq!(commit(&[("a", &Outcome::Deleted)]), [1, 2]);
+    assert_eq!(commit(&[("a", put), ("c", put)]), [4, 1, 5]);
 }
 
 #[test]
@@ -144,8 +245,9 @@ fn a_manifest_of_another_history_is_a_fork_and_changes_nothing() {
     catalog.apply(&after(&catalog, Commit::default())).unwrap();
     other.apply(&after(&other, Commit { roster: 9, ..Commit::default() })).unwrap();
     let before = catalog.to_checkpoint();
-    let foreign = after(&other, Commit { names: vec![(name("a"), Some(entry(1)))], ..Commit::default() });
-    assert_eq!(catalog.apply(&foreign), Err(Fork(1)));
+    let foreign =
+        Manifest::new(other.commit_of(&[(name("a"), Outcome::Put(entry(1), Details::default()))].into()).unwrap());
+    assert_eq!(catalog.apply(&foreign), Err(Fork(1).into()));
     assert_eq!(catalog.to_checkpoint(), before);
 }
 
@@ -157,7 +259,7 @@ fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
         let writes = (0..300).map(|at| (id(snapshot, at), at == 0)).collect();
         catalog.apply(&after(&catalog, Commit { writes, ..Commit::default() })).unwrap();
     }
-    let catalog: Catalog = catalog.to_checkpoint().open().unwrap();
+    let catalog = reopened(&catalog);
     for snapshot in 1..=20 {
         let whole = catalog.receipt(id(snapshot, 0)) == Some(Receipt { snapshot, existed: true });
         assert_eq!(catalog.remembers_writes_after(snapshot - 1), whole);
@@ -168,7 +270,9 @@ fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
 #[test]
 fn a_large_checkpoint_comes_back_from_its_blobs_and_a_damaged_blob_does_not_open() {
     let documents = (0..200_000).map(|at| (name(&format!("doc-{at}")), (entry(at), Details::default()))).collect();
-    let checkpoint = Catalog::founding(documents, vec![stripe(1); 10_000]).to_checkpoint();
+    let checkpoint = Catalog::founding(keyring(), documents, vec![stripe(1); 10_000])
+        .with_directory(Sizing::usual(Default::default()))
+        .to_checkpoint();
     let (id, blobs) = checkpoint.to_blobs();
     assert_eq!(id, checkpoint.id());
     let open = |&digest: &Digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
@@ -250,12 +354,13 @@ fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
 #[rustfmt::skip]
 fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let mut catalog = empty();
+    let details = Details::new(&Fields { title: Some("x a".into()), docket: Some("7".into()), ..Fields::default() }).unwrap();
+    let named = catalog.commit_of(&[(name("a"), Outcome::Put(entry(2), details))].into()).unwrap().named;
     let manifest = after(&catalog, Commit {
         attempt: CommitAttempt { author: 5, count: 6 },
         roster: 7,
         stripe_count: 1,
-        names: vec![(name("a"), Some(entry(2))), (name("b"), None)],
-        details: vec![Details::new(&Fields { title: Some("x a".into()), docket: Some("7".into()), ..Fields::default() }).unwrap()],
+        named: named.clone(),
         moves: vec![Move { key: name("a").key().short(), from: Some(Slot(9)), to: Some(Slot(2)) }],
         documents: 1,
         longest_plain: 1,
@@ -292,9 +397,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     ]);
     let back = bytes(&[
         "01 cb978112ca1bbdca 01 09 01 02",     // one key moves from slot 9 to slot 2
-        "02 01 61 01 02 07 01 01 00",          // two names: "a" with its slot and lengths, of one slot, not a text,
-        "01 62 00",                            // and "b" deleted
-        "01 06 782061 09 09 37",               // the details of "a"
+        "a601", &hex::encode(&named),          // its name, sealed
         "01", &write, "01",                    // one write, whose name existed
         "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
         "01", tag,                             // one name purged
@@ -314,17 +417,27 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
         text_index,
         "00 01",                               // no wide rows, and the longest plain document
-        "c50837052105450a0502d4bb314c7aa77b0b6a2bb2479c0a1a8901f9a1b87b64",  // the directory's root,
-        "01 00", "00", "18 c055",              // one fence, a small library, and stripes of blocks
+        &zeros, "00 00",                       // the manifest's root of the directory, no fence, a small library,
+        "00 00",                               // and the seats and width of stripes of blocks
     ]));
-    assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
-        "04 0100000000000000", &id, "01000000",                   // format, snapshot, names
-        "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
+    let slots = bytes(&["02 00 00 00", "07 00 00 00"]);
+    let listing = bytes(&[
+        "01 01", "03 04 01 02 01 01",                             // the last serial, the rows, and the columns' sizes
         "01 00 00 00",                                            // lengths
         "01 00 00 00",                                            // numbers of slots
-        "0100000000000000", "02 00 00 00 00 00 00 00",            // the last serial, and a step forward to it
+        "02 00 00 00 00 00 00 00",                                // a step forward to the serial
         "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
-    ]));
+    ]);
+    let opened = |segment: &[u8]| {
+        let sealed = segment.strip_prefix(&bytes(&["0000 a0000000"])[..]).unwrap();  // collection and length
+        keyring().open(CollectionId::EVERYBODY, "listing", b"", sealed).unwrap()
+    };
+    assert_eq!(opened(&named), [&[2 * 44, 0, 0, 0], &listing[..], &slots, &[0; 80]].concat());
+    for (section, plain) in [(Section::Listing, listing), (Section::Slots, slots)] {
+        let header = bytes(&["04 0100000000000000", &id, "4c010000"]);  // format, snapshot, and twice the length
+        let padded = opened(checkpoint.section(section).strip_prefix(&header[..]).unwrap());
+        assert_eq!(zstd::decode_all(&padded[4..][..usize::from(padded[0] / 2)]).unwrap(), plain);
+    }
     assert_eq!(checkpoint.section(Section::Summary), &bytes(&[
         "01", &id,                             // snapshot
         "01 01 55", &digest, &root,            // stripes
@@ -336,16 +449,15 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged
         "00 01", &Digest::of(&bytes(&["00", &id])).to_string(),  // no tile of the history, and one leaf
     ]));
-    assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00", "07 00 00 00"]));
 }
 
 #[test]
 fn a_made_up_manifest_of_a_million_empty_items_is_not_parsed() {
     let parses = |items| {
-        let commit = Commit { number: 1, details: vec![Details::default(); items], ..Commit::default() };
+        let commit = Commit { number: 1, stripes: vec![(0, None); items], ..Commit::default() };
         Manifest::parse(Manifest::new(commit).bytes().clone()).is_ok()
     };
-    assert!(parses(1000) && !parses(1 << 20));
+    assert!(parses(1000) && !parses(1_000_000));
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use lanternfold_client::apart::Apart;
 use lanternfold_client::{Client, Error};
-use lanternfold_protocol::catalog::Manifest;
+use lanternfold_protocol::catalog::{Manifest, SealedListing};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::trust::Roster;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -85,7 +86,7 @@ impl Half {
             self.tell(json!({ "about": now.about }));
         }
         if now.since != told.since || !commits.is_empty() {
-            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it))) }));
+            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it, &self.apart.keyring()))) }));
         }
         for ((of, new), old) in
             ["index", "listing", "download", "upload"].into_iter().zip(now.progress).zip(told.progress)
@@ -99,12 +100,12 @@ impl Half {
     }
 }
 
-/// What a commit did to each document.
-fn commit(manifest: &Manifest) -> Value {
-    let changes = manifest.names.iter().enumerate().filter(|(_, (name, _))| name_of(name.as_str()).is_ok());
-    let changes = changes.map(|(at, (name, entry))| {
-        let details = manifest.details.get(at).map_or(json!({}), |details| plain_details(details.view()));
-        json!({ "name": name, "isText": entry.is_some_and(|entry| entry.is_text), "details": details })
+/// What a commit did to each document of everybody's collection, if the device has the key yet.
+fn commit(manifest: &Manifest, keyring: &Keyring) -> Value {
+    let tables = Vec::from_iter(SealedListing::of(manifest).merged(keyring, CollectionId::EVERYBODY, true).flatten());
+    let changes = tables.iter().flat_map(|table| table.changes()).map(|(name, listed)| {
+        let details = listed.map_or(json!({}), |listed| plain_details(listed.details));
+        json!({ "name": name, "isText": listed.is_some_and(|listed| listed.is_text), "details": details })
     });
     json!({ "snapshot": manifest.number, "changes": Vec::from_iter(changes) })
 }

@@ -10,8 +10,8 @@ use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::{NodeKeys, NodeSettings};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Opened, Packed, Part, ReadersPart,
-    RecordSealer, Summary,
+    Blob, Catalog, Commit, Contents, Head, Index, Limits, Listing, Manifest, Name, NewRun, Opened, Packed, Part,
+    ReadersPart, RecordSealer, SealedCatalog, SealedListing, Section, Summary,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::*;
@@ -78,7 +78,10 @@ pub fn files() -> Vec<Vec<u8>> {
     let binary = [encode(&FOUNDING.roster), encode(&FOUNDING.profile.roster), encode(&FOUNDING.genesis), record];
     let packed = Packed::new(Limits { slot_bytes: 4096 }, "So ordered. ".repeat(99).into()).unwrap();
     let unsealed = [&packed.length().to_le_bytes()[..], &[1, 0, 1, 0], packed.stored()].concat();
-    files.into_iter().chain(staged).chain(binary).chain([unsealed]).collect()
+    let table =
+        b"\x01\x01\x03\x02\x01\x01\x01\x01\x01\0\0\0\x01\0\0\0\x02\0\0\0\0\0\0\0\0a\xff\x10\xff\xff\xff\xff\xff"
+            .to_vec();
+    files.into_iter().chain(staged).chain(binary).chain([unsealed, table]).collect()
 }
 
 /// As the body of a record, and as what a thief of the keys has sealed in one.
@@ -102,16 +105,28 @@ pub fn file(input: &[u8]) {
     round_trip::<Signed<Roster>>(input);
     _ = decode::<Roster>(input).map(|roster| roster.validate());
     if let Ok(manifest) = Manifest::parse(bytes.clone()) {
-        _ = Catalog::default().apply(&manifest);
+        _ = Catalog::empty(Keyring::from_seed([0; 32], &[]).into()).apply(&manifest);
     }
-    let sections = [(); 3].map(|()| bytes.clone());
-    black_box((Contents::parse(input).is_ok(), Catalog::parse(&sections).is_ok(), Summary::parse(&sections).is_ok()));
+    let sections = Section::ALL.map(|_| bytes.clone());
+    black_box((
+        Contents::parse(input).is_ok(),
+        SealedCatalog::parse(&sections).is_ok(),
+        Summary::parse(&sections).is_ok(),
+    ));
     if let Ok(index) = Index::parse(&sections) {
         black_box((index.find(&Default::default(), &DOCUMENTS.name(1).key(), index.id()).is_ok(), index.to_bytes()));
     }
-    if let Ok(listing) = Listing::parse(&sections) {
+    // As what a thief of the keys has sealed in a manifest.
+    let keyring = Keyring::from_seed([0; 32], &[]);
+    let padded = [&(2 * input.len() as u32).to_le_bytes(), input].concat();
+    let sealed = keyring.sealer(Default::default()).unwrap().seal("listing", &[], &padded);
+    let named = [&[0; 2][..], &(sealed.len() as u32).to_le_bytes(), &sealed].concat().into();
+    let logged = Manifest::new(Commit { named, ..Commit::default() });
+    let runs = SealedListing::parse(&sections).unwrap_or_default().then([&logged]);
+    _ = NewRun::merge(Default::default(), &runs, &keyring);
+    if let Ok(listing) = Listing::open(&runs, &keyring, Default::default()) {
         let fields = listing.starting_with("doc").map(|listed| listed.details.fields());
-        black_box((listing.get(DOCUMENTS.name(1).as_str()), fields.count(), listing.to_bytes()));
+        black_box((listing.get(DOCUMENTS.name(1).as_str()), fields.count(), listing.update_from(None)));
     }
 }
 

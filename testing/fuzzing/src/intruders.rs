@@ -29,7 +29,8 @@ pub static RECORDING: LazyLock<Vec<Exchange>> = LazyLock::new(|| {
         read(library).await.unwrap();
         write(library).await.unwrap();
         let (snapshot, checkpoint) = (FOUNDING.genesis.head.id, Default::default());
-        send(library, LIBRARIAN, 0, Compact { snapshot, checkpoint }).await;
+        send(library, LIBRARIAN, 0, Compact { snapshot, checkpoint, runs: Default::default(), signatures: Vec::new() })
+            .await;
         send(library, WRITER, 0, OfferRoster(FOUNDING.profile.roster.clone())).await;
     });
     std::mem::take(&mut *recording.lock()).into_values().collect()
@@ -99,7 +100,18 @@ pub fn rogue(input: &[u8]) {
             send(library, LIBRARIAN, server, stage.clone()).await;
         }
         send(library, LIBRARIAN, 0, Publish { head, is_settled: true }).await;
-        send(library, LIBRARIAN, 0, Compact { snapshot: head.id, checkpoint: manifest.checkpoint }).await;
+        send(
+            library,
+            LIBRARIAN,
+            0,
+            Compact {
+                snapshot: head.id,
+                checkpoint: manifest.checkpoint,
+                runs: Default::default(),
+                signatures: Vec::new(),
+            },
+        )
+        .await;
         sleep(Duration::from_secs(1)).await;
         _ = library.client(true).get(&"new".parse().unwrap()).await;
     };

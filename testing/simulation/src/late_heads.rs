@@ -240,7 +240,7 @@ fn a_checkpoint_whose_naming_is_published_late_loses_no_catalog() {
 
 /// No server has then applied anything that it could build on.
 #[test]
-fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
+fn servers_that_start_at_a_head_whose_checkpoint_is_on_one_disk_fetch_it() {
     tell(2, small(), async |load| {
         let (library, servers) = (&load.library, &load.library.servers());
         let librarian = name_a_checkpoint_until_swapped(load).await;
@@ -250,8 +250,8 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_build_it() {
         futures::future::join_all(servers.iter().map(|server| surface(load, server))).await;
         servers.iter().for_each(|machine| inject(library, machine, MachineFault::Kill));
         let named = format!("checkpoint-{}-", library.truth.lock().newest().checkpoint.number);
-        for machine in servers {
-            let files = machine.drive.files().into_iter().filter(|(name, _)| !name.starts_with(&named));
+        for (share, machine) in servers.iter().enumerate() {
+            let files = machine.drive.files().into_iter().filter(|(name, _)| share == 0 || !name.starts_with(&named));
             machine.drive.replace(files.collect());
             restore(library, machine);
         }

@@ -256,8 +256,11 @@ async fn revoke_while_the_disks_are_full(load: &Load) -> Vec<Peer> {
         server.state.lock().cannot_store_rosters = true;
         let link = Peer::new(server.node(), network.clone());
         link.call(GetStatus).await.unwrap();
-        Peer::new(server.node(), admin.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
         links.push(link);
+    }
+    // Only now, since servers also pass a roster on to each other.
+    for server in &library.servers() {
+        Peer::new(server.node(), admin.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
     }
     links.extend(library.roster().relays.iter().map(|relay| Peer::new(relay.clone(), network.clone())));
     links

@@ -111,17 +111,8 @@ fn nothing_that_was_planted_shows_on_any_disk_or_in_any_message() {
         for (kind, secret) in &secrets.0 {
             evidence.places_of(secret).into_iter().for_each(|place| _ = shown.entry(*kind).or_default().insert(place));
         }
-        // The catalog is not sealed yet.
+        // Tags are not keyed yet.
         shown.remove("a name's hash");
-        for kind in ["a name", "a detail"] {
-            assert!(
-                shown
-                    .remove(kind)
-                    .unwrap_or_default()
-                    .iter()
-                    .all(|place| place.contains("file") || place.contains("message"))
-            );
-        }
         assert!(shown.is_empty(), "{shown:#?}");
 
         let records = evidence.records(&scheme);

@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lanternfold_client::{Cause, Error, Name};
-use lanternfold_protocol::catalog::{Change, CheckpointId, Commit, CommitAttempt, Head, Manifest, Person, WriteId};
+use lanternfold_protocol::catalog::{
+    Change, CheckpointId, Commit, CommitAttempt, Contents, Head, Manifest, Move, Person, Runs, WriteId,
+};
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::messages::{Compact, CountersignRuns, GetBlob};
 use lanternfold_protocol::timing::{REFUSAL_DUE, WRITER_CALL_LIMIT};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, Role};
@@ -285,11 +288,36 @@ fn a_thief_cannot_have_earlier_versions_expire_or_name_a_checkpoint_of_its_own()
         assert!(!is_signed(load, |choices| choices.age_ms += 80_000).await);
 
         let catalog = load.person(Role::Admin).client.admin().catalog(None).await.unwrap();
-        let naming = |checkpoint| Some(Naming { snapshot: catalog.id(), checkpoint, ends_history: false });
-        let sound = catalog.to_checkpoint().id();
-        let forged = CheckpointId { contents: Digest([7; 32]), ..sound };
-        assert!(!is_signed(load, |choices| choices.naming = naming(forged)).await);
-        assert!(is_signed(load, |choices| choices.naming = naming(sound)).await);
+        let (library, snapshot, made) = (&load.library, catalog.id(), catalog.to_checkpoint());
+        let ((sound, blobs), thief) = (made.to_blobs(), library.machine("librarian-0"));
+        let runs = Contents::parse(&blobs.last().unwrap().open().unwrap()).unwrap().runs;
+        thief.misbehave(move |honest, request| match request {
+            Request::GetBlob(wanted) => {
+                let blob = blobs.iter().find(|blob| blob.digest == wanted.digest);
+                ready(GetBlob::reply(blob.map(|blob| blob.compressed.clone()).ok_or(Refusal::Missing))).boxed()
+            }
+            request => honest.handle(request),
+        });
+        let colleague = library.machine("librarian-1");
+        let theirs = (colleague.key.public(), call(&colleague, CountersignRuns(snapshot)).await.unwrap());
+        let is_built = async |runs: &Runs, servers: &[Arc<Machine>]| {
+            let own = (thief.key.public(), thief.key.sign(&runs.approval(library.key(), snapshot)));
+            let checkpoint = catalog.public().to_checkpoint(runs.clone()).id();
+            let compact = Compact { snapshot, checkpoint, runs: runs.clone(), signatures: vec![own, theirs] };
+            futures::future::join_all(servers.iter().map(|server| call(server, compact.clone())))
+                .await
+                .iter()
+                .any(Result::is_ok)
+        };
+        let is_named =
+            async |checkpoint| is_signed(load, |it| it.naming = Some(Naming { checkpoint, ends_history: false })).await;
+        let servers = library.servers();
+        assert!(!is_built(&Runs::default(), &servers).await, "a server takes a listing without the names");
+        assert!(is_built(&runs, &servers[..library.shape.scheme.write_quorum() - 1]).await);
+        assert!(!is_named(sound).await, "too few servers have it");
+        assert!(is_built(&runs, &servers).await);
+        assert!(!is_named(CheckpointId { contents: Digest([7; 32]), ..sound }).await);
+        assert!(is_named(sound).await);
     });
 }
 
@@ -299,7 +327,8 @@ fn a_commit_with_one_signature_is_not_taken_from_a_lying_server() {
     holds_once(three(), async |load| {
         let (library, thief) = (&load.library, load.library.machine("librarian-0"));
         inject(library, &thief, MachineFault::Kill);
-        let mut commit = Commit { names: vec![(load.name(0), None)], ..library.truth.lock().next_commit() };
+        let mut commit =
+            Commit { moves: vec![Move { key: 1, from: None, to: None }], ..library.truth.lock().next_commit() };
         commit.signatures = vec![(thief.key.public(), thief.key.sign(&commit.approval(&library.key()))); 2];
         let forged = Arc::new(Manifest::new(commit));
         let (servers, served) = (library.servers(), forged.clone());

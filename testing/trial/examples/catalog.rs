@@ -7,7 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use lanternfold_protocol::catalog::{Catalog, Entry, Index, Listing, Name, Part, Section, Stripe};
+use lanternfold_protocol::catalog::{
+    Catalog, Entry, Index, Listing, Name, NewRun, Part, SealedListing, Section, Sizing, Stripe,
+};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
@@ -41,9 +44,11 @@ fn main() -> anyhow::Result<()> {
     println!("mean name: {} bytes", rows.keys().map(|name| name.as_str().len()).sum::<usize>() / rows.len());
     let hash = |number: usize| Digest::of(&number.to_le_bytes());
     let stripe = |at| Stripe { width: 256 * (at as u32 % 16), digest: hash(at), root: hash(!at) };
-    let mut catalog = Catalog::founding(rows, (0..documents.div_ceil(scheme.seats)).map(stripe).collect());
+    let keyring = std::sync::Arc::new(Keyring::from_seed([0; 32], &[]));
+    let catalog = Catalog::founding(keyring.clone(), rows, (0..documents.div_ceil(scheme.seats)).map(stripe).collect())
+        .with_directory(Sizing::usual(scheme));
 
-    timed("compacting", || catalog.compact());
+    println!("in memory: {} bytes", catalog.listed_bytes());
     let checkpoint = timed("building the checkpoint", || catalog.to_checkpoint());
     let (_, blobs) = timed("compressing it", || checkpoint.to_blobs());
     let mut blobs = blobs.iter();
@@ -52,7 +57,10 @@ fn main() -> anyhow::Result<()> {
         let own = blobs.by_ref().take(plain.div_ceil(lanternfold_protocol::catalog::Blob::MAX_BYTES));
         println!("{section:?}: {plain} bytes, sent as {}", own.map(|blob| blob.compressed.len()).sum::<usize>());
     }
-    timed("reading the listing", || checkpoint.open::<Listing>())?;
+    let sealed: SealedListing = checkpoint.open()?;
+    timed("opening the listing", || Listing::open(&sealed, &keyring, Default::default()))?;
+    timed("passing over it", || sealed.pages(&keyring, Default::default()).count());
+    timed("merging it", || NewRun::merge(Default::default(), &sealed, &keyring))?;
     let index: Index = timed("reading the index", || checkpoint.open())?;
     let keys = [generated.name(0), Name::new("missing")?].map(|name| name.key());
     let find = |turn: usize| _ = std::hint::black_box(index.find(&scheme, &keys[turn % 2], index.id()));

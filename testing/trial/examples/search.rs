@@ -83,8 +83,7 @@ fn main() -> anyhow::Result<()> {
 fn invented(generated: &Generated, documents: usize) -> Arc<Listing> {
     let entry = Entry { slot: Slot(0), stored: 0, length: 1, slots: 1, is_text: false };
     let rows = (0..documents).map(|index| (generated.name(index), (entry, generated.details(index))));
-    let mut catalog = Catalog::founding(rows.collect(), Vec::new());
-    catalog.compact();
+    let catalog = Catalog::founding(Default::default(), rows.collect(), Vec::new());
     Arc::new(catalog.listing().clone())
 }
 

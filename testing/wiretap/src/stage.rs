@@ -112,8 +112,8 @@ impl Stage {
 
         let writer = Client::open(&library.writer()?, Options::forgetful())?;
         let catalog = runtime.block_on(patiently(|| writer.admin().catalog(None)))?;
-        let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
-        let by_slot: Vec<&str> = by_slot.into_values().collect();
+        let by_slot: BTreeMap<u32, Name> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
+        let by_slot: Vec<&str> = by_slot.values().map(Name::as_str).collect();
         let names = Names {
             first: by_slot[0].parse()?,
             last: by_slot[DOCUMENTS - 1].parse()?,

@@ -158,6 +158,7 @@ impl<P: ReadersPart> Mirror<P> {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
+        let have = have.filter(|_| !self.view().is_some_and(|part| part.is_overgrown()));
         let source = Resuming { source, state: &self.state, part: PhantomData::<P> };
         let mut fetch = std::pin::pin!(history::fetch(&source, have, target, &self.progress));
         let update = tokio::select! {
@@ -218,7 +219,9 @@ impl<P: ReadersPart> Mirror<P> {
         if generation != self.generation.load(SeqCst) {
             return Ok(());
         }
-        if let Some(have) = self.id() {
+        let reached = update.checkpoint.as_ref().and(update.manifests.last()).map_or(0, |newest| newest.number);
+        let is_replaced = |part: &Arc<P>| reached >= part.id().number && part.is_overgrown();
+        if let Some(have) = self.view().filter(|part| !is_replaced(part)).map(|part| part.id()) {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
@@ -259,14 +262,8 @@ impl<P: ReadersPart> Mirror<P> {
     pub async fn tidy(&self) {
         let mut changes = self.updating.clone().lock_owned().await;
         let Some(old) = self.view().filter(|_| *changes > LONGEST_LOG) else { return };
-        let (current, stored) = (self.current.clone(), old.clone());
-        _ = self.state.keep_checkpoint::<P>(move || stored.to_bytes().into()).await;
-        offload(move || {
-            let compacted = Arc::new(old.compacted());
-            *current.lock() = Some(compacted);
-            *changes = 0;
-        })
-        .await;
+        _ = self.state.keep_checkpoint::<P>(move || old.to_bytes().into()).await;
+        *changes = 0;
     }
 }
 

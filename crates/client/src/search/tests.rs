@@ -9,7 +9,9 @@ use crate::{Catalog, Details, Entry, Fields, Name};
 fn listing(documents: impl IntoIterator<Item = (String, Fields)>) -> Arc<Listing> {
     let entry = Entry { slot: lanternfold_scheme::Slot(0), stored: 0, length: 1, slots: 1, is_text: false };
     let row = |(name, fields): (String, _)| (Name::new(&name).unwrap(), (entry, Details::new(&fields).unwrap()));
-    Arc::new(Catalog::founding(documents.into_iter().map(row).collect(), Vec::new()).listing().clone())
+    Arc::new(
+        Catalog::founding(Default::default(), documents.into_iter().map(row).collect(), Vec::new()).listing().clone(),
+    )
 }
 
 fn titled(titles: &BTreeMap<String, String>) -> Arc<Listing> {

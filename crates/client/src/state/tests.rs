@@ -45,24 +45,24 @@ impl Fixture {
     }
 
     fn checkpoint(&self, number: usize) -> Vec<u8> {
-        let mut catalog = Listing::default();
+        let mut catalog = SealedListing::default();
         self.manifests[..number].iter().for_each(|manifest| catalog.apply(manifest).unwrap());
         catalog.to_bytes()
     }
 
     fn keep_checkpoint(&self, number: usize) {
         let section = self.checkpoint(number);
-        block_on(self.open().keep_checkpoint::<Listing>(|| section.into())).unwrap();
+        block_on(self.open().keep_checkpoint::<SealedListing>(|| section.into())).unwrap();
     }
 
     fn keep_manifests(&self, from: usize, to: usize) {
-        block_on(self.open().keep_manifests::<Listing>(&self.manifests[from..to])).unwrap();
+        block_on(self.open().keep_manifests::<SealedListing>(&self.manifests[from..to])).unwrap();
     }
 
     /// The snapshot that a new process finds, having checked that it is exactly the library's.
     fn found(&self) -> Option<usize> {
-        let (catalog, ..) = block_on(self.open().part::<Listing>())?.open::<Listing>()?;
-        let number = catalog.snapshot() as usize;
+        let (catalog, ..) = block_on(self.open().part::<SealedListing>())?.open::<SealedListing>()?;
+        let number = catalog.id().number as usize;
         assert_eq!(catalog.to_bytes(), self.checkpoint(number));
         Some(number)
     }
@@ -144,7 +144,7 @@ fn libraries_keep_their_states_apart() {
     let fixture = Fixture::new(3);
     fixture.stored(MARKS);
     let other = open_folder(fixture.folder.path(), &SigningKey::generate().public()).unwrap();
-    assert!(block_on(other.part::<Listing>()).is_none() && block_on(other.marks()).unwrap().is_empty());
+    assert!(block_on(other.part::<SealedListing>()).is_none() && block_on(other.marks()).unwrap().is_empty());
 }
 
 #[test]

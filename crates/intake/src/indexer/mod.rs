@@ -199,11 +199,7 @@ impl Indexer {
     }
 
     async fn newest_catalog(&mut self) -> Result<Catalog, Error> {
-        let earlier = self.catalog.as_ref().map(Catalog::id);
-        let mut catalog = self.client.admin().catalog(self.catalog.clone()).await?;
-        if earlier != Some(catalog.id()) {
-            catalog.compact();
-        }
+        let catalog = self.client.admin().catalog(self.catalog.clone()).await?;
         Ok(self.catalog.insert(catalog).clone())
     }
 

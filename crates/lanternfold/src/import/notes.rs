@@ -55,10 +55,12 @@ impl Notes {
         notes.sort_by_key(|note| note.listed);
         notes.dedup_by_key(|note| note.listed);
         let mut are_there = vec![false; notes.len()];
-        client.refresh_listing().await?;
-        for listed in client.listing().context("the list of names was dropped")?.starting_with("") {
-            let Note { listed, .. } = Note::new(listed.name, listed.bytes as u64, &[]);
-            notes.binary_search_by_key(&listed, |note| note.listed).into_iter().for_each(|at| are_there[at] = true);
+        let (listing, keyring) = (client.spool_listing().await?, client.keyring());
+        for page in listing.pages(&keyring, Default::default()) {
+            for listed in page?.iter() {
+                let Note { listed, .. } = Note::new(listed.name, listed.bytes as u64, &[]);
+                notes.binary_search_by_key(&listed, |note| note.listed).into_iter().for_each(|at| are_there[at] = true);
+            }
         }
         Ok(Done(notes.into_iter().zip(are_there).filter_map(|(note, is_there)| is_there.then_some(note)).collect()))
     }

@@ -66,7 +66,17 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
-        (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
+        (
+            Compact {
+                snapshot: head.id,
+                checkpoint: Default::default(),
+                runs: Default::default(),
+                signatures: Vec::new(),
+            }
+            .into(),
+            &[Librarian],
+        ),
+        (CountersignRuns(head.id).into(), &[Librarian]),
         (write(Change::Delete), &[Writer]),
         (write(Change::Describe(Default::default())), &[Writer]),
         (write(Change::Restore(None)), &[Admin]),

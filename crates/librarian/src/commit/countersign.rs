@@ -12,7 +12,7 @@ use futures::future::{join_all, maybe_done};
 use lanternfold_net::gather::check_built;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Approval, Commit, Manifest};
-use lanternfold_protocol::messages::{Choices, Compact, Countersign, Naming, OfferRoster, Verdict};
+use lanternfold_protocol::messages::{Choices, Countersign, Naming, OfferRoster, Verdict};
 use lanternfold_protocol::timing::{LARGE_CALL, STAGING_CALL_LIMIT};
 use lanternfold_protocol::trust::{Digest, PublicKey, Signature};
 use lanternfold_protocol::{Members, Peer, Refusal};
@@ -177,9 +177,9 @@ impl Committer {
             return Ok(Verdict::TooOld);
         }
         let require = |holds: bool| holds.then_some(()).ok_or(Refusal::Invalid("no commit is made so".into()));
-        if let Some(Naming { snapshot, checkpoint, .. }) = choices.naming {
+        if let Some(Naming { checkpoint, .. }) = choices.naming {
             require((parent.manifest.checkpoint.number + 1..=parent.manifest.number).contains(&checkpoint.number))?;
-            check_built(members, Compact { snapshot, checkpoint }).await?;
+            check_built(members, checkpoint).await?;
         }
 
         let (applied, turned_down) = writes.split_at(choices.applied.len());

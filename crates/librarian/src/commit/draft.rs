@@ -174,7 +174,7 @@ impl<'a> Draft<'a> {
             applied.extend(self.turned_down.iter().map(|id| (id.turned_down(), false)));
         }
         let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
-        let (names, details) = plan.changes();
+        let named = plan.to_commit()?;
         let mut commit = Commit {
             attempt: choices.attempt,
             roster: members.roster.version,
@@ -182,17 +182,12 @@ impl<'a> Draft<'a> {
             earlier_checkpoints,
             stripe_count,
             block_stripe_count: plan.block_stripe_count() as u32,
-            details,
-            moves: plan.moves(),
-            documents: plan.documents() as u64,
-            longest_plain: seating.catalog.wide().longest_plain_with(plan.names.values().flatten().copied()),
-            names,
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes: applied,
             text_index: plan.switched_to,
             wide: widened.changes,
             archive: archived.changes,
-            ..seating.catalog.next_commit()
+            ..named
         };
         commit.directory = seating.catalog.directory().changes_by(&commit);
         let pieces = encoded

@@ -16,7 +16,7 @@ struct Library {
 
 impl Library {
     fn new() -> Self {
-        let seating = Seating::new(Scheme::default(), Catalog::default());
+        let seating = Seating::new(Scheme::default(), Catalog::empty(super::tests::keyring().into()));
         Self { seating, rng: SmallRng::seed_from_u64(1), tidied: [0; 3] }
     }
 
@@ -95,9 +95,8 @@ pub(super) fn manifest_of(plan: SeatingPlan) -> Manifest {
     let stripe =
         |number| Stripe { width: plan.width(number) as u32, digest: Default::default(), root: Default::default() };
     let stripes = plan.rows.iter().map(|(&number, row)| (number as u32, (!row.is_empty()).then(|| stripe(number))));
-    let (stripes, stripe_count, next) = (stripes.collect(), plan.stripe_count() as u32, plan.catalog().next_commit());
-    let ((names, details), moves) = (plan.changes(), plan.moves());
-    Manifest::new(Commit { stripe_count, stripes, names, details, moves, ..next })
+    let (stripes, stripe_count, next) = (stripes.collect(), plan.stripe_count() as u32, plan.to_commit().unwrap());
+    Manifest::new(Commit { stripe_count, stripes, ..next })
 }
 
 #[test]

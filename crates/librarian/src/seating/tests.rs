@@ -25,7 +25,7 @@ struct Model {
 impl Model {
     fn new() -> Self {
         let scheme = Settings { seats: 6, lanes: 3, slot_bytes: 2304, ..Settings::default() }.try_into().unwrap();
-        let seating = Seating::new(scheme, Catalog::default());
+        let seating = Seating::new(scheme, Catalog::empty(keyring().into()));
         Self { seating, documents: BTreeMap::new(), details: BTreeMap::new(), stored: BTreeMap::new(), versions: 0 }
     }
 
@@ -108,7 +108,7 @@ impl Model {
     }
 }
 
-fn keyring() -> Keyring {
+pub(super) fn keyring() -> Keyring {
     Keyring::from_seed([0; 32], &[])
 }
 

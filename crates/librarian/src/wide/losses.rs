@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_net::gather::{Past, is_row_lost, is_row_spoiled};
-use lanternfold_protocol::catalog::{Catalog, Lodger, Name, NameKey, RowId, WideRow};
+use lanternfold_protocol::catalog::{Catalog, Lodger, Name, RowId, WideRow};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -40,9 +40,8 @@ impl LostRow {
             let saved = past.long_documents(members, &row.lodgers).await?;
             let gone = row.lodgers.iter().filter(|lodger| row.kept_by.is_none() && !saved.contains_key(lodger));
             let gone = Vec::from_iter(gone.map(|lodger| lodger.key));
-            let names =
-                catalog.iter().filter(|(name, entry)| entry.is_long() && gone.contains(&NameKey::of(name).short()));
-            let names = names.filter_map(|(name, _)| Name::stored(name).ok()).collect();
+            let names = catalog.iter().filter(|(name, entry)| entry.is_long() && gone.contains(&name.key().short()));
+            let names = names.map(|(name, _)| name).collect();
             let saved = saved.into_iter().map(|(lodger, stored)| (lodger, stored.into())).collect();
             lost.push(Self { id, row: row.clone(), saved, names });
             size += row.roots.len() + row.lodgers.len();

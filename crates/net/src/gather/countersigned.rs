@@ -1,7 +1,7 @@
 //! What a library in which two librarians sign each commit asks of its servers, in place of one librarian's word.
 
-use lanternfold_protocol::catalog::Manifest;
-use lanternfold_protocol::messages::{Call, Compact, GetManifests, GetPledge};
+use lanternfold_protocol::catalog::{CheckpointId, Manifest};
+use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetPledge};
 use lanternfold_protocol::runtime::timeout;
 use lanternfold_protocol::timing::{STRAGGLER_LIMIT, USUAL_CALL};
 use lanternfold_protocol::trust::Signature;
@@ -25,9 +25,11 @@ pub async fn check_countersigned(members: &Members, manifest: &Manifest) -> Resu
     })
 }
 
-/// Fails unless this is the checkpoint of that snapshot, and that is in the library's history.
-pub async fn check_built(members: &Members, compact: Compact) -> Result<(), Refusal> {
-    enough_grant(members, members.roster.scheme.colluders + 1, compact).await
+/// Fails unless a write quorum has built this checkpoint, which a server does only of its own history and of runs that two
+/// librarians have signed. It writes the contents last.
+pub async fn check_built(members: &Members, id: CheckpointId) -> Result<(), Refusal> {
+    let contents = GetBlob { checkpoint: id.number, digest: id.contents };
+    enough_grant(members, members.roster.scheme.write_quorum(), contents).await
 }
 
 async fn enough_grant(members: &Members, needed: usize, call: impl Call + Clone) -> Result<(), Refusal> {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use lanternfold_protocol::catalog::{
-    Ancestry, Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId,
+    Ancestry, Blob, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId,
 };
 use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Page};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
 
 pub use crate::gather::peers::Peers;
@@ -90,15 +91,40 @@ pub async fn fetch<P: Part>(
     Ok(Update { checkpoint, sections, manifests })
 }
 
-/// The whole catalog at `target`.
-pub async fn fetch_catalog(source: &dyn Source, target: SnapshotId) -> Result<Catalog, Refusal> {
-    let Update { checkpoint, manifests, .. } = fetch::<Catalog>(source, None, target, &Progress::default()).await?;
+/// A part of the catalog at `target`.
+pub async fn fetch_whole<P: Part>(source: &dyn Source, target: SnapshotId) -> Result<P, Refusal> {
+    let Update { checkpoint, manifests, .. } = fetch::<P>(source, None, target, &Progress::default()).await?;
     offload(move || {
-        let mut catalog = checkpoint.expect("who has nothing gets a checkpoint");
-        manifests.iter().try_for_each(|manifest| catalog.apply(manifest))?;
-        Ok(catalog)
+        let mut part = checkpoint.expect("who has nothing gets a checkpoint");
+        manifests.iter().try_for_each(|manifest| part.apply(manifest))?;
+        Ok(part)
     })
     .await
+}
+
+/// The blobs with these hashes, in order.
+pub fn fetch_blobs(
+    source: &dyn Source,
+    checkpoint: u64,
+    digests: Vec<Digest>,
+) -> impl Stream<Item = Result<Vec<u8>, Refusal>> + Send + Unpin {
+    futures::stream::iter(digests)
+        .map(move |digest| source.blob(GetBlob { checkpoint, digest }))
+        .buffered(BLOBS_AT_ONCE)
+}
+
+/// The contents of a checkpoint.
+pub async fn fetch_contents(source: &dyn Source, id: CheckpointId) -> Result<Contents, Refusal> {
+    Ok(Contents::parse(&source.blob(GetBlob { checkpoint: id.number, digest: id.contents }).await?)?)
+}
+
+/// The checkpoint that `target` names, and the manifests since, oldest first.
+pub async fn fetch_log(source: &dyn Source, target: SnapshotId) -> Result<(CheckpointId, Vec<Arc<Manifest>>), Refusal> {
+    let mut log = source.manifests(GetManifests { newest: target, above: target.number.saturating_sub(1) }).await?;
+    let checkpoint = log[0].checkpoint;
+    extend(source, &mut log, checkpoint.number).await?;
+    log.reverse();
+    Ok((checkpoint, log))
 }
 
 /// The plain bytes of some sections of a checkpoint, whose contents the caller may have already.
@@ -109,14 +135,13 @@ pub async fn fetch_sections(
     sections: &[Section],
     progress: &Progress,
 ) -> Result<Vec<Bytes>, Refusal> {
-    let blob = |digest| source.blob(GetBlob { checkpoint: id.number, digest });
     let contents = match contents {
         Some(contents) => contents,
-        None => Contents::parse(&blob(id.contents).await?)?,
+        None => fetch_contents(source, id).await?,
     };
     let digests: Vec<_> = sections.iter().flat_map(|&section| contents.blobs(section)).copied().collect();
     let _under_way = progress.begin(digests.len());
-    let (mut blobs, mut fetched) = (futures::stream::iter(digests).map(blob).buffered(BLOBS_AT_ONCE), Vec::new());
+    let (mut blobs, mut fetched) = (fetch_blobs(source, id.number, digests), Vec::new());
     for count in sections.iter().map(|&section| contents.blobs(section).len()) {
         let mut bytes = Vec::with_capacity(count.min(256) * Blob::MAX_BYTES);
         for _ in 0..count {
@@ -197,8 +222,6 @@ impl Progress {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_protocol::trust::Digest;
-
     use super::*;
 
     /// Has contents that list one blob, but not that blob.
@@ -212,7 +235,7 @@ mod tests {
 
         async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
             if wanted.digest == Digest::default() {
-                Ok([&[1][..], &[1; 32], &[0; Section::ALL.len() - 1]].concat())
+                Ok([&[1][..], &[1; 32], &[0; Section::ALL.len()]].concat())
             } else {
                 Err(Refusal::Missing)
             }

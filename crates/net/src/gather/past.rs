@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Part, Piece, Seats, SnapshotId, Stripe, Version,
+    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Part, Piece, SealedCatalog, Seats, SnapshotId, Stripe,
+    Version,
 };
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
 use lanternfold_scheme::Scheme;
@@ -57,22 +59,29 @@ type Read = BTreeMap<Digest, Result<Option<Seats>, Refusal>>;
 
 impl Past {
     /// Downloads it.
-    pub async fn fetch(members: &Members, newest: SnapshotId, doubt: Doubt) -> Result<Self, Refusal> {
+    pub async fn fetch(
+        members: &Members,
+        keyring: Arc<Keyring>,
+        newest: SnapshotId,
+        doubt: Doubt,
+    ) -> Result<Self, Refusal> {
         let (peers, progress) = (Peers::new(&members.servers, newest.number as usize), Progress::default());
-        let of = |Update { checkpoint, manifests, .. }: Update<Catalog>| Self {
-            start: checkpoint.expect("who has nothing gets a checkpoint"),
-            manifests,
-            doubt,
+        let of = |Update { checkpoint, manifests, .. }: Update<SealedCatalog>| {
+            (checkpoint.expect("who has nothing gets a checkpoint"), manifests)
         };
-        let recent = of(history::fetch(&peers, None, newest, &progress).await?);
-        if recent.start.snapshot() == 0 {
-            return Ok(recent);
+        let (mut start, mut manifests) = of(history::fetch(&peers, None, newest, &progress).await?);
+        if start.id().number > 0 {
+            match history::fetch(&peers, None, start.id(), &progress).await.map(of) {
+                Ok((earlier, older)) => (start, manifests) = (earlier, [older, manifests].concat()),
+                Err(refusal) if refusal == Refusal::Missing || doubt == Doubt::IsPassedOver => {}
+                Err(refusal) => return Err(refusal),
+            }
         }
-        match history::fetch(&peers, None, recent.start.id(), &progress).await.map(of) {
-            Ok(older) => Ok(Self { manifests: [older.manifests, recent.manifests].concat(), ..older }),
-            Err(refusal) if refusal == Refusal::Missing || doubt == Doubt::IsPassedOver => Ok(recent),
-            Err(refusal) => Err(refusal),
-        }
+        offload(move || {
+            manifests.iter().try_for_each(|manifest| manifest.tables(&keyring).map(drop))?;
+            Ok(Self { start: Catalog::open(start, keyring)?, manifests, doubt })
+        })
+        .await
     }
 
     /// The newest that can be read of each name, from before the stripes that it lies in now. A name is left out if
@@ -156,7 +165,8 @@ impl Past {
                     by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().insert(name);
                 }
             }
-            moved = manifest.names.iter().filter_map(|(name, _)| names.get(name)).collect();
+            let changed = manifest.names(catalog.keyring()).expect("it has been opened before");
+            moved = changed.iter().filter_map(|name| names.get(name)).collect();
             let beside = manifest.stripes.iter().filter_map(|(number, _)| by_stripe.get(&(*number as usize)));
             for &name in BTreeSet::from_iter(beside.flatten().chain(&moved)) {
                 places.entry(name.clone()).or_default().extend(Place::of(scheme, &catalog, name));
@@ -180,7 +190,7 @@ impl Place {
         let entry = catalog.get(name)?;
         let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
         let stripe = catalog.stripes().get(stripe)?.clone()?;
-        let details = catalog.listing().get(name.as_str()).map(|listed| listed.details.owned()).unwrap_or_default();
+        let details = catalog.listed(name).map(|listed| listed.details.owned()).unwrap_or_default();
         let text = name.of_text().filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text));
         let text = text.and_then(|text| Self::of(scheme, catalog, &text)).map(Box::new);
         let (name, length, is_text) = (name.clone(), entry.length, entry.is_text);

@@ -5,12 +5,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Fork, Manifest, SnapshotId};
+use crate::catalog::{Fork, Manifest, NewRun, Runs, SnapshotId};
 use crate::trust::Digest;
 use crate::trust::encoding::{FORMAT, Malformed, decode, encode};
 
 /// journal/decisions/catalog.md compares the levels.
-const LEVEL: i32 = 6;
+pub(super) const LEVEL: i32 = 6;
 
 /// A checkpoint's snapshot number, and the hash of its [`Contents`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,11 +26,11 @@ pub struct CheckpointId {
 pub enum Section {
     /// The [`Index`](crate::catalog::Index), for retrieving.
     Index,
-    /// The [`Listing`](crate::catalog::Listing), for searching.
+    /// The [`SealedListing`](crate::catalog::SealedListing), for searching.
     Listing,
     /// The [`Summary`](crate::catalog::Summary), for nodes.
     Summary,
-    /// The slot of each name in the listing, for nodes.
+    /// The slot of each name in the listing, sealed likewise, for librarians and exports.
     Slots,
     /// The [`Directory`](crate::catalog::Directory), for nodes.
     Directory,
@@ -59,22 +59,27 @@ pub trait ReadersPart: Part {
     /// The form in which a device stores it.
     fn to_bytes(&self) -> Vec<u8>;
 
-    /// The same part, with whatever has piled up beside its checkpoint merged in.
-    fn compacted(&self) -> Self {
-        self.clone()
+    /// Whether so much has piled up in it that a checkpoint should take its place.
+    fn is_overgrown(&self) -> bool {
+        false
     }
 }
 
-/// The bytes are a function of the snapshot alone, so every server can make them for itself.
+/// A checkpoint that is being made. The sealed sections are empty unless their bytes are at hand.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub(crate) number: u64,
-    pub(crate) sections: [Bytes; 5],
+    sections: [Bytes; Section::ALL.len()],
+    runs: Runs,
 }
 
 /// The hashes of each section's blobs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Contents([Vec<Digest>; 5]);
+pub struct Contents {
+    public: [Vec<Digest>; Section::PUBLIC.len()],
+    /// Those of the sealed sections.
+    pub runs: Runs,
+}
 
 /// A compressed part of a checkpoint, named by the hash of its plain bytes: any node can serve it to anyone.
 #[derive(Clone, Debug)]
@@ -86,11 +91,24 @@ pub struct Blob {
 }
 
 impl Section {
-    /// Every section, in the order of a checkpoint's contents.
+    /// Those that are not sealed, in the order of a checkpoint's contents.
+    const PUBLIC: [Self; 3] = [Self::Index, Self::Summary, Self::Directory];
+    /// Every section.
     pub const ALL: [Self; 5] = [Self::Index, Self::Listing, Self::Summary, Self::Slots, Self::Directory];
 }
 
 impl Checkpoint {
+    pub(super) fn new(number: u64, runs: Runs, public: [(Section, Vec<u8>); Section::PUBLIC.len()]) -> Self {
+        let mut checkpoint = Self { number, sections: Default::default(), runs };
+        public.into_iter().for_each(|(section, bytes)| checkpoint.sections[section as usize] = bytes.into());
+        checkpoint
+    }
+
+    pub(super) fn with(mut self, only_run: NewRun) -> Self {
+        [self.sections[Section::Listing as usize], self.sections[Section::Slots as usize]] = only_run.sections;
+        self
+    }
+
     /// The bytes of one section.
     pub fn section(&self, section: Section) -> &Bytes {
         &self.sections[section as usize]
@@ -115,8 +133,8 @@ impl Checkpoint {
     }
 
     fn contents(&self) -> Vec<u8> {
-        let digests = |section: &Bytes| section.chunks(Blob::MAX_BYTES).map(Digest::of).collect();
-        encode(&Contents(self.sections.each_ref().map(digests)))
+        let public = Section::PUBLIC.map(|section| digests(self.section(section)));
+        encode(&Contents { public, runs: self.runs.clone() })
     }
 }
 
@@ -128,7 +146,11 @@ impl Contents {
 
     /// The hashes of one section's blobs, in order.
     pub fn blobs(&self, section: Section) -> &[Digest] {
-        &self.0[section as usize]
+        match Section::PUBLIC.iter().position(|&public| public == section) {
+            Some(at) => &self.public[at],
+            None if section == Section::Listing => &self.runs.listing,
+            None => &self.runs.slots,
+        }
     }
 }
 
@@ -136,7 +158,7 @@ impl Blob {
     /// The most that one blob holds before it is compressed.
     pub const MAX_BYTES: usize = 1 << 20;
 
-    fn new(plain: &[u8]) -> Self {
+    pub(super) fn new(plain: &[u8]) -> Self {
         let compressed = zstd::bulk::compress(plain, LEVEL).expect("compressing in memory succeeds");
         Self { digest: Digest::of(plain), compressed: Bytes::copy_from_slice(&compressed) }
     }
@@ -158,7 +180,12 @@ impl Blob {
     }
 }
 
-/// How the sections that readers fetch begin: the format, the snapshot, and some counts.
+/// Of the blobs that these bytes are cut into.
+pub(super) fn digests(section: &[u8]) -> Vec<Digest> {
+    section.chunks(Blob::MAX_BYTES).map(Digest::of).collect()
+}
+
+/// How the index and each run begin: the format, the snapshot, and some counts.
 pub(crate) fn write_header(id: SnapshotId, counts: &[usize]) -> Vec<u8> {
     let counts = counts.iter().flat_map(|&count| (count as u32).to_le_bytes());
     [FORMAT].into_iter().chain(id.number.to_le_bytes()).chain(id.manifest.0).chain(counts).collect()

@@ -14,8 +14,8 @@ use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
-    Catalog, Fork, GenerationId, Guide, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe,
-    TextIndex, Whereabouts, WideIndex,
+    Catalog, Fork, GenerationId, Guide, Location, Manifest, Name, NameKey, Part, ReadersPart, Section, SnapshotId,
+    Stripe, TextIndex, Whereabouts, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -70,8 +70,8 @@ impl Index {
     pub(crate) fn of(catalog: &Catalog) -> Self {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
         let text_index = catalog.text_index().clone().into();
-        let is_kept = |&(name, _): &(&str, _)| !catalog.is_large() || GenerationId::of_block(name).is_some();
-        let keys = catalog.iter().take_while(is_kept).map(|(name, entry)| (entry.slot.0, NameKey::of(name).short()));
+        let is_kept = |(name, _): &(Name, _)| !catalog.is_large() || GenerationId::of_block(name.as_str()).is_some();
+        let keys = catalog.iter().take_while(is_kept).map(|(name, entry)| (entry.slot.0, name.key().short()));
         let keys = keys.filter(|&(slot, _)| may_exist(slot, catalog.stripes().len())).collect();
         let (mut wide, guide) = (WideIndex::of(catalog.wide()), catalog.directory().guide());
         if catalog.is_large() {

@@ -1,26 +1,31 @@
-//! Every document's name, length and details: what listing and searching need, and a retrieval does not.
+//! One collection's names, lengths and details, opened: what listing and searching need, and a retrieval does not.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use itertools::{Either, EitherOrBoth, Itertools};
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Deserialize, Serialize};
 
-use crate::catalog::table::{Row, Table};
-use crate::catalog::{Details, Entry, Fork, Manifest, Name, Part, ReadersPart, Section, SnapshotId};
+use crate::catalog::table::Row;
+use crate::catalog::{Details, Part, SealedListing, SnapshotId, Table};
+use crate::keyring::{CollectionId, Keyring, Unopened};
 use crate::trust::encoding::{Malformed, decode, encode};
 
 /// Names that are not documents' begin with a control character, so they all come before this.
-const FIRST_NAME: &str = " ";
+pub(super) const FIRST_NAME: &str = " ";
+/// A change copies a page, which has up to twice this many rows.
+const PAGE_ROWS: usize = 64;
 
-/// The documents at one snapshot. Clones share all but the latest changes, so they are cheap.
+/// The documents at one snapshot. Clones share the pages that neither has changed, so they are cheap.
 #[derive(Clone, Default)]
 pub struct Listing {
-    id: SnapshotId,
-    base: Arc<Table>,
-    /// Each with its serial.
-    changes: BTreeMap<Name, Option<(Entry, Details, u64)>>,
-    last_serial: u64,
+    pub(super) id: SnapshotId,
+    /// In name order. None is empty.
+    pages: Vec<Arc<Table>>,
+    rows: usize,
+    pub(super) memory_bytes: usize,
+    pub(super) last_serial: u64,
 }
 
 /// One document of a listing.
@@ -36,47 +41,63 @@ pub struct Listed<'a> {
     pub is_text: bool,
     /// Its title, citations and so on.
     pub details: Details<&'a str>,
-    /// What the index of the text knows it by. Serials count from 1, and none is given twice. A name keeps its own for as
-    /// long as it is listed with the same length, which is all that a listing shows of its bytes. So a librarian deletes
-    /// the name first when it puts other bytes of that length.
+    /// What the index of the text knows it by. Each collection's serials count from 1, and none is given twice. A name
+    /// keeps its own until its bytes are replaced.
     pub serial: u64,
 }
 
+/// A page of an [update](Listing::update_from).
+#[derive(Serialize, Deserialize)]
+enum Posted {
+    /// By its position in the older listing.
+    Kept(usize),
+    New(Arc<Table>),
+}
+
 impl Listing {
-    pub(crate) fn new((id, last_serial, table): (SnapshotId, u64, Table)) -> Self {
-        Self { id, base: Arc::new(table), changes: BTreeMap::new(), last_serial }
+    /// Opens one collection.
+    pub fn open(sealed: &SealedListing, keyring: &Keyring, collection: CollectionId) -> Result<Self, Unopened> {
+        Self::default().follow(sealed, keyring, collection)
     }
 
-    /// From rows in name order, which get their serials in that order.
-    pub(crate) fn founding<'a>(id: SnapshotId, rows: impl Iterator<Item = (&'a str, Entry, Details<&'a str>)>) -> Self {
-        let mut last_serial = 0;
-        let table = Table::new(rows.map(|(name, entry, details)| Row {
-            name,
-            entry,
-            details,
-            serial: next_serial(&mut last_serial, name),
-        }));
-        Self::new((id, last_serial, table))
+    /// The same, for one who has this earlier listing of that collection. Where it can, it opens only what has come since.
+    pub fn follow(
+        &self,
+        sealed: &SealedListing,
+        keyring: &Keyring,
+        collection: CollectionId,
+    ) -> Result<Self, Unopened> {
+        let reached = sealed.runs.iter().rposition(|run| run.id == self.id).filter(|_| self.id.number > 0);
+        let mut listing = reached.map(|_| self.clone()).unwrap_or_default();
+        for run in &sealed.runs[reached.map_or(0, |at| at + 1)..] {
+            run.tables(keyring, collection).try_for_each(|table| table.map(|table| listing.take_in(&table)))?;
+        }
+        Ok(Self { id: sealed.id(), ..listing })
     }
 
-    /// Its own section, and that of the slots.
-    pub(crate) fn to_sections(&self) -> [Vec<u8>; 2] {
-        Table::to_sections(self.id, self.last_serial, self.rows(""))
+    /// The snapshot that it lists.
+    pub fn id(&self) -> SnapshotId {
+        self.id
     }
 
-    /// The number of the snapshot that it lists.
+    /// That snapshot's number.
     pub fn snapshot(&self) -> u64 {
         self.id.number
     }
 
+    /// The last [serial](Listed::serial) that was given.
+    pub fn last_serial(&self) -> u64 {
+        self.last_serial
+    }
+
     /// At least as many as it lists, and seldom many more.
     pub fn most_documents(&self) -> usize {
-        self.base.len() + self.changes.len()
+        self.rows
     }
 
     /// It takes longer for some names than for others, so a retrieval must not wait for it.
     pub fn get(&self, name: &str) -> Option<Listed<'_>> {
-        self.starting_at(name).next().filter(|listed| listed.name == name)
+        self.row(name)?.listed()
     }
 
     /// Every document, in name order.
@@ -86,14 +107,7 @@ impl Listing {
 
     /// The documents whose names are `first` or come after it, in name order.
     pub fn starting_at<'a>(&'a self, first: &str) -> impl Iterator<Item = Listed<'a>> + use<'a> {
-        self.rows(first.max(FIRST_NAME)).map(|Row { name, entry, details, serial }| Listed {
-            name,
-            bytes: entry.length,
-            parts: entry.slots.into(),
-            is_text: entry.is_text,
-            details,
-            serial,
-        })
+        self.rows(first.max(FIRST_NAME)).filter_map(Row::listed)
     }
 
     /// The documents whose names start with `prefix`, in name order.
@@ -101,114 +115,88 @@ impl Listing {
         self.starting_at(prefix).take_while(move |listed| listed.name.starts_with(prefix))
     }
 
-    /// Each name that is listed differently here than in `older`, in order, with `None` if it is gone. Between clones of
-    /// one listing this usually reads only the latest changes, and otherwise all of both.
+    /// Each name that is listed differently here than in `older`, in order, with `None` if it is gone. It reads no page
+    /// that the two share.
     pub fn changes_since<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = (&'a str, Option<Listed<'a>>)> {
-        let pairs = if Arc::ptr_eq(&self.base, &older.base) {
-            let names = self.changes.keys().merge(older.changes.keys()).dedup();
-            Either::Left(names.map(|name| (self.get(name.as_str()), older.get(name.as_str()))))
-        } else {
-            let both = self.iter().merge_join_by(older.iter(), |new, old| new.name.cmp(old.name));
-            Either::Right(both.map(EitherOrBoth::left_and_right))
+        let own = |one: &'a Self, other: &Self| {
+            let shared = other.positions();
+            one.pages.iter().filter(move |page| !shared.contains_key(&address(page))).flat_map(|page| page.iter())
         };
+        let both = own(self, older).merge_join_by(own(older, self), |new, old| new.name.cmp(old.name));
         let shown = |listed: &Option<Listed<'a>>| listed.map(|listed| Listed { serial: 0, ..listed });
-        pairs.filter(move |(new, old)| shown(new) != shown(old)).filter_map(|(new, old)| Some((new.or(old)?.name, new)))
+        let changed = both.map(EitherOrBoth::left_and_right).filter(move |(new, old)| shown(new) != shown(old));
+        changed.filter_map(|(new, old)| Some((new.or(old)?.name, new)))
     }
 
     /// What leads here from `older`, or from any listing, for a copy in another of this program's workers. It is no stored
-    /// format: the table goes as it lies in memory, which is many times quicker than as a checkpoint's section.
+    /// format: the pages go as they lie in memory, which is many times quicker than as a run.
     pub fn update_from(&self, older: Option<&Self>) -> Vec<u8> {
-        let older = older.filter(|older| Arc::ptr_eq(&self.base, &older.base));
-        let is_new = |(name, change): &(&Name, &_)| older.is_none_or(|older| older.changes.get(*name) != Some(change));
-        let changes = Vec::from_iter(self.changes.iter().filter(is_new));
-        encode(&(
-            self.id,
-            self.last_serial,
-            older.map(|older| older.id),
-            older.is_none().then_some(&self.base),
-            changes,
-        ))
+        let kept = older.map(Self::positions).unwrap_or_default();
+        let post = |page| kept.get(&address(page)).map_or_else(|| Posted::New(page.clone()), |&at| Posted::Kept(at));
+        encode(&(self.id, self.last_serial, older.map(Self::id), Vec::from_iter(self.pages.iter().map(post))))
     }
 
     /// This listing after what [`Self::update_from`] gave. It fails if that leads from another.
     pub fn updated(&self, update: &[u8]) -> Result<Self, Malformed> {
-        let (id, last_serial, from, base, changes): (_, _, Option<SnapshotId>, _, Vec<(String, _)>) = decode(update)?;
-        let mut listing = match base {
-            Some(base) => Self { id, base, changes: BTreeMap::new(), last_serial },
-            None if from == Some(self.id) => Self { id, last_serial, ..self.clone() },
-            None => return Err(Malformed),
+        let (id, last_serial, from, pages): (_, _, Option<SnapshotId>, Vec<Posted>) = decode(update)?;
+        let receive = |page| match page {
+            Posted::Kept(at) => self.pages.get(at).cloned(),
+            Posted::New(page) => Some(page),
         };
-        for (name, change) in changes {
-            listing.changes.insert(Name::stored(&name).map_err(|_| Malformed)?, change);
-        }
+        let pages: Option<Vec<_>> = pages.into_iter().map(receive).collect();
+        let pages = pages.filter(|_| from.is_none_or(|from| from == self.id)).ok_or(Malformed)?;
+        let mut listing = Self { id, last_serial, ..Self::default() };
+        listing.replace(0..0, pages);
         Ok(listing)
     }
 
-    pub(crate) fn row(&self, name: &str) -> Option<Row<'_>> {
+    pub(super) fn row(&self, name: &str) -> Option<Row<'_>> {
         self.rows(name).next().filter(|row| row.name == name)
     }
 
-    pub(crate) fn rows<'a>(&'a self, first: &str) -> impl Iterator<Item = Row<'a>> + use<'a> {
-        let base = (self.base.position(first)..self.base.len()).map(|at| self.base.row(at));
-        let changes = self.changes.range(Name::reserved(first.into())..);
-        base.merge_join_by(changes, |old, (new, _)| old.name.cmp(new.as_str())).filter_map(|merged| match merged {
-            EitherOrBoth::Left(unchanged) => Some(unchanged),
-            EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => {
-                change.as_ref().map(|&(entry, ref details, serial)| Row {
-                    name: name.as_str(),
-                    entry,
-                    details: details.view(),
-                    serial,
-                })
-            }
-        })
-    }
-}
-
-/// Only documents take one, since gaps between serials cost the index of the text room.
-fn next_serial(last: &mut u64, name: &str) -> u64 {
-    if name < FIRST_NAME {
-        return 0;
-    }
-    *last = last.wrapping_add(1);
-    *last
-}
-
-impl Part for Listing {
-    const SECTIONS: &[Section] = &[Section::Listing];
-
-    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
-        Table::parse(&sections[0], None).map(Self::new)
+    pub(super) fn rows<'a>(&'a self, first: &str) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let pages = &self.pages[self.page_of(first)..];
+        let mut start = pages.first().map_or(0, |page| page.position(first));
+        pages.iter().flat_map(move |page| page.rows(std::mem::take(&mut start)..page.len()))
     }
 
-    fn id(&self) -> SnapshotId {
-        self.id
-    }
-
-    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        manifest.follows(self.id)?;
-        for (at, (name, entry)) in manifest.names.iter().enumerate() {
-            let details = manifest.details.get(at).cloned().unwrap_or_default();
-            let change = entry.map(|entry| {
-                let kept = self.row(name.as_str()).filter(|old| old.entry.length == entry.length).map(|old| old.serial);
-                (entry, details, kept.unwrap_or_else(|| next_serial(&mut self.last_serial, name.as_str())))
-            });
-            self.changes.insert(name.clone(), change);
+    /// Lays these rows over its own.
+    pub(super) fn take_in(&mut self, table: &Table) {
+        self.last_serial = self.last_serial.max(table.last_serial);
+        let mut start = 0;
+        while start < table.len() {
+            let at = self.page_of(table.name(start));
+            let end = self.pages.get(at + 1).map_or(table.len(), |next| table.position(next.name(0)));
+            let replaced = at..self.pages.len().min(at + 1);
+            let old = self.pages[replaced.clone()].iter().flat_map(|page| page.rows(0..page.len()));
+            let both = old.merge_join_by(table.rows(start..end), |old, new| old.name.cmp(new.name));
+            let rows = Vec::from_iter(both.map(|both| both.reduce(|_, new| new)).filter(|row| !row.is_deletion()));
+            let each = rows.len().div_ceil((rows.len() / PAGE_ROWS).max(1)).max(1);
+            let pages = Vec::from_iter(rows.chunks(each).map(|rows| Arc::new(Table::of(table.collection, rows))));
+            self.replace(replaced, pages);
+            start = end;
         }
-        self.id = manifest.id();
-        Ok(())
+    }
+
+    fn replace(&mut self, replaced: Range<usize>, pages: Vec<Arc<Table>>) {
+        for new in &pages {
+            (self.rows, self.memory_bytes) = (self.rows + new.len(), self.memory_bytes + new.memory_bytes());
+        }
+        for old in self.pages.splice(replaced, pages) {
+            (self.rows, self.memory_bytes) = (self.rows - old.len(), self.memory_bytes - old.memory_bytes());
+        }
+    }
+
+    /// The page in which this name belongs.
+    fn page_of(&self, name: &str) -> usize {
+        self.pages.partition_point(|page| page.name(0) <= name).saturating_sub(1)
+    }
+
+    fn positions(&self) -> HashMap<usize, usize> {
+        self.pages.iter().map(address).zip(0..).collect()
     }
 }
 
-impl ReadersPart for Listing {
-    const NAME: &str = "listing";
-
-    fn to_bytes(&self) -> Vec<u8> {
-        let [listing, _] = self.to_sections();
-        listing
-    }
-
-    fn compacted(&self) -> Self {
-        Self::new((self.id, self.last_serial, Table::new(self.rows(""))))
-    }
+fn address(page: &Arc<Table>) -> usize {
+    Arc::as_ptr(page).addr()
 }

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
 use crate::catalog::{
-    ArchiveChanges, Arrival, CheckpointId, Details, DirectoryChanges, Fork, Name, SnapshotId, Stripe, TextIndex,
-    WideChanges,
+    ArchiveChanges, Arrival, CheckpointId, DirectoryChanges, Fork, SnapshotId, Stripe, TextIndex, WideChanges,
 };
-use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode};
+use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, decode_sharing, encode, shared};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
 /// 25 million documents at 24 to a stripe.
@@ -75,12 +74,9 @@ pub struct Commit {
     /// One for each name that it changes.
     #[serde(skip)]
     pub moves: Vec<Move>,
-    /// `None` deletes.
+    /// Those names, with their entries and details, as a sealed run. [`Manifest::tables`] opens it.
     #[serde(skip)]
-    pub names: Vec<(Name, Option<Entry>)>,
-    /// The details of each of those names, in the same order. Names beyond the end of this list have none.
-    #[serde(skip)]
-    pub details: Vec<Details>,
+    pub named: Bytes,
     /// The writes that this commit applies, [as they are listed](WriteId::listed), and whether each one's name existed before it.
     #[serde(skip)]
     pub writes: Vec<(WriteId, bool)>,
@@ -98,10 +94,8 @@ pub struct Commit {
 struct Back {
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     moves: Vec<Move>,
-    #[serde(deserialize_with = "stored_names")]
-    names: Vec<(Name, Option<Entry>)>,
-    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
-    details: Vec<Details>,
+    #[serde(deserialize_with = "shared")]
+    named: Bytes,
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     writes: Vec<(WriteId, bool)>,
     archive: ArchiveChanges,
@@ -146,7 +140,7 @@ impl Commit {
     }
 
     fn back(&self) -> Vec<u8> {
-        encode(&(&self.moves, &self.names, &self.details, &self.writes, &self.archive, &self.signatures))
+        encode(&(&self.moves, &self.named, &self.writes, &self.archive, &self.signatures))
     }
 }
 
@@ -284,8 +278,8 @@ impl Manifest {
         if !bytes[1..].starts_with(&Digest::of(back).0) {
             return Err(Malformed);
         }
-        let Back { moves, names, details, writes, archive, signatures } = decode(back)?;
-        Ok(Self { commit: Commit { moves, names, details, writes, archive, signatures, ..self.commit }, bytes, ..self })
+        let Back { moves, named, writes, archive, signatures } = decode_sharing(&bytes.slice_ref(back))?;
+        Ok(Self { commit: Commit { moves, named, writes, archive, signatures, ..self.commit }, bytes, ..self })
     }
 
     /// The start of its bytes, which is enough to check its hash.
@@ -302,10 +296,7 @@ impl Manifest {
     pub fn is_countersigned(&self, library: &PublicKey, roster: &Roster) -> bool {
         let (front, back) = self.bytes.split_at(self.front_bytes);
         let Some(approval) = self.approval_in(library, &front[PREAMBLE_BYTES..], back) else { return false };
-        let is_valid = |(key, signature): &(PublicKey, Signature)| {
-            roster.librarians_in_office().any(|it| it.key == *key) && key.verify(&approval, signature).is_ok()
-        };
-        matches!(&self.signatures[..], [one, other] if one.0 != other.0 && is_valid(one) && is_valid(other))
+        roster.two_librarians_signed(&approval, &self.signatures)
     }
 
     pub(crate) fn content(&self) -> Digest {
@@ -353,18 +344,22 @@ impl Manifest {
     }
 }
 
+impl Roster {
+    /// Whether these are the signatures of two of the librarians that are in office.
+    pub fn two_librarians_signed(&self, statement: &impl Statement, signatures: &[(PublicKey, Signature)]) -> bool {
+        let is_valid = |(key, signature): &(PublicKey, Signature)| {
+            self.librarians_in_office().any(|it| it.key == *key) && key.verify(statement, signature).is_ok()
+        };
+        matches!(signatures, [one, other] if one.0 != other.0 && is_valid(one) && is_valid(other))
+    }
+}
+
 impl std::ops::Deref for Manifest {
     type Target = Commit;
 
     fn deref(&self) -> &Commit {
         &self.commit
     }
-}
-
-/// Unlike any message from a person, a manifest may name the parts of long documents.
-fn stored_names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(Name, Option<Entry>)>, D::Error> {
-    let stored = |(name, entry): (&str, _)| Ok((Name::stored(name).map_err(serde::de::Error::custom)?, entry));
-    at_most::<MOST_ITEMS, _, _>(from)?.into_iter().map(stored).collect()
 }
 
 /// A slot or a length tells the document as well as its name does.

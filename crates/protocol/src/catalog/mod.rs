@@ -2,7 +2,7 @@
 //!
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
-//! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
+//! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`SealedListing`], from which it opens a [`Listing`] to search.
 //! In a large library the index has no names, and a reader looks them up in the [`Directory`].
 //! Long documents lie in [`WideRows`].
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
@@ -24,10 +24,15 @@ mod name;
 mod packing;
 mod patch;
 mod piece;
+mod public;
 mod record;
+mod run;
+mod runs;
+mod sealed_listing;
 mod seat;
 mod seats;
 mod select;
+mod summary;
 mod table;
 mod text_index;
 mod volume;
@@ -50,12 +55,18 @@ pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Damaged, Limits, MAX_EXPANSION, Packed, Unfit, Upload};
 pub use patch::{Difference, Patch};
 pub use piece::{Label, Piece, Stripe};
+pub use public::{PublicCatalog, SealedCatalog};
 pub use record::{Opened, RecordSealer, Sealed};
+pub use run::Spool;
+pub use runs::{ApprovalOfRuns, NewRun, Runs};
+pub use sealed_listing::SealedListing;
 pub use seat::{Location, Seated};
 pub use seats::Seats;
+pub use summary::{Fork, Summary};
+pub use table::Table;
 pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
 pub use volume::{Action, Item, LogEntry, LogPage, Loss, Person, Version};
-pub use whole::{Catalog, Fork, Summary};
+pub use whole::{Catalog, Outcome};
 pub use wide::{
     Arrival, Berth, ChunkId, Class, Lodger, Ranges, RowId, Shelved, Stub, WideChanges, WideIndex, WideRow, WideRows,
 };

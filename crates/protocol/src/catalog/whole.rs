@@ -1,100 +1,124 @@
 //! All that is known of a snapshot, as librarians and exports need it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use itertools::Itertools;
 
-use crate::catalog::table::{Row, Table};
+use crate::Refusal;
+use crate::catalog::listing::FIRST_NAME;
+use crate::catalog::run::{SEGMENT_BYTES, seal_logged};
+use crate::catalog::table::Row;
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, History, Index, Listing, Manifest, Name,
-    NameKey, Part, ReadersPart, Receipt, Section, Sizing, SnapshotId, Stripe, TextIndex, WideRow, WideRows, WriteId,
+    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, Index, Listed, Listing, Manifest, Move, Name,
+    NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe, Summary,
+    Table, TextIndex, WideRow, WideRows, WriteId,
 };
-use crate::trust::encoding::{Malformed, decode, encode};
-
-/// Writes remembered for their retries: several seconds even of a bulk import.
-const RECEIPTS_KEPT: usize = 4096;
-/// What the tables and indexes of one copy of the catalog take for a name, apart from its text.
-const BYTES_PER_ROW: usize = 48;
+use crate::keyring::{CollectionId, Keyring, NoKey, Unopened};
 
 /// A library at one snapshot.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Catalog {
-    /// With the slots, which a reader's listing lacks.
-    listing: Listing,
-    summary: Summary,
-    directory: Directory,
-    /// See [`Self::listed_bytes`].
-    listed_bytes: u64,
+    public: PublicCatalog,
+    /// With the slots, which a reader's listing lacks. Everybody's is always there.
+    listings: BTreeMap<CollectionId, Listing>,
+    /// It has every collection.
+    keyring: Arc<Keyring>,
 }
 
-/// All of a snapshot but its names. It is what a server needs.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Summary {
-    id: SnapshotId,
-    stripes: Vec<Option<Stripe>>,
-    /// The latest writes, oldest first.
-    receipts: VecDeque<(WriteId, Receipt)>,
-    /// No write committed after this snapshot is missing from `receipts`.
-    forgotten: u64,
-    text_index: TextIndex,
-    wide: WideRows,
-    archive: Archive,
-    history: History,
+/// What a commit does to one name.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// It has no document afterwards.
+    Deleted,
+    /// It has new bytes.
+    Put(Entry, Details),
+    /// It has the same bytes, and so keeps its serial.
+    Kept(Entry, Details),
 }
-
-/// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("two different snapshots have the number {0}; tell the library's tenant")]
-pub struct Fork(pub u64);
 
 impl Catalog {
-    /// Snapshot 0, with which a library begins.
-    pub fn founding(documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
-        let wide = WideRows::founding(documents.values().map(|(entry, _)| *entry));
-        let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), wide, ..Summary::default() };
-        let rows = documents.iter().map(|(name, (entry, details))| (name.as_str(), *entry, details.view()));
-        Self::new(Listing::founding(summary.id, rows), summary)
+    /// Snapshot 0 of a library with no documents.
+    pub fn empty(keyring: Arc<Keyring>) -> Self {
+        Self { public: PublicCatalog::default(), listings: [Default::default()].into(), keyring }
+    }
+
+    /// Snapshot 0 of a library that begins with these.
+    pub fn founding(keyring: Arc<Keyring>, documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
+        let (mut catalog, wide) =
+            (Self::empty(keyring), WideRows::founding(documents.values().map(|(entry, _)| *entry)));
+        catalog.public.summary =
+            Summary { stripes: stripes.into_iter().map(Some).collect(), wide, ..Summary::default() };
+        for (collection, documents) in &documents.iter().chunk_by(|(name, _)| name.collection()) {
+            let (listing, mut last_serial) = (catalog.listings.entry(collection).or_default(), 0);
+            let rows = documents
+                .map(|(name, (entry, details))| row(name, *entry, details, next_serial(&mut last_serial, name)));
+            segments(collection, 0, rows).for_each(|table| listing.take_in(&table));
+            listing.last_serial = last_serial;
+        }
+        catalog
+    }
+
+    /// Opens every collection of a checkpoint.
+    pub fn open(SealedCatalog { public, listing }: SealedCatalog, keyring: Arc<Keyring>) -> Result<Self, Unopened> {
+        let mut collections = listing.collections();
+        collections.insert(CollectionId::EVERYBODY);
+        let open = |collection| Listing::open(&listing, &keyring, collection).map(|listing| (collection, listing));
+        Ok(Self { public, listings: collections.into_iter().map(open).try_collect()?, keyring })
     }
 
     /// The same, for a library that begins with another's log and earlier versions.
     pub fn with_archive(mut self, archive: Archive) -> Self {
-        self.summary.archive = archive;
-        self.summary.weigh();
+        self.public.summary.archive = archive;
+        self.public.summary.weigh();
         self
     }
 
     /// The same, for one that begins with long documents.
     pub fn with_wide_rows(mut self, rows: Vec<WideRow>) -> Self {
-        self.summary.wide.begin_with(rows);
-        self.summary.weigh();
+        self.public.summary.wide.begin_with(rows);
+        self.public.summary.weigh();
         self
     }
 
-    /// The same with its directory, once it has all else that it begins with.
-    pub fn with_directory(self, sizing: Sizing) -> Self {
-        let slots = self.iter().map(|(name, entry)| (NameKey::of(name).short(), entry.slot));
-        Self { directory: Directory::founding(sizing, slots, self.wide().iter()), ..self }
+    /// The same with its directory and its index, once it has all else that it begins with.
+    pub fn with_directory(mut self, sizing: Sizing) -> Self {
+        let slots = self.iter().map(|(name, entry)| (name.key().short(), entry.slot));
+        self.public.directory = Directory::founding(sizing, slots, self.wide().iter());
+        self.public.index = Index::of(&self);
+        self
     }
 
-    fn new(listing: Listing, summary: Summary) -> Self {
-        Self { listed_bytes: listing.rows("").map(bytes_of).sum(), listing, summary, directory: Directory::default() }
+    /// The keys that it opens and seals with.
+    pub fn keyring(&self) -> &Arc<Keyring> {
+        &self.keyring
     }
 
-    /// About how much memory one copy of all the names and their details takes.
+    /// Gives it later generations of those.
+    pub fn set_keyring(&mut self, keyring: Arc<Keyring>) {
+        self.keyring = keyring;
+    }
+
+    /// The part that servers have too.
+    pub fn public(&self) -> &PublicCatalog {
+        &self.public
+    }
+
+    /// About how much memory all the names and their details take.
     pub fn listed_bytes(&self) -> u64 {
-        self.listed_bytes
+        self.listings.values().map(|listing| listing.memory_bytes as u64).sum()
     }
 
     /// One name's part of that.
     pub fn listed_bytes_of(&self, name: &Name) -> usize {
-        self.listing.row(name.as_str()).map_or(0, bytes_of) as usize
+        self.row(name).map_or(0, Row::memory_bytes)
     }
 
     /// The snapshot that it describes.
     pub fn id(&self) -> SnapshotId {
-        self.summary.id
+        self.public.summary.id
     }
 
     /// That snapshot's number.
@@ -104,175 +128,185 @@ impl Catalog {
 
     /// A commit that follows this snapshot, with nothing else filled in.
     pub fn next_commit(&self) -> Commit {
-        let (id, history) = (self.id(), self.summary.history.root());
-        Commit { history, number: id.number + 1, parent: id.manifest, ..Commit::default() }
+        let (id, history) = (self.id(), self.public.summary.history.root());
+        Commit {
+            history,
+            number: id.number + 1,
+            parent: id.manifest,
+            documents: self.names() as u64,
+            ..Commit::default()
+        }
     }
 
     /// Every stripe by its number, with `None` for one that is empty.
     pub fn stripes(&self) -> &[Option<Stripe>] {
-        self.summary.stripes()
+        self.public.summary.stripes()
     }
 
     /// The log and the earlier versions.
     pub fn archive(&self) -> &Archive {
-        self.summary.archive()
+        self.public.summary.archive()
     }
 
     /// Where the long documents lie.
     pub fn wide(&self) -> &WideRows {
-        self.summary.wide()
+        self.public.summary.wide()
     }
 
     /// Where each name lies, by its key.
     pub fn directory(&self) -> &Directory {
-        &self.directory
+        &self.public.directory
     }
 
     /// Whether the library is [large](Sizing::large_from).
     pub fn is_large(&self) -> bool {
-        self.directory.is_large()
+        self.directory().is_large()
     }
 
-    /// Every document's name and details.
+    /// The name and details of each document in everybody's collection.
     pub fn listing(&self) -> &Listing {
-        &self.listing
+        self.listing_of(CollectionId::EVERYBODY)
+    }
+
+    /// The same for any collection.
+    pub fn listing_of(&self, collection: CollectionId) -> &Listing {
+        static EMPTY: LazyLock<Listing> = LazyLock::new(Listing::default);
+        self.listings.get(&collection).unwrap_or(&EMPTY)
+    }
+
+    /// Everybody's, and those of all collections that have ever had a name.
+    pub fn listings(&self) -> impl Iterator<Item = (CollectionId, &Listing)> {
+        self.listings.iter().map(|(&collection, listing)| (collection, listing))
+    }
+
+    /// The document of this name, as its collection lists it.
+    pub fn listed(&self, name: &Name) -> Option<Listed<'_>> {
+        self.row(name)?.listed()
     }
 
     /// The entry for this name, if there is one.
     pub fn get(&self, name: &Name) -> Option<Entry> {
-        self.listing.row(name.as_str()).map(|row| row.entry)
+        self.row(name).map(|row| row.entry)
+    }
+
+    fn row(&self, name: &Name) -> Option<Row<'_>> {
+        self.listing_of(name.collection()).row(name.as_str())
     }
 
     /// Every entry in name order, those of blocks too.
-    pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
-        self.listing.rows("").map(|row| (row.name, row.entry))
+    pub fn iter(&self) -> impl Iterator<Item = (Name, Entry)> {
+        self.listings().flat_map(|(collection, listing)| {
+            listing.rows("").filter_map(move |row| Some((Name::stored(row.name).ok()?.within(collection), row.entry)))
+        })
+    }
+
+    /// How many those are.
+    pub fn names(&self) -> usize {
+        self.listings.values().map(Listing::most_documents).sum()
     }
 
     /// The index of the documents' text that readers search.
     pub fn text_index(&self) -> &TextIndex {
-        &self.summary.text_index
+        &self.public.summary.text_index
     }
 
     /// Every block that is stored, in order, whether or not that index uses it.
     pub fn blocks(&self) -> impl Iterator<Item = (GenerationId, u32)> {
-        self.listing.rows(&BLOCK_MARK.to_string()).map_while(|row| GenerationId::of_block(row.name))
+        self.listing().rows(&BLOCK_MARK.to_string()).map_while(|row| GenerationId::of_block(row.name))
     }
 
     /// What became of a recent write.
     pub fn receipt(&self, write: WriteId) -> Option<Receipt> {
-        self.summary.receipts.iter().find_map(|&(id, receipt)| (id == write).then_some(receipt))
+        self.public.summary.receipts.iter().find_map(|&(id, receipt)| (id == write).then_some(receipt))
     }
 
     /// Whether a write made after `snapshot` would still have its receipt, had it been applied.
     pub fn remembers_writes_after(&self, snapshot: u64) -> bool {
-        snapshot >= self.summary.forgotten
+        snapshot >= self.public.summary.forgotten
     }
 
-    /// Merges the names that have changed in with the rest, so that they do not pile up.
-    pub fn compact(&mut self) {
-        self.listing = self.listing.compacted();
-    }
-
-    /// The whole catalog as a checkpoint.
-    pub fn to_checkpoint(&self) -> Checkpoint {
-        let [listing, slots] = self.listing.to_sections();
-        let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots, self.directory.to_bytes()];
-        Checkpoint { number: self.snapshot(), sections: sections.map(Bytes::from) }
-    }
-}
-
-impl Part for Catalog {
-    const SECTIONS: &[Section] = &[Section::Summary, Section::Listing, Section::Slots, Section::Directory];
-
-    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
-        let listing = Listing::new(Table::parse(&sections[1], Some(&sections[2]))?);
-        Ok(Self { directory: Directory::parse(&sections[3..])?, ..Self::new(listing, Summary::parse(sections)?) })
-    }
-
-    fn id(&self) -> SnapshotId {
-        self.summary.id
-    }
-
-    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        self.summary.history.check(manifest)?;
-        // A manifest may have a name twice.
-        let names = BTreeSet::from_iter(manifest.names.iter().map(|(name, _)| name.as_str()));
-        let bytes_in = |listing: &Listing| names.iter().filter_map(|name| listing.row(name)).map(bytes_of).sum::<u64>();
-        let others = self.listed_bytes.saturating_sub(bytes_in(&self.listing));
-        self.listing.apply(manifest)?;
-        self.listed_bytes = others + bytes_in(&self.listing);
-        self.directory.apply(manifest)?;
-        self.summary.apply(manifest)
-    }
-}
-
-fn bytes_of(row: Row) -> u64 {
-    (row.name.len() + row.details.0.len() + BYTES_PER_ROW) as u64
-}
-
-impl Summary {
-    /// Every stripe by its number, with `None` for one that is empty.
-    pub fn stripes(&self) -> &[Option<Stripe>] {
-        &self.stripes
-    }
-
-    /// The log and the earlier versions.
-    pub fn archive(&self) -> &Archive {
-        &self.archive
-    }
-
-    /// Where the long documents lie.
-    pub fn wide(&self) -> &WideRows {
-        &self.wide
-    }
-
-    /// The hashes of its manifest and of all before it.
-    pub fn history(&self) -> &History {
-        &self.history
-    }
-
-    fn weigh(&mut self) {
-        self.archive.wide_bytes = self.wide.kept_bytes();
-    }
-}
-
-impl Part for Summary {
-    const SECTIONS: &[Section] = &[Section::Summary];
-
-    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
-        let mut summary: Self = decode(&sections[0])?;
-        summary.weigh();
-        Ok(summary)
-    }
-
-    fn id(&self) -> SnapshotId {
-        self.id
-    }
-
-    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        manifest.follows(self.id)?;
-        let Self { id, stripes, receipts, forgotten, text_index, wide, archive, history } = self;
-        history.apply(manifest)?;
-        wide.apply(manifest);
-        archive.apply(&manifest.archive);
-        if let Some(new) = &manifest.text_index {
-            text_index.clone_from(new);
-        }
-        *id = manifest.id();
-        stripes.resize(manifest.stripe_count as usize, None);
-        for (number, version) in &manifest.stripes {
-            if let Some(stripe) = stripes.get_mut(*number as usize) {
-                stripe.clone_from(version);
+    /// A commit that follows this snapshot, with all that it says of these names filled in.
+    pub fn commit_of(&self, outcomes: &BTreeMap<Name, Outcome>) -> Result<Commit, NoKey> {
+        let (mut commit, mut named) = (self.next_commit(), Vec::new());
+        for (collection, outcomes) in &outcomes.iter().chunk_by(|(name, _)| name.collection()) {
+            let mut table = Table::new(collection, self.listing_of(collection).last_serial);
+            for (name, outcome) in outcomes {
+                let old = self.row(name);
+                let new = match (outcome, old) {
+                    (Outcome::Deleted, _) => None,
+                    (Outcome::Kept(entry, details), Some(old)) => Some(row(name, *entry, details, old.serial)),
+                    (Outcome::Kept(entry, details) | Outcome::Put(entry, details), _) => {
+                        Some(row(name, *entry, details, next_serial(&mut table.last_serial, name)))
+                    }
+                };
+                table.push(new.unwrap_or(Row::deletion(name.as_str())));
+                let [from, to] = [old, new].map(|row| row.map(|row| row.entry.slot));
+                commit.moves.push(Move { key: name.key().short(), from, to });
+                commit.documents = commit.documents + u64::from(to.is_some()) - u64::from(from.is_some());
             }
+            let entries = table.rows(0..table.len()).map(|row| row.entry);
+            commit.longest_plain = commit.longest_plain.max(self.wide().longest_plain_with(entries));
+            named.extend(seal_logged(&self.keyring, commit.number, &table)?);
         }
-        receipts
-            .extend(manifest.writes.iter().map(|&(write, existed)| (write, Receipt { snapshot: id.number, existed })));
-        for (_, receipt) in receipts.drain(..receipts.len().saturating_sub(RECEIPTS_KEPT)) {
-            *forgotten = receipt.snapshot;
-        }
-        if !(manifest.wide.dropped.is_empty() && manifest.wide.added.is_empty()) {
-            self.weigh();
-        }
+        Ok(Commit { named: Bytes::from(named), ..commit })
+    }
+
+    /// Moves on to the next snapshot. If it fails, nothing has changed.
+    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
+        let tables = manifest.tables(&self.keyring)?;
+        self.public.apply(manifest)?;
+        tables.iter().for_each(|table| self.listings.entry(table.collection).or_default().take_in(table));
+        self.listings.values_mut().for_each(|listing| listing.id = manifest.id());
         Ok(())
     }
+
+    /// The whole catalog as a checkpoint of one run, which is how a library begins.
+    pub fn to_checkpoint(&self) -> Checkpoint {
+        let tables = self.listings().flat_map(|(collection, it)| segments(collection, it.last_serial, it.rows("")));
+        let run = NewRun::seal(Runs::default(), self.id(), &self.keyring, tables.map(Ok));
+        let run = run.expect("its keyring has every collection");
+        self.public.to_checkpoint(run.runs.clone()).with(run)
+    }
+}
+
+impl Manifest {
+    /// The rows that it changes, collection by collection. It takes the keys of them all.
+    pub fn tables(&self, keyring: &Keyring) -> Result<Vec<Table>, Unopened> {
+        let sealed = SealedListing::of(self);
+        sealed.collections().into_iter().flat_map(|collection| sealed.merged(keyring, collection, true)).collect()
+    }
+
+    /// The names of those rows.
+    pub fn names(&self, keyring: &Keyring) -> Result<Vec<Name>, Unopened> {
+        Ok(self.tables(keyring)?.iter().flat_map(Table::names).collect())
+    }
+}
+
+fn row<'a>(name: &'a Name, entry: Entry, details: &'a Details, serial: u64) -> Row<'a> {
+    Row { name: name.as_str(), entry, details: details.view(), serial }
+}
+
+/// Only documents take one, since gaps between serials cost the index of the text room.
+fn next_serial(last: &mut u64, name: &Name) -> u64 {
+    if name.as_str() < FIRST_NAME {
+        return 0;
+    }
+    *last = last.wrapping_add(1);
+    *last
+}
+
+/// There is at least one, which has the last serial.
+fn segments<'a>(
+    collection: CollectionId,
+    last_serial: u64,
+    rows: impl Iterator<Item = Row<'a>>,
+) -> impl Iterator<Item = Table> {
+    let (mut rows, mut is_first) = (rows.peekable(), true);
+    std::iter::from_fn(move || {
+        let mut table = Table::new(collection, last_serial);
+        while let Some(row) = rows.next_if(|_| table.memory_bytes() < SEGMENT_BYTES) {
+            table.push(row);
+        }
+        (std::mem::take(&mut is_first) || table.len() > 0).then_some(table)
+    })
 }

@@ -35,7 +35,7 @@ impl Generated {
         };
         let (stripes, entries): (Vec<_>, Vec<_>) =
             self.seating(scheme, keyring).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
-        let catalog = Catalog::founding(entries.into_iter().flatten().collect(), stripes);
+        let catalog = Catalog::founding(keyring.clone().into(), entries.into_iter().flatten().collect(), stripes);
         Ok(Genesis::of(
             &tenant.public(),
             tenant,

@@ -174,7 +174,8 @@ async fn found(disk: &Folder, tenant: &SigningKey, summariser: &Summariser, argu
     let (stripes, lanes): (Vec<_>, Vec<_>) =
         (0..arguments.stripes).into_par_iter().map(stripe).collect::<Result<_>>()?;
     let stripe_count = stripes.len() as u32;
-    let (checkpoint, blobs) = Catalog::founding(Default::default(), stripes).to_checkpoint().to_blobs();
+    let (checkpoint, blobs) =
+        Catalog::founding(Default::default(), Default::default(), stripes).to_checkpoint().to_blobs();
     let manifest = Manifest::new(Commit { number: 1, roster: 1, checkpoint, stripe_count, ..Commit::default() });
     let head = Head::sign(&tenant.public(), &manifest, tenant);
 

@@ -8,7 +8,7 @@ use lanternfold_client::{Client, Options};
 use lanternfold_net::gather::history::{self, Peers, Progress};
 use lanternfold_net::gather::{fetch_piece, read_stripe};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Name, Section, Shelf};
+use lanternfold_protocol::catalog::{Catalog, Name, SealedCatalog, Shelf};
 use lanternfold_protocol::messages::GetManifests;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_server::store::File;
@@ -112,10 +112,9 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     assert!(roots(&last).len() * scheme.seats <= documents * 6 / 5 + widths.len() * scheme.seats * 3 / 2);
 
     let peers = Peers::new(&members.servers, 0);
-    let newcomer = history::fetch::<Catalog>(&peers, None, last.id(), &Progress::default()).await.unwrap();
+    let newcomer = history::fetch::<SealedCatalog>(&peers, None, last.id(), &Progress::default()).await.unwrap();
     let log: usize = newcomer.manifests.iter().map(|manifest| manifest.bytes().len()).sum();
-    let checkpoint = newcomer.checkpoint.unwrap().to_checkpoint();
-    let download = Section::ALL.iter().map(|&section| checkpoint.section(section).len()).sum::<usize>() + log;
+    let download = newcomer.sections.iter().map(|section| section.len()).sum::<usize>() + log;
     let history_bytes = |files: &Vec<(File, u64)>| -> u64 {
         files.iter().filter(|(file, _)| !matches!(file, File::Piece(_))).map(|(_, bytes)| bytes).sum()
     };

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::future::pending;
 
-use lanternfold_protocol::catalog::{Index, Listing, ReadersPart};
+use lanternfold_protocol::catalog::{Index, ReadersPart, SealedListing};
 use serde::Deserialize;
 
 use super::histories::{Histories, library, roster};
@@ -34,7 +34,7 @@ struct Step {
 struct Process {
     marks: Marks,
     index: Mirror<Index>,
-    listing: Mirror<Listing>,
+    listing: Mirror<SealedListing>,
 }
 
 impl Process {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use lanternfold_net::gather::history::{self, Source};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Ancestry, Blob, Catalog, Commit, Head, History, Manifest, Part};
+use lanternfold_protocol::catalog::{Ancestry, Blob, Catalog, Commit, Head, History, Manifest};
 use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{PublicKey, Roster, Signed, SigningKey};
@@ -25,7 +25,7 @@ impl Histories {
         let mut histories = Self::default();
         for names in [["1", "2", "3", "4", "5", "6"], ["1", "2", "3", "4b", "5b", "6b"]] {
             let (mut catalog, mut history, mut checkpoint) =
-                (Catalog::default(), History::default(), Default::default());
+                (Catalog::empty(Default::default()), History::default(), Default::default());
             for name in names {
                 if [0, checkpoint_at].contains(&catalog.snapshot()) {
                     let (id, blobs) = catalog.to_checkpoint().to_blobs();

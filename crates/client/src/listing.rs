@@ -1,0 +1,60 @@
+//! Every document's name and details. All devices fetch the same sealed bytes, and each opens what it can afterwards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use lanternfold_protocol::catalog::{Listing, Part};
+use lanternfold_protocol::keyring::CollectionId;
+use lanternfold_protocol::{Refusal, offload};
+use parking_lot::Mutex;
+
+use crate::network::NetworkHalf;
+use crate::{Client, Error};
+
+/// Each collection as it was last opened.
+pub(crate) type Opened = Mutex<BTreeMap<CollectionId, Arc<Listing>>>;
+
+impl Client {
+    /// Brings the [listing](Self::listing) up to the newest snapshot, and returns that one's number. Nothing else
+    /// fetches it. Others see that this device lists or searches, so never make the call depend on what was read.
+    pub async fn refresh_listing(&self) -> Result<u64, Error> {
+        let marks = self.marks.clone();
+        let refresh = |network: Arc<NetworkHalf>| async move {
+            let reader = network.clone();
+            // A folder is read aside. A store that yields is then read here.
+            offload(move || reader.listing.load().now_or_never()).await;
+            network.listing.load().await;
+            Ok(network.refresh(&network.listing, &marks).await?.number())
+        };
+        self.ask(refresh).await?
+    }
+
+    /// The newest listing, to be passed over [page by page](lanternfold_protocol::catalog::SealedListing::pages) in little
+    /// memory, however large the library is. Each call downloads all of it into a scratch file.
+    #[cfg(not(target_family = "wasm"))]
+    pub async fn spool_listing(&self) -> Result<lanternfold_protocol::catalog::SealedListing, Error> {
+        let marks = self.marks.clone();
+        self.ask(|network| async move { network.spool_listing(&marks).await }).await?
+    }
+
+    /// Every document's name and details as of the last refresh, by any process that shares our state. Asking sends
+    /// nothing, but the first call reads and opens the device's copy. [`Listing::changes_since`] compares two.
+    ///
+    /// It is also `None` if that does not open, and [`Self::listing_of`] then says why.
+    pub fn listing(&self) -> Option<Arc<Listing>> {
+        self.listing_of(CollectionId::EVERYBODY).ok()?
+    }
+
+    /// The same for any collection. How long it takes shows that collection's size.
+    pub fn listing_of(&self, collection: CollectionId) -> Result<Option<Arc<Listing>>, Error> {
+        let mirror = &self.network.listing;
+        let (is_loaded, mut opened) = (mirror.load().now_or_never(), self.opened.lock());
+        let Some(sealed) = is_loaded.and(mirror.view()) else { return Ok(None) };
+        let listing = opened.entry(collection).or_default();
+        if listing.id() != sealed.id() {
+            *listing = listing.follow(&sealed, &self.keyring(), collection).map_err(Refusal::from)?.into();
+        }
+        Ok(Some(listing.clone()))
+    }
+}
