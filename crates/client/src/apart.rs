@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Head, Listing, Manifest, ReadersPart, SnapshotId, TextIndex};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Network, Refusal};
@@ -44,6 +45,11 @@ impl Apart {
     pub async fn take_over(&self, head: &[u8]) -> Result<(), Error> {
         let head: Head = decode(head).map_err(Refusal::from)?;
         self.client.network.state.keep_mark(&Mark { head, roster: head.roster }).await
+    }
+
+    /// Forgets the keys that it holds, and starts from these.
+    pub fn start_from_keys(&self, ring: Keyring) {
+        self.client.network.keys.start_from(ring);
     }
 
     /// Whether a relay's news has lately come.

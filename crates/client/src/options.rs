@@ -2,8 +2,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::timing::READ_PATIENCE;
-use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::warrant::Signer;
 
 use crate::Mistake;
@@ -91,6 +92,10 @@ pub struct Given {
     pub rate: u32,
     /// Signs its writes.
     pub signer: Arc<dyn Signer>,
+    /// Librarians supply newer ones.
+    pub keys: Keyring,
+    /// With this it stores its keys, and takes new ones from the roster.
+    pub secret_key: Option<SigningKey>,
 }
 
 impl TryFrom<&Profile> for Given {
@@ -105,6 +110,8 @@ impl TryFrom<&Profile> for Given {
             role: credential.role,
             rate: credential.retrievals_per_second,
             signer: Arc::new(profile.clone()),
+            keys: profile.keys.clone(),
+            secret_key: Some(profile.secret_key.clone()),
         })
     }
 }

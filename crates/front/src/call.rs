@@ -46,16 +46,16 @@ impl Front {
             let length = upload.length(Pass::MOST_BYTES).await?;
             unchecked.grow(length)?;
             let pass = upload.bytes(length).await?;
-            let credential = tokio::select! {
+            let vouched = tokio::select! {
                 biased;
-                credential = self.passes.check(&pass, &connection.visitor) => credential,
+                vouched = self.passes.check(&pass, &connection.visitor) => vouched,
                 refusal = upload.read_ahead(unchecked) => Err(refusal.into()),
             };
             let is_out =
                 |it: &Credential| it.expires_unix_seconds <= unix_seconds() && !self.access.owes_a_proof(&it.key);
-            let credential = credential.and_then(|it| if is_out(&it) { Err(expired()) } else { Ok(it) });
-            let credential = credential.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
-            Ok::<_, Rejection>(self.access.admit_vouched(credential)?)
+            let vouched = vouched.and_then(|it| if is_out(&it.credential) { Err(expired()) } else { Ok(it) });
+            let vouched = vouched.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
+            Ok::<_, Rejection>(self.access.admit_vouched(vouched.credential)?.having(vouched.signed_in))
         };
         let caller = timeout(STRANGER_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
         connection.note_caller(&caller);

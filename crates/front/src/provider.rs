@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE};
-use lanternfold_protocol::trust::{Credential, PublicKey, Web, unix_seconds};
+use lanternfold_protocol::trust::{Credential, PublicKey, SignedIn, Web, unix_seconds};
 use lanternfold_protocol::warrant::SignIns;
 use lanternfold_protocol::{Members, Membership, Refusal, offload};
 use parking_lot::RwLock;
@@ -54,7 +54,12 @@ struct Discovery {
 
 #[async_trait::async_trait]
 impl SignIns for Provider {
-    async fn person(&self, key: PublicKey, id_token: &str, renewal: Option<&str>) -> Result<Credential, Refusal> {
+    async fn person(
+        &self,
+        key: PublicKey,
+        id_token: &str,
+        renewal: Option<&str>,
+    ) -> Result<(Credential, SignedIn), Refusal> {
         let members = self.membership.members();
         self.vouched_for(&members, key, id_token, renewal).await.map_err(|Rejection(_, refusal)| refusal)
     }
@@ -77,7 +82,7 @@ impl Provider {
         key: PublicKey,
         id_token: &str,
         renewal: Option<&str>,
-    ) -> Result<Credential, Rejection> {
+    ) -> Result<(Credential, SignedIn), Rejection> {
         let sign_in = members.roster.web.sign_in.as_ref();
         let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
         let (library, revoked) = (members.library, &members.roster.revoked);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation, dangerous, decode, decode_header};
-use lanternfold_protocol::trust::{Credential, PublicKey, SignIn};
+use lanternfold_protocol::trust::{Credential, PublicKey, SignIn, SignedIn};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -95,7 +95,7 @@ impl Keys {
 
 impl Expected<'_> {
     /// The person whom the tokens vouch for. The credential may have expired.
-    pub fn verify(&self, keys: &Keys, id_token: &str, renewal: Option<&str>) -> Result<Credential, Fault> {
+    pub fn verify(&self, keys: &Keys, id_token: &str, renewal: Option<&str>) -> Result<(Credential, SignedIn), Fault> {
         let renewal = renewal.map(|renewal| self.open(keys, renewal)).transpose()?;
         let first = match self.open(keys, id_token) {
             Err(Fault::UnknownKey) if renewal.is_some() => Err(Fault::KeyWithdrawn),
@@ -108,16 +108,19 @@ impl Expected<'_> {
         require(newest.sub == first.sub, Fault::Mismatched)?;
         require(self.now < last_moment, Fault::TooOld)?;
         // Entra shows its admins no subject, only the `oid`. So a person is out if either was revoked.
-        let names = first.values_of("oid").into_iter().map(|name| self.sign_in.person(name));
-        let revoked_as = names.take(1).find(|key| self.revoked.contains(key));
-        Ok(Credential {
+        let alias = first.values_of("oid").first().map(|name| self.sign_in.person(name));
+        let (revoked_as, groups) =
+            (alias.filter(|key| self.revoked.contains(key)), newest.values_of(&self.sign_in.roles_claim));
+        let credential = Credential {
             charters: Default::default(),
             holder: first.sub.clone(),
             key: revoked_as.unwrap_or_else(|| self.sign_in.person(&first.sub)),
-            role: self.sign_in.role(&newest.values_of(&self.sign_in.roles_claim)).ok_or(Fault::NoRole)?,
+            role: self.sign_in.role(&groups).ok_or(Fault::NoRole)?,
             expires_unix_seconds: newest.exp.min(newest.iat + LONGEST_SECONDS).min(last_moment),
             retrievals_per_second: self.sign_in.retrievals_per_second,
-        })
+        };
+        let groups = groups.into_iter().map(Into::into).collect();
+        Ok((credential, SignedIn { page: self.key, alias, groups, ends_unix_seconds: last_moment }))
     }
 
     /// Checks all but the token's expiry, which a first token may be past.

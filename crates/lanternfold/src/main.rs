@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod browse;
+mod collections;
 mod doctor;
 mod exit;
 mod export;

@@ -12,6 +12,7 @@ use lanternfold_operations::tenant::{
 };
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
+use crate::collections::CollectionAction;
 use crate::passphrase;
 use crate::session::online;
 use crate::terminal::bar;
@@ -125,6 +126,11 @@ enum Action {
         #[arg(long)]
         subject: bool,
     },
+    /// Make collections, which only their members can read, and choose those members
+    #[command(subcommand)]
+    Collection(CollectionAction),
+    /// Seal later writes under new keys, which people who have left at the sign-in provider, or whose credentials have expired, do not get
+    TurnKeys,
     /// Write the reader's page for this library, with the settings for nginx to host it
     Page {
         /// A new folder
@@ -272,6 +278,15 @@ impl TenantArgs {
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
                 if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
+                publish_alone(&tenant)
+            }
+            Action::Collection(action) => {
+                let tenant = tenant()?;
+                if action.run(&tenant)? { publish_alone(&tenant) } else { Ok(()) }
+            }
+            Action::TurnKeys => {
+                let tenant = tenant()?;
+                tenant.turn_keys()?;
                 publish_alone(&tenant)
             }
             Action::Page { output, connect } => {

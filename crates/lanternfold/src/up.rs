@@ -25,6 +25,9 @@ pub struct Up {
     /// The first of the nodes' ports [default: as last time, or 7400]
     #[arg(long)]
     port: Option<u16>,
+    /// Make these collections, and write reader-NAME.toml and writer-NAME.toml for members of each
+    #[arg(long, value_delimiter = ',', value_name = "A,B")]
+    collections: Vec<String>,
     /// What the servers scan with [default: as last time, or the processor]
     #[arg(long, value_name = "WITH")]
     scan: Option<ScanWith>,
@@ -84,6 +87,7 @@ impl Up {
             librarians: self.librarians.into(),
             etcd: self.shape.etcd(),
             distinct_addresses: false,
+            collections: self.collections,
             web,
             scan: self.scan,
             workers: self.workers,

@@ -13,7 +13,9 @@ mod clearance;
 mod commit;
 mod delivery;
 mod guessing;
+mod keys;
 mod losses;
+mod members;
 mod memory;
 mod proving;
 mod readings;
@@ -37,7 +39,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
-use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::messages::{CountersignRuns, GetBlob};
 use lanternfold_protocol::timing::REGISTER_LIMIT;
@@ -70,6 +71,7 @@ pub type Calendar = Box<dyn Fn() -> u64 + Send + Sync>;
 pub struct Librarian {
     key: SigningKey,
     membership: Arc<Membership>,
+    keys: Mutex<keys::Keys>,
     /// Bounded by the places that each writer has, and by the memory that all people together may reserve.
     queue: mpsc::UnboundedSender<Pending>,
     company: Company<Pending>,
@@ -132,6 +134,7 @@ impl Librarian {
             stamps: Stamps::new(&key, author),
             key,
             membership,
+            keys: Mutex::default(),
             queue,
             company: Company::default(),
             status: Mutex::default(),
@@ -156,11 +159,6 @@ impl Librarian {
             let keep_current = this.membership.keep_current(this.key.public());
             _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), keep_current, this.watch_colleagues())
         })
-    }
-
-    /// Every collection's keys.
-    pub fn keyring(&self) -> Arc<Keyring> {
-        Keyring::provisional()
     }
 
     /// Tells it how much memory it may use. It takes no more uploads once the catalog needs half of that.
@@ -206,6 +204,7 @@ impl Librarian {
         write: AnyWrite,
     ) -> Result<Receipt, Refusal> {
         let (let_in_by, place, is_settled) = (self.membership.members(), account.take_write()?, write.is_settled());
+        self.check_member(&let_in_by, by.as_ref(), &write).await?;
         let (keyring, unix_seconds) = (self.keyring(), (self.calendar)());
         let witness = Witness { write, from: self.key.public(), by, unix_seconds, generation: keyring.generation() };
         let (members, passed_on) = (let_in_by.clone(), self.pass_on(&let_in_by, witness.clone()));
@@ -251,6 +250,9 @@ impl Service for Librarian {
                 StoreChunk::reply(wide::store_chunk(&self.membership.members(), account, chunk).await)
             }
             Request::GetClearance(_) => GetClearance::reply(self.clear().await),
+            Request::GetKeys(wanted) => GetKeys::reply(self.hand_out_keys(wanted)),
+            Request::GetTicket(wanted) => GetTicket::reply(self.ticket(wanted)),
+            Request::MayWrite(MayWrite { collection, by }) => MayWrite::reply(self.may_write(by, collection)),
             Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),

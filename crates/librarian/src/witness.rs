@@ -62,7 +62,10 @@ impl Witnessed {
 
 /// Whether somebody who was let in `then` may be out `now`.
 pub fn may_shut_out_more(now: &Roster, then: &Roster) -> bool {
-    then.version < now.version && (then.revoked != now.revoked || then.charters.era() != now.charters.era())
+    then.version < now.version
+        && (then.revoked != now.revoked
+            || then.keys.edition != now.keys.edition
+            || then.charters.era() != now.charters.era())
 }
 
 impl Librarian {
@@ -96,11 +99,12 @@ impl Librarian {
     pub(crate) async fn witness(&self, account: &Arc<Account>, witness: Witness) -> Result<(), Refusal> {
         let (members, warrant) = (self.membership.members(), witness.write.warrant());
         let autograph = warrant.autograph.as_ref().ok_or_else(|| denied("its writer has not signed it"))?;
-        let Credential { key, holder, role, .. } = self.signer(&members, autograph).await?;
+        let (Credential { key, holder, role, .. }, _) = self.signer(&members, autograph).await?;
         let by = matches!(witness.write, AnyWrite::Document(_)).then_some(Person { key, holder });
         if !witness.write.is_for(role) || witness.by != by {
             return Err(denied("whoever signed it may not make this write"));
         }
+        self.check_member(&members, by.as_ref(), &witness.write).await?;
         // Its writer gets new stamps for the next try.
         let stamped = self.stamps.given(&warrant.stamps).filter(is_recent);
         let stamped = stamped.ok_or(Refusal::OtherLibrarian)?;
@@ -115,19 +119,26 @@ impl Librarian {
         Ok(())
     }
 
-    async fn signer(&self, members: &Members, autograph: &Autograph) -> Result<Credential, Refusal> {
-        let credential = match &autograph.voucher {
-            Voucher::Credential(signed) => members.credential_of(autograph.key, signed).map_err(denied)?,
+    /// With their groups, if they have signed in.
+    pub(crate) async fn signer(
+        &self,
+        members: &Members,
+        autograph: &Autograph,
+    ) -> Result<(Credential, Vec<String>), Refusal> {
+        let (credential, groups) = match &autograph.voucher {
+            Voucher::Credential(signed) => (members.credential_of(autograph.key, signed).map_err(denied)?, Vec::new()),
+            Voucher::Ticket(_) => return Err(denied("a ticket is for reading alone")),
             Voucher::Provider { id_token, renewal } => {
                 let sign_ins = self.sign_ins.get().ok_or_else(|| denied("this librarian cannot check a sign-in"))?;
-                sign_ins.person(autograph.key, id_token, renewal.as_deref()).await?
+                let (credential, signed_in) = sign_ins.person(autograph.key, id_token, renewal.as_deref()).await?;
+                (credential, signed_in.groups)
             }
         };
         // It may have run out since its write was let in.
         let has_expired = credential.expires_unix_seconds.saturating_add(WRITER_CALL_LIMIT.as_secs()) <= unix_seconds();
         match has_expired || members.roster.revoked.contains(&credential.key) {
             true => Err(denied("its writer's credential has expired, or was revoked")),
-            false => Ok(credential),
+            false => Ok((credential, groups)),
         }
     }
 }

@@ -17,6 +17,7 @@ use lanternfold_node::settings::{
     NodeKeys, NodeSettings, create_folder, read_secret_toml, read_toml, require_empty, write, write_binary, write_toml,
 };
 use lanternfold_protocol::catalog::Sizing;
+use lanternfold_protocol::keyring::{Claimant, Keyring, Vault};
 use lanternfold_protocol::trust::{Profile, PublicKey, Signed};
 
 use crate::{
@@ -86,7 +87,8 @@ async fn build(
     let old = old::Library::open(&library.0, &in_force, folders, register)?;
     let export = exporting::export(library, &old, &dir.join(WORK).join("export"), progress)?;
     let cell = in_force.cells.first().context("its roster has no cell")?.id;
-    let roster = roster::convert(in_force, cell, version, old.snapshot())?;
+    let mut roster = roster::convert(in_force, cell, version, old.snapshot())?;
+    Vault::founding(&tenant).lock(&mut roster, &tenant, &[])?;
     roster.validate()?;
 
     let (new, signed, mut nodes) = (dir.join(WORK).join("new"), Signed::new(&roster, &tenant), Vec::new());
@@ -107,7 +109,7 @@ async fn build(
         nodes.push(settings);
     }
     let founders = Founders::open(&nodes).await?;
-    let catalog = export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, progress)?;
+    let catalog = export.found(&roster, &Keyring::founding(&tenant), &founders, progress)?;
     let genesis = Genesis::of(&library, &tenant, version, Sizing::usual(roster.scheme), catalog);
     founders.install(&genesis).await?;
     for node in &nodes {
@@ -115,9 +117,16 @@ async fn build(
     }
 
     // People keep their keys and credentials.
+    let vault = roster.keys.open(&tenant)?;
     for file in fs::read_dir(dir)?.flatten().filter(|file| file.path().extension().is_some_and(|end| end == "toml")) {
         if let Some(profile) = read_toml::<Profile>(&file.path()).ok().filter(|profile| profile.library == library) {
-            write(&new.join(file.file_name()), Profile { roster: signed.clone(), ..profile }.to_toml().as_bytes())?;
+            let credential = profile.credential.open(&library).ok().filter(|it| !roster.revoked.contains(&it.key));
+            let person = credential.map(|it| Claimant { key: it.key, role: it.role, groups: Vec::new() });
+            let keys = person.map(|person| vault.keyring_of(&person)).unwrap_or_default();
+            write(
+                &new.join(file.file_name()),
+                Profile { roster: signed.clone(), keys, ..profile }.to_toml().as_bytes(),
+            )?;
         }
     }
     fs::copy(dir.join(PLAN), new.join(PLAN))?;

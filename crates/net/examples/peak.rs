@@ -249,6 +249,7 @@ fn roster() -> Roster {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        keys: Default::default(),
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

@@ -128,6 +128,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        keys: Default::default(),
         web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });

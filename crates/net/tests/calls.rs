@@ -96,6 +96,7 @@ impl Running {
             is_draft: false,
             epochs: Vec::new(),
             keeps_checking: false,
+            keys: Default::default(),
             web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));

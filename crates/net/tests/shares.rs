@@ -64,6 +64,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        keys: Default::default(),
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),

@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
 use crate::catalog::{Change, Receipt, WriteId};
+use crate::keyring::CollectionId;
 use crate::messages::{Call, IndexChange, Request, Write, WriteIndex};
 use crate::trust::encoding::{at_most, encode};
-use crate::trust::{Credential, Digest, Profile, PublicKey, Role, Signature, Statement, Voucher};
+use crate::trust::{Credential, Digest, Profile, PublicKey, Role, Signature, SignedIn, Statement, Voucher};
 
 /// A request that a librarian applies at most once.
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,7 +98,12 @@ impl Signer for Profile {
 #[async_trait::async_trait]
 pub trait SignIns: Send + Sync {
     /// The person whose `key` these tokens vouch for. The credential may have expired.
-    async fn person(&self, key: PublicKey, id_token: &str, renewal: Option<&str>) -> Result<Credential, Refusal>;
+    async fn person(
+        &self,
+        key: PublicKey,
+        id_token: &str,
+        renewal: Option<&str>,
+    ) -> Result<(Credential, SignedIn), Refusal>;
 }
 
 impl AnyWrite {
@@ -165,6 +171,11 @@ impl AnyWrite {
             Self::Document(write) => !write.is_provisional,
             Self::Index(write) => matches!(write.change, IndexChange::Switch { .. }),
         }
+    }
+
+    /// The collection that it changes. The index of the text counts as everybody's.
+    pub fn collection(&self) -> CollectionId {
+        if let Self::Document(write) = self { write.name.collection() } else { CollectionId::EVERYBODY }
     }
 
     /// Whether it asks for an earlier version.

@@ -34,6 +34,7 @@ fn roster() -> Roster {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        keys: Default::default(),
         web: Default::default(),
     }
 }
@@ -56,7 +57,14 @@ fn credential() -> Credential {
 
 fn profile() -> Profile {
     let (credential, roster) = (Signed::new(&credential(), &tenant()), Signed::new(&roster(), &tenant()));
-    Profile { library: tenant().public(), secret_key: key(100), generated: None, credential, roster }
+    Profile {
+        library: tenant().public(),
+        secret_key: key(100),
+        generated: None,
+        credential,
+        roster,
+        keys: Default::default(),
+    }
 }
 
 #[test]

@@ -5,17 +5,19 @@
 
 pub mod generated;
 pub mod local;
+mod profiles;
 mod shape;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use lanternfold_node::settings::{NodeKeys, NodeSettings, write};
-use lanternfold_protocol::trust::{Credential, Node, Profile, PublicKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_node::settings::{NodeKeys, NodeSettings};
+use lanternfold_protocol::keyring::Vault;
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Share, SigningKey};
 use lanternfold_scheme::Scheme;
 
-use crate::generated::Generated;
+pub use crate::profiles::hand_out;
 pub use crate::shape::Shape;
 
 /// For a node whose own files are in `nodes/NAME/` of the library's folder.
@@ -49,26 +51,10 @@ pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, 
     (roster, keys)
 }
 
-/// Signs the roster, and writes a profile for each role into `dir`.
-pub fn hand_out(dir: &Path, tenant: &SigningKey, roster: &Roster, generated: Generated) -> Result<Signed<Roster>> {
-    roster.validate()?;
-    let signed = Signed::new(roster, tenant);
-    for role in [Role::Reader, Role::Writer, Role::Admin] {
-        let secret_key = SigningKey::generate();
-        // One profile stands in for a whole tenant's people here, so it is hardly limited.
-        let credential = Credential {
-            charters: Default::default(),
-            holder: format!("test {role}"),
-            key: secret_key.public(),
-            role,
-            expires_unix_seconds: u64::MAX,
-            retrievals_per_second: 100_000,
-        };
-        let (credential, generated) = (Signed::new(&credential, tenant), Some(generated.to_string()));
-        let profile = Profile { library: tenant.public(), secret_key, generated, credential, roster: signed.clone() };
-        write(&dir.join(format!("{role}.toml")), profile.to_toml().as_bytes())?;
-    }
-    Ok(signed)
+/// Brings the keys of a roster up to date with the rest of it, or gives a first roster its keys. Returns them, opened.
+pub fn rekey(roster: &mut Roster, root: &SigningKey, credentials: &[PublicKey]) -> Result<Vault> {
+    profiles::vault(roster, root)?.lock(roster, root, credentials)?;
+    Ok(roster.keys.open(root)?)
 }
 
 #[cfg(test)]
@@ -76,6 +62,7 @@ mod tests {
     use lanternfold_node::membership;
     use lanternfold_node::settings::write_binary;
     use lanternfold_protocol::messages::GetStatus;
+    use lanternfold_protocol::trust::Signed;
     use lanternfold_scheme::Settings;
     use tokio::net::TcpListener;
 

@@ -109,16 +109,21 @@ impl Front {
         }
         let (passes, url) =
             (self.line.passes.borrow().clone(), format!("{address}/v1/call?wire={}", Versions::wire().newest));
-        let pass = match passes {
-            Some(passes) => {
-                passes.for_node(self.line.addresses.library, self.node).await.ok_or(Refusal::Unreachable)?
+        let (members, mut refused) = (self.line.members().ok_or(Refusal::Unreachable)?, Vec::new());
+        loop {
+            let pass = match &passes {
+                Some(passes) => passes.for_node(&members, self.node, &refused).await?,
+                None => Vec::new(),
+            };
+            // A browser does not say whether a request that failed had been sent.
+            let (status, body) =
+                self.exchange(&url, request.name(), Some((&pass, &encoded))).await.ok_or(Refusal::Broken)?;
+            let has_old_ticket = status == 401 && passes.as_ref().is_some_and(|it| it.is_ticketed(&members, self.node));
+            if !has_old_ticket || !refused.is_empty() {
+                return self.outcome_in(status, body);
             }
-            None => Vec::new(),
-        };
-        // A browser does not say whether a request that failed had been sent.
-        let (status, body) =
-            self.exchange(&url, request.name(), Some((&pass, &encoded))).await.ok_or(Refusal::Broken)?;
-        self.outcome_in(status, body)
+            refused = pass;
+        }
     }
 
     /// By an address that caches may keep. Any of them may have spoiled it, which is no fault of the relay's.

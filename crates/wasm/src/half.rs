@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use crate::line::Line;
-use crate::values::{Outcome, Problem, name_of, plain_details, to_js};
+use crate::values::{Outcome, Problem, plain_details, to_js};
 
 pub struct Half {
     pub apart: Arc<Apart>,

@@ -15,6 +15,7 @@ mod passes;
 mod secret;
 mod store;
 mod surroundings;
+mod tickets;
 mod timers;
 mod upkeep;
 mod values;

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use lanternfold_client::apart::Apart;
+use lanternfold_protocol::Members;
 use lanternfold_protocol::trust::{PublicKey, Role, Web};
 use serde::Deserialize;
 use tokio::sync::Notify;
@@ -46,9 +47,14 @@ impl Line {
         Self { surroundings, addresses, pace, passes, received_bytes, activity, expiries, client, given }
     }
 
+    /// The newest roster, unless the client has closed.
+    pub fn members(&self) -> Option<Arc<Members>> {
+        self.client.get()?.upgrade().map(|apart| apart.client().members())
+    }
+
     /// The address of a relay's or librarian's front. The library's own key stands for a forwarder's relay.
     pub fn address_of(&self, node: PublicKey) -> Option<String> {
-        let members = self.client.get()?.upgrade().map(|apart: Arc<Apart>| apart.client().members())?;
+        let members = self.members()?;
         let web = match members.role_of(&node) {
             Some(Role::Server) => return None,
             Some(_) => &members.roster.web,

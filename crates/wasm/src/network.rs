@@ -95,7 +95,15 @@ impl NetworkHalf {
         let line = Rc::new(Line::new(surroundings, config, web, Pace::start(quiet_ms)));
         let fronts = Arc::new(Fronts(SendWrapper::new(line.clone())));
         // A renewed sign-in can bring another role, so the caller says who may write.
-        let given = Given { library, roster, role: Role::Writer, rate, signer: fronts.clone() };
+        let given = Given {
+            library,
+            roster,
+            role: Role::Writer,
+            rate,
+            signer: fronts.clone(),
+            keys: Default::default(),
+            secret_key: None,
+        };
         let apart = Apart::open(&given, options, fronts);
         let apart = Arc::new(apart.map_err(|error| match error {
             Error::Input(Mistake::DamagedProfile) => damaged(),
@@ -121,7 +129,15 @@ impl NetworkHalf {
 
     #[wasm_bindgen(js_name = signInAs)]
     pub fn sign_in_as(&self, identity: Option<Identity>) -> Outcome<()> {
-        *self.half.line.passes.borrow_mut() = identity.as_ref().map(Passes::of).transpose()?.map(Rc::new);
+        let earlier = self.half.line.passes.borrow().clone();
+        let passes = identity.as_ref().map(|it| Passes::of(it, earlier.as_deref())).transpose()?.map(Rc::new);
+        let ring = match (&passes, self.half.line.passes.replace(passes.clone())) {
+            // A renewed sign-in may list other groups.
+            (Some(new), Some(old)) if new.key == old.key => self.client().keyring().outdated(),
+            (Some(new), _) => new.ring.clone(),
+            (None, _) => Default::default(),
+        };
+        self.half.apart.start_from_keys(ring);
         Ok(())
     }
 

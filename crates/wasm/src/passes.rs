@@ -2,9 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use js_sys::Uint8Array;
-use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::trust::encoding::{Malformed, decode, encode};
 use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Signature, Voucher, unix_seconds};
 use lanternfold_protocol::warrant::{Autograph, Intent};
 use serde::Deserialize;
@@ -42,36 +45,44 @@ struct Tokens {
 /// One person's passes.
 pub struct Passes {
     secret_key: JsValue,
-    key: PublicKey,
-    voucher: Voucher,
+    pub key: PublicKey,
+    pub voucher: Voucher,
+    /// It outlasts a renewal of the sign-in, since no librarian may be there to give another.
+    pub ticket: Rc<tokio::sync::Mutex<Option<Voucher>>>,
+    /// The keys that came with a credential.
+    pub ring: Keyring,
     /// For each node, when its pass was made, and that pass.
     made: RefCell<BTreeMap<PublicKey, (u64, Vec<u8>)>>,
 }
 
 impl Passes {
-    pub fn of(identity: &Identity) -> Outcome<Self> {
-        let voucher = match identity.voucher().dyn_into::<Uint8Array>() {
-            Ok(encoded) => decode(&encoded.to_vec()).map_err(Problem::input)?,
+    pub fn of(identity: &Identity, earlier: Option<&Self>) -> Outcome<Self> {
+        let (voucher, ring) = match identity.voucher().dyn_into::<Uint8Array>() {
+            Ok(encoded) => voucher_and_ring(&encoded.to_vec()).map_err(Problem::input)?,
             Err(tokens) => {
-                from_js(&tokens).map(|Tokens { id_token, renewal }| Voucher::Provider { id_token, renewal })?
+                let Tokens { id_token, renewal } = from_js(&tokens)?;
+                (Voucher::Provider { id_token, renewal }, Keyring::default())
             }
         };
         let key = decode(&identity.public_key()).map_err(Problem::input)?;
-        Ok(Self { secret_key: identity.secret_key(), key, voucher, made: RefCell::default() })
+        let ticket = earlier.filter(|it| it.key == key).map(|it| it.ticket.clone()).unwrap_or_default();
+        Ok(Self { ticket, secret_key: identity.secret_key(), key, voucher, ring, made: RefCell::default() })
     }
 
     /// A node remembers a pass that it has checked, so the same one is shown for as long as it can be.
-    pub async fn for_node(&self, library: PublicKey, node: PublicKey) -> Option<Vec<u8>> {
+    pub async fn made_out(&self, voucher: &Voucher, library: PublicKey, node: PublicKey) -> Result<Vec<u8>, Refusal> {
         let (now, made) = (unix_seconds(), self.made.borrow().get(&node).cloned());
-        if let Some((_, pass)) = made.filter(|(at, _)| at.abs_diff(now) <= PASS_SECONDS / 2) {
-            return Some(pass);
+        let is_good =
+            |(at, pass): &(u64, Vec<u8>)| at.abs_diff(now) <= PASS_SECONDS / 2 && pass.starts_with(&encode(voucher));
+        if let Some((_, pass)) = made.filter(is_good) {
+            return Ok(pass);
         }
-        let (voucher, until_unix_seconds) = (self.voucher.clone(), now + PASS_SECONDS);
+        let (voucher, until_unix_seconds) = (voucher.clone(), now + PASS_SECONDS);
         let statement = Pass::to_be_signed(&voucher, library, node, until_unix_seconds);
-        let signature = self.sign(&statement).await?;
+        let signature = self.sign(&statement).await.ok_or(Refusal::Unreachable)?;
         let pass = encode(&Pass { voucher, key: self.key, until_unix_seconds, signature });
         self.made.borrow_mut().insert(node, (now, pass.clone()));
-        Some(pass)
+        Ok(pass)
     }
 
     pub async fn autograph(&self, intent: &Intent) -> Option<Autograph> {
@@ -85,10 +96,15 @@ impl Passes {
     }
 }
 
+/// A profile's keys may follow its voucher, so that the page needs no librarian.
+fn voucher_and_ring(bytes: &[u8]) -> Result<(Voucher, Keyring), Malformed> {
+    decode(bytes).or_else(|_| Ok((decode(bytes)?, Keyring::default())))
+}
+
 /// What the tenant's credential in an encoded voucher says. It is not checked: the nodes do that.
 #[wasm_bindgen(js_name = readCredential)]
 pub fn read_credential(voucher: &[u8]) -> Option<JsValue> {
-    let Ok(Voucher::Credential(signed)) = decode(voucher) else { return None };
+    let Ok((Voucher::Credential(signed), _)) = voucher_and_ring(voucher) else { return None };
     let Credential { key, role, holder, retrievals_per_second, .. } = signed.unchecked().ok()?;
     Some(to_js(&json!({ "key": key, "role": role, "person": holder, "rate": retrievals_per_second })))
 }

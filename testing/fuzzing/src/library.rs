@@ -14,6 +14,7 @@ use lanternfold_librarian::register::{Register, RegisterError};
 use lanternfold_node::genesis::Genesis;
 use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::catalog::{Piece, SnapshotId};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
 use lanternfold_protocol::{AccessControl, Health, Link, Membership, Network, Refusal, Service};
@@ -50,7 +51,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let scheme = Settings { lanes: 2, axes: 2, slot_bytes: 100, ..small }.try_into().unwrap();
     let node = |party: u8| Node { address: party.to_string(), key: keys[usize::from(party)].public() };
     let share = |_| Share::run_by("");
-    let roster = Roster {
+    let mut roster = Roster {
         name: "Fuzzed".into(),
         version: 1,
         test: true,
@@ -70,7 +71,9 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         epochs: Vec::new(),
         keeps_checking: false,
         web: Default::default(),
+        keys: Default::default(),
     };
+    let ring = lanternfold_testbed::rekey(&mut roster, tenant, &[]).unwrap().keyring().as_ref().clone();
     let credential = Credential {
         charters: Default::default(),
         holder: "Ada".into(),
@@ -80,7 +83,8 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         retrievals_per_second: 100,
     };
     let (credential, signed) = (Signed::new(&credential, tenant), Signed::new(&roster, tenant));
-    let profile = Profile { library: tenant.public(), secret_key, generated: None, credential, roster: signed };
+    let profile =
+        Profile { library: tenant.public(), secret_key, generated: None, credential, roster: signed, keys: ring };
 
     let disks = Mutex::new(vec![BTreeMap::new(); SERVERS.into()]);
     let keep = |pieces: &[Piece]| {
@@ -90,13 +94,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         Ok(())
     };
     let genesis = DOCUMENTS
-        .genesis(
-            tenant,
-            Sizing::usual(scheme),
-            &lanternfold_protocol::keyring::Keyring::provisional(),
-            &keep,
-            &ProgressBar::hidden(),
-        )
+        .genesis(tenant, Sizing::usual(scheme), &Keyring::founding(tenant), &keep, &ProgressBar::hidden())
         .unwrap();
     let mut disks = disks.into_inner();
     disks.iter_mut().for_each(|disk| disk.extend(genesis.files()));

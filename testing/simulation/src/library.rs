@@ -11,7 +11,7 @@ use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::catalog::{Manifest, Piece};
-use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::keyring::{Claimant, Keyring};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, PublicKey, Role, Roster, Share, Signed, SigningKey};
@@ -91,6 +91,7 @@ impl Library {
             epochs: Vec::new(),
             keeps_checking: false,
             web: Default::default(),
+            keys: Default::default(),
         };
         library.install_genesis(&roster);
         library.issue(roster);
@@ -105,7 +106,13 @@ impl Library {
             Ok(())
         };
         let sizing = Sizing::new(roster.scheme, self.shape.large_from);
-        let genesis = self.generated.genesis(&self.tenant, sizing, &self.keyring(), &sink, &ProgressBar::hidden());
+        let genesis = self.generated.genesis(
+            &self.tenant,
+            sizing,
+            &Keyring::founding(&self.tenant),
+            &sink,
+            &ProgressBar::hidden(),
+        );
         let genesis = genesis.expect("the sink never fails");
         self.machines_of(&roster.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
         let manifest = genesis.files().into_iter().find_map(|(_, bytes)| Manifest::parse(bytes).ok());
@@ -121,7 +128,10 @@ impl Library {
     }
 
     /// Signs a roster and starts its new nodes. It is for stories that hand it to some nodes themselves, and the [tenant](crate::tenant) knows nothing of it.
-    pub fn issue(self: &Arc<Self>, roster: Roster) -> Signed<Roster> {
+    pub fn issue(self: &Arc<Self>, mut roster: Roster) -> Signed<Roster> {
+        let machines = self.machines.lock().clone().into_values();
+        let people = Vec::from_iter(machines.filter(|it| it.role.is_person()).map(|it| it.key.public()));
+        lanternfold_testbed::rekey(&mut roster, &self.root(), &people).expect("the root key opens the keys");
         let signed = Signed::new(&roster, &self.root());
         self.rosters.lock().push(Arc::new(roster.clone()));
         self.start_new_nodes(&roster, &signed);
@@ -147,7 +157,7 @@ impl Library {
 
     /// Every key.
     pub fn keyring(&self) -> Arc<Keyring> {
-        Keyring::provisional()
+        self.roster().keys.open(&self.root()).expect("the root key opens the keys").keyring().clone()
     }
 
     /// The root key in force.
@@ -293,10 +303,13 @@ impl Library {
             retrievals_per_second,
         };
         crate::tenant::note_issued(self, credential.clone());
+        let vault = self.rosters.lock()[0].keys.open(&self.tenant).expect("the first root key opens the first keys");
+        let keys = vault.keyring_of(&Claimant { key: credential.key, role, groups: Vec::new() });
         let profile = Profile {
             library: self.tenant.public(),
             secret_key: machine.key.clone(),
             generated: None,
+            keys,
             credential: Signed::new(&credential, &self.root()),
             roster: Signed::new(&*self.rosters.lock()[0], &self.tenant),
         };

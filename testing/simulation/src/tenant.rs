@@ -124,7 +124,8 @@ pub fn have_issued(library: &Arc<Library>, count: usize) {
     std::fs::write(file, record).unwrap();
 }
 
-async fn sign_and_publish(library: &Arc<Library>, sign: impl FnOnce(&Tenant) -> anyhow::Result<()>) {
+/// Any command that signs a roster and publishes it at once.
+pub async fn sign_and_publish(library: &Arc<Library>, sign: impl FnOnce(&Tenant) -> anyhow::Result<()>) {
     with_folder(library, async |tenant| {
         sign(tenant).expect("the tenant may sign this");
         repeat(async || tenant.publish(false).await).await;

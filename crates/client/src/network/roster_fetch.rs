@@ -65,6 +65,14 @@ impl RosterFetch {
         self.common.detached(learn).await
     }
 
+    /// Goes on with `work` if the future is dropped, for as long as the client is open.
+    pub fn detached(
+        &self,
+        work: impl Future<Output = Result<(), Refusal>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<(), Refusal>> {
+        self.common.detached(work)
+    }
+
     /// Waits for a long roster if more nodes than can lie have said that there is one.
     pub async fn until_here_if_certain(&self) {
         let (members, downloads) = (self.common.membership.members(), self.common.downloads.lock().clone());

@@ -155,7 +155,7 @@ fn default_folder() -> PathBuf {
 /// The end of an address that signs the page in as the holder of a profile. It holds their secret key.
 pub fn sign_in_fragment(profile: &Profile) -> Result<String> {
     let role = profile.credential.open(&profile.library)?.role;
-    let voucher = URL_SAFE_NO_PAD.encode(encode(&Voucher::Credential(profile.credential.clone())));
+    let voucher = URL_SAFE_NO_PAD.encode(encode(&(Voucher::Credential(profile.credential.clone()), &profile.keys)));
     Ok(format!("#key={}&voucher={voucher}&role={role}", hex::encode(encode(&profile.secret_key))))
 }
 

@@ -60,6 +60,7 @@ fn token(changes: Value) -> String {
 fn verify_with(roles_claim: &str, first: &str, renewal: Option<&str>) -> Result<Credential, Fault> {
     Expected { sign_in: &sign_in(roles_claim), library: LIBRARY, key: PAGE, now: NOW, revoked: &BTreeSet::new() }
         .verify(&keys(ISSUER), first, renewal)
+        .map(|(credential, _)| credential)
 }
 
 fn verify(token: &str) -> Result<Credential, Fault> {
@@ -178,7 +179,7 @@ fn a_person_whose_object_id_was_revoked_is_known_by_that() {
     let known_as = |revoked: &str| {
         let revoked = &BTreeSet::from([sign_in.person(revoked)]);
         let expected = Expected { sign_in: &sign_in, library: LIBRARY, key: PAGE, now: NOW, revoked };
-        expected.verify(&keys(ISSUER), &token, None).unwrap().key
+        expected.verify(&keys(ISSUER), &token, None).unwrap().0.key
     };
     assert_eq!(known_as("6f1c0e52"), sign_in.person("6f1c0e52"));
     assert_eq!(known_as("somebody else"), sign_in.person("ada"));

@@ -188,7 +188,7 @@ impl Committer {
         require(!gives_up || subjects.len() == 1 && !choices.housekeeping)?;
         let mut draft = Draft::begin(
             members,
-            self.librarian.keyring(),
+            self.librarian.keyring_of(members)?,
             parent,
             &mut self.stripe_cache,
             &self.archivist,

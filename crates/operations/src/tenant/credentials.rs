@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use lanternfold_node::settings::{read_toml_or_default, write_toml};
 use lanternfold_node::{BadInput, bad_input, require};
-use lanternfold_protocol::trust::encoding::armored;
+use lanternfold_protocol::keyring::{Claimant, Keyring, Wrapped};
+use lanternfold_protocol::trust::encoding::{armored, encode};
 use lanternfold_protocol::trust::{
     Credential, Digest, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
 };
@@ -37,6 +38,8 @@ pub struct Grant {
     credential: Signed<Credential>,
     #[serde(with = "armored")]
     roster: Signed<Roster>,
+    #[serde(with = "armored")]
+    keys: Wrapped<Keyring>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,7 +55,7 @@ struct Issued {
 pub struct Record {
     /// Whom it is for.
     pub holder: String,
-    key: PublicKey,
+    pub(super) key: PublicKey,
     /// What its holder may do.
     pub role: Role,
     expires_unix_seconds: u64,
@@ -72,6 +75,7 @@ impl Tenant {
         require!(role.is_person(), "a {role} is listed in the roster, and needs no credential");
         require!(!roster.revoked.contains(&key), "this key was revoked; its holder must make a new one");
         require!(roster.nodes().all(|(_, node)| node.key != key), "this key is a node's");
+        let ring = self.vault()?.keyring_of(&Claimant { key, role, groups: Vec::new() });
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
         let credential = Credential {
             charters: roster.charters,
@@ -85,7 +89,12 @@ impl Tenant {
         let digest = credential.digest();
         issued.credential.push(Record { holder, key, role, expires_unix_seconds, retrievals_per_second, digest });
         write_toml(&self.dir.join(ISSUED), &issued)?;
-        Ok(Grant { library: self.library(), credential: Signed::new(&credential, self.key()), roster: signed })
+        Ok(Grant {
+            library: self.library(),
+            credential: Signed::new(&credential, self.key()),
+            roster: signed,
+            keys: Wrapped::new(&ring, &key),
+        })
     }
 
     /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. Only revocations
@@ -129,8 +138,10 @@ impl Tenant {
             !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
             "this is the library's own key or its root key; see `lanternfold tenant replace-root`"
         );
+        let (mut vault, drafted) = (self.vault()?, self.signed()?.librarians);
+        drafted.iter().filter(|librarian| keys.contains(&librarian.key)).for_each(|it| vault.suspect(it.key));
         roster.revoked.extend(keys.into_iter().chain(self.pending_revocations()));
-        self.draft(&roster)
+        self.draft(&self.with_keys(roster, vault)?)
     }
 
     /// A card proves nothing about its key, so an operator could give a person's.
@@ -145,15 +156,24 @@ impl Tenant {
     /// Those that are neither revoked nor expired, oldest first.
     pub(super) fn live_credentials(&self, roster: &Roster) -> Result<Vec<Record>> {
         let is_live = |it: &Record| it.expires_unix_seconds > unix_seconds() && !roster.revoked.contains(&it.key);
-        Ok(read_toml_or_default::<Issued>(&self.dir.join(ISSUED))?.credential.into_iter().filter(is_live).collect())
+        Ok(self.credentials()?.into_iter().filter(is_live).collect())
+    }
+
+    /// All that this folder has issued, oldest first.
+    pub(super) fn credentials(&self) -> Result<Vec<Record>> {
+        Ok(read_toml_or_default::<Issued>(&self.dir.join(ISSUED))?.credential)
     }
 }
 
 impl Grant {
     /// Makes a profile of it, with the secret key that it was issued for.
     pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadInput> {
-        let Self { library, credential, roster } = self;
-        let profile = Profile { library, secret_key, generated: None, credential, roster };
-        Profile::parse(profile.to_toml().as_bytes()).map_err(|why| bad_input!("the grant is of no use: {why}"))
+        let Self { library, credential, roster, keys } = self;
+        let useless = |why: &str| bad_input!("the grant is of no use: {why}");
+        let profile = Profile { library, secret_key, generated: None, credential, roster, keys: Keyring::default() };
+        let profile = Profile::parse(profile.to_toml().as_bytes()).map_err(|why| useless(&why))?;
+        let check = |ring| profile.roster.open(&library).ok()?.keys.check(&encode(&ring));
+        let keys = keys.open(&profile.secret_key).and_then(check);
+        Ok(Profile { keys: keys.ok_or_else(|| useless("its keys are not the tenant's"))?, ..profile })
     }
 }

@@ -7,6 +7,7 @@ use lanternfold_node::genesis::{Founders, Genesis};
 use lanternfold_node::settings::write_binary;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::Sizing;
+use lanternfold_protocol::keyring::{Keyring, Vault};
 use lanternfold_protocol::trust::{Charters, Endorsement, PublicKey, Roster};
 
 use super::description::Description;
@@ -53,11 +54,11 @@ impl Tenant {
         Ok(())
     }
 
-    fn found(&self, mut roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
+    fn found(&self, roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
+        let mut roster = self.with_keys(roster, Vault::founding(self.key()))?;
         let file = self.dir.join(GENESIS);
         let founders = Founders::elsewhere(&file, &roster.scheme)?;
-        let catalog =
-            export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, progress)?;
+        let catalog = export.found(&roster, &Keyring::founding(self.key()), &founders, progress)?;
         let genesis = Genesis::of(&self.library, self.key(), roster.version, Sizing::usual(roster.scheme), catalog);
         founders.keep_catalog(&genesis)?;
         // A root key that replaced another must have endorsed a snapshot.

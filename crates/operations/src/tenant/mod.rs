@@ -4,6 +4,7 @@
 //! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace but
 //! its revocations.
 
+mod collections;
 mod credentials;
 mod departures;
 mod description;
@@ -11,6 +12,7 @@ mod desk;
 mod founding;
 mod invitations;
 mod key_file;
+mod keys;
 mod new_root;
 mod publish;
 mod succession;
@@ -22,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+pub use collections::{Collection, Membership, People};
 pub use credentials::{Grant, Record, Terms};
 pub use desk::Desk;
 pub(crate) use desk::Papers;
@@ -31,6 +34,7 @@ use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::{create_folder, read_binary, read_roster, read_toml, write_binary, write_toml};
 use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::keyring::Vault;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Charter, Charters, Digest, PublicKey, Roster, Signed, SigningKey};
 pub use new_root::{Replaced, Theft};
@@ -152,6 +156,7 @@ impl Tenant {
         let Some((_, in_force)) = published.last() else {
             self.require_new()?;
             let genesis = Genesis::new(&self.library, self.key(), described.scheme);
+            let described = self.with_keys(described, Vault::founding(self.key()))?;
             write_binary(&self.dir.join(GENESIS), &genesis)?;
             self.release(&described)?;
             return Ok((described, Vec::new()));
@@ -164,10 +169,11 @@ impl Tenant {
             roster.revoked.extend(&pending);
             anyhow::Ok(roster)
         };
-        let is_current = signed.version > in_force.version || encode(&signed) == encode(in_force);
-        let roster = match follow(signed.version)? {
+        let is_newer = signed.version > in_force.version && self.require_current_draft().is_ok();
+        let is_current = is_newer || encode(&signed) == encode(in_force);
+        let roster = match (Roster { keys: signed.keys.clone(), ..follow(signed.version)? }) {
             same if encode(&same) == encode(&signed) && is_current => same,
-            _ => follow(self.next_version()?)?,
+            _ => self.with_keys(follow(self.next_version()?)?, self.vault()?)?,
         };
         write_binary(&self.dir.join(INTENDED), &roster)?;
         // The file stays the published one if nothing has changed, since that is also of use to people.
@@ -183,7 +189,7 @@ impl Tenant {
     pub fn declare_loss(&self) -> Result<()> {
         let mut roster = self.in_force()?.1.declaring_a_loss(self.next_version()?);
         roster.revoked.extend(self.pending_revocations());
-        self.draft(&roster)
+        self.draft(&self.with_keys(roster, self.vault()?)?)
     }
 
     /// The snapshot that the library goes on from, if the roster in force declares a loss.
@@ -204,6 +210,8 @@ impl Tenant {
         let has_front = roster.relays.iter().any(|relay| roster.web.fronts.contains_key(&relay.key));
         let advice = "docs/web.md says what to add; then sign and publish";
         require!(has_front, "no relay in the roster has a web address; {advice}");
+        let can_sign_in = roster.librarians_in_office().any(|it| roster.web.fronts.contains_key(&it.key));
+        require!(can_sign_in, "no librarian in the roster has a web address, and pages sign in there; {advice}");
         require!(roster.web.sign_in.is_some(), "the roster names no sign-in provider; {advice}");
         Site::new(self.library(), &signed)
     }

@@ -205,6 +205,12 @@ impl Tenant {
         };
         // Readers have no other head until the second roster. The old root key can sign them one until then, too.
         roster.list_as_revoked(signers);
+        let recovery = recovery.iter().map(|file| Ok(RecoveryKey::load(file)?.recovery_key));
+        let recovery = recovery.collect::<Result<Vec<_>>>()?;
+        let mut vault = roster.keys.recover(&recovery)?;
+        let undone_keys = later.iter().filter(|undone| undone.version < roster.version).map(|undone| &undone.keys);
+        undone_keys.filter_map(|keys| keys.recover(&recovery).ok()).for_each(|undone| vault.absorb(undone));
+        let roster = tenant.with_keys(roster, vault)?;
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;

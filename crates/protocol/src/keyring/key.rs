@@ -1,5 +1,10 @@
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
+
+use super::{Generation, Sealer};
+use crate::trust::encoding::{decode, encode};
 
 /// Secret bytes, from which others are derived with keyed BLAKE3. Dropping it erases it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -15,6 +20,15 @@ impl Key {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         hasher.update(&(label.len() as u32).to_le_bytes()).update(label.as_bytes()).update(context);
         Self(hasher.finalize().into())
+    }
+
+    /// Seals a value under this key itself.
+    pub fn lock(&self, value: &impl Serialize) -> Bytes {
+        Sealer::new(Generation(0), self.clone()).seal("locked", b"", &Zeroizing::new(encode(value))).into()
+    }
+
+    pub fn unlock<T: DeserializeOwned>(&self, locked: &[u8]) -> Option<T> {
+        decode(&Zeroizing::new(Sealer::new(Generation(0), self.clone()).open("locked", b"", locked)?)).ok()
     }
 }
 

@@ -1,24 +1,34 @@
 //! The keys under which everything in a library is sealed. Servers and relays never have one.
 //!
-//! A [`Keyring`] has the keys of some collections, for every [`Generation`] so far. docs/protocol.md has the derivations.
+//! A [`Keyring`] has the keys of some collections, for every [`Generation`] so far. The tenant keeps them all in a [`Vault`],
+//! which travels in the roster as [`LockedKeys`]. docs/protocol.md has the derivations.
 
+mod collections;
+mod escrow;
 mod generations;
 mod key;
+mod locked;
 mod sealer;
 #[cfg(test)]
 mod tests;
+mod vault;
+mod wrapping;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::collections::{Claimant, CollectionError, Collections, Member, Right};
 pub use self::generations::Generation;
 use self::generations::Generations;
 use self::key::Key;
+pub use self::locked::{Locked, LockedKeys};
 pub use self::sealer::{Sealer, add_stream};
+pub use self::vault::Vault;
+pub use self::wrapping::Wrapped;
 use crate::catalog::{Name, NameKey};
-use crate::trust::Digest;
+use crate::trust::{Digest, SigningKey};
 
 /// A collection's number. Which one a reader asks in is its secret, so `Debug` leaves it out.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,7 +37,7 @@ pub struct CollectionId(pub u16);
 /// The keys that one party holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Keyring {
-    generations: Generations,
+    edition: u64,
     holdings: BTreeMap<CollectionId, Holding>,
 }
 
@@ -37,6 +47,7 @@ struct Holding {
     title: String,
     /// Makes the tags of names. It never changes, or every tag would.
     naming: Key,
+    generations: Generations,
     /// One for each of the [subtrees](Generations::subtrees).
     subtrees: Vec<Key>,
 }
@@ -86,32 +97,54 @@ impl Keyring {
     /// Every key of a library whose one secret is `seed`, and whose collections have these titles.
     pub fn from_seed(seed: [u8; 32], titles: &[&str]) -> Self {
         let titled = (1..).map(CollectionId).zip(titles.iter().copied());
-        let all = titled.chain([(CollectionId::EVERYBODY, ""), (CollectionId::STAFF, "")]);
-        Self::derive(&[Key::from(seed)], Generations::default(), all)
+        Self::derive(0, &[Key::from(seed)], &Generations::default(), titled)
     }
 
-    /// Stands in until each library has keys of its own.
-    pub fn provisional() -> std::sync::Arc<Self> {
-        Self::from_seed([0; 32], &[]).into()
+    /// The keys of the genesis of a library that this root key founds, if it begins with no collections.
+    pub fn founding(root: &SigningKey) -> Self {
+        Self::from_seed(*vault::secret(root, Generation(0)).as_bytes(), &[])
     }
 
-    /// `secrets` has one for each era of the `generations`.
+    /// With everybody's and the staff's. `secrets` has one for each era of the `generations`.
     fn derive<'a>(
+        edition: u64,
         secrets: &[Key],
-        generations: Generations,
-        collections: impl Iterator<Item = (CollectionId, &'a str)>,
+        generations: &Generations,
+        titled: impl Iterator<Item = (CollectionId, &'a str)>,
     ) -> Self {
         let holding = |(id, title): (CollectionId, &str)| {
             let roots = Vec::from_iter(secrets.iter().map(|secret| secret.derive("generations", &id.0.to_le_bytes())));
             let subtrees = generations.subtrees().map(|subtree| subtree.key(&roots)).collect();
-            (id, Holding { title: title.into(), naming: secrets[0].derive("naming", &id.0.to_le_bytes()), subtrees })
+            let naming = secrets[0].derive("naming", &id.0.to_le_bytes());
+            (id, Holding { title: title.into(), naming, generations: generations.clone(), subtrees })
         };
-        Self { holdings: collections.map(holding).collect(), generations }
+        let all = titled.chain([(CollectionId::EVERYBODY, ""), (CollectionId::STAFF, "")]);
+        Self { edition, holdings: all.map(holding).collect() }
     }
 
-    /// The newest generation that it has.
+    /// The [edition](LockedKeys::edition) that it was handed out in, or 0.
+    pub fn edition(&self) -> u64 {
+        self.edition
+    }
+
+    /// The same keys, for a device that is to ask for them again.
+    pub fn outdated(&self) -> Self {
+        Self { edition: 0, ..self.clone() }
+    }
+
+    /// The newest generation that it has of everybody's collection. A device may have only earlier ones of the others.
     pub fn generation(&self) -> Generation {
-        self.generations.newest
+        self.holdings.get(&CollectionId::EVERYBODY).map(|holding| holding.generations.newest).unwrap_or_default()
+    }
+
+    /// The ring as a device stores it, so that its folder is of no use without the `owner`'s profile.
+    pub fn to_stored(&self, owner: &SigningKey) -> bytes::Bytes {
+        storing_key(owner).lock(self)
+    }
+
+    /// Undoes [`Self::to_stored`].
+    pub fn from_stored(stored: &[u8], owner: &SigningKey) -> Option<Self> {
+        storing_key(owner).unlock(stored)
     }
 
     /// Whether it has this collection's keys.
@@ -151,7 +184,7 @@ impl Keyring {
     pub fn sealer_at(&self, collection: CollectionId, generation: Generation) -> Result<Sealer, NoKey> {
         let lacking = if collection == CollectionId::EVERYBODY { NoKey::Behind } else { NoKey::NotAMember };
         let holding = self.holdings.get(&collection).ok_or(lacking)?;
-        let mut subtrees = self.generations.subtrees().zip(&holding.subtrees);
+        let mut subtrees = holding.generations.subtrees().zip(&holding.subtrees);
         let leaf = subtrees.find_map(|(subtree, key)| subtree.leaf(key, generation));
         Ok(Sealer::new(generation, leaf.ok_or(NoKey::Behind)?))
     }
@@ -170,6 +203,10 @@ impl Keyring {
         sealer?;
         plain.ok_or(Unopened::Damaged)
     }
+}
+
+fn storing_key(owner: &SigningKey) -> Key {
+    blake3::derive_key("lanternfold stored keys 1", owner.seed()).into()
 }
 
 impl fmt::Debug for CollectionId {

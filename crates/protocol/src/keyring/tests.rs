@@ -8,7 +8,7 @@ const B: CollectionId = CollectionId(2);
 fn ring_at(later_eras: &[u32], newest: u32) -> Keyring {
     let later_eras = Vec::from_iter(later_eras.iter().copied().filter(|&start| start <= newest).map(Generation));
     let secrets = Vec::from_iter((0..=later_eras.len()).map(|era| Key::from([era as u8; 32])));
-    Keyring::derive(&secrets, Generations { later_eras, newest: Generation(newest) }, [(A, "A")].into_iter())
+    Keyring::derive(0, &secrets, &Generations { later_eras, newest: Generation(newest) }, [(A, "A")].into_iter())
 }
 
 #[test]

@@ -7,6 +7,7 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Keeping, SnapshotId};
+use crate::keyring::LockedKeys;
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
 use crate::trust::{Charters, Credential, Digest, Epoch, EpochCause, Forged, PublicKey, Role, Signed, Statement, Web};
@@ -56,6 +57,8 @@ pub struct Roster {
     pub epochs: Vec<Epoch>,
     /// Whether it [checked commits](Self::checks_commits) when a librarian last left it.
     pub keeps_checking: bool,
+    /// The keys that everything is sealed under, and the collections, for those who may open them.
+    pub keys: LockedKeys,
 }
 
 /// The tenant's word for the snapshot that the servers held once they had shut a revoked librarian out. The newest head
@@ -157,6 +160,7 @@ impl Roster {
         require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
         let declared = self.epochs.iter().map(|epoch| epoch.since).chain([self.version]);
         require(declared.is_sorted(), "its epochs are out of order, or a later roster's")?;
+        require(self.keys.edition <= self.version, "its keys are a later roster's")?;
         require(encode(self).len() <= Self::MOST_BYTES, "it is longer than 2 MiB")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
         require(self.servers.len() == scheme.servers, "it must list one server for each share")?;

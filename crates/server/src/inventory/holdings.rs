@@ -100,7 +100,7 @@ impl Inventory {
             File::Manifest(id) => self.manifests.contains_key(&id),
             File::Piece(root) => self.local_pieces.contains_key(&root),
             File::Volume(root) => self.volumes.needs(&root),
-            File::Head(_) | File::Blob(..) | File::Tile(_) => true,
+            File::Head(_) | File::Blob(..) | File::Tile(_) | File::Keys(_) => true,
         }
     }
 }

@@ -16,6 +16,7 @@ use lanternfold_node::settings::{
 };
 use lanternfold_node::{BadInput, bad_input};
 use lanternfold_protocol::catalog::Sizing;
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey, Web};
 
 use super::{DEFAULT_PORT, Plan, Process, WorkerPlan};
@@ -45,12 +46,16 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     ensure!(old.is_none() || plan.from.is_none(), bad_input!("{} {why}", dir.display()));
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
+    let mut collections = old.as_ref().map(|old| old.collections.clone()).unwrap_or_default();
+    collections.extend(Vec::from_iter(plan.collections.drain(..).filter(|name| !collections.contains(name))));
+    crate::profiles::check_names(&collections)?;
     let unchanged = old.as_ref().filter(|_| plan.workers == WorkerPlan::default());
     plan = Plan {
         workers: unchanged.map_or(plan.workers, |old| old.workers),
         dir: dir.clone(),
         port,
         long_documents,
+        collections,
         web: plan.web.clone(),
         scan: plan.scan,
         ..old.clone().unwrap_or(plan)
@@ -64,7 +69,10 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let nodes = nodes(&plan, program);
     match &old {
         None => create(&plan, &nodes, progress).await?,
-        Some(old) if (old.port, old.long_documents, &old.web) != (plan.port, plan.long_documents, &plan.web) => {
+        Some(old)
+            if (old.port, old.long_documents, &old.web, &old.collections)
+                != (plan.port, plan.long_documents, &plan.web, &plan.collections) =>
+        {
             amend_roster(&plan, &nodes)?
         }
         Some(_) => {}
@@ -174,13 +182,12 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
             None => generated.genesis(
                 &tenant,
                 sizing,
-                &lanternfold_protocol::keyring::Keyring::provisional(),
+                &Keyring::founding(&tenant),
                 &|pieces| founders.keep(pieces),
                 &progress,
             ),
             Some(export) => {
-                let catalog =
-                    export.found(&roster, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, &progress);
+                let catalog = export.found(&roster, &Keyring::founding(&tenant), &founders, &progress);
                 catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, sizing, catalog))
             }
         };
@@ -218,6 +225,6 @@ fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, mut roster: Ros
     let listed = roster.nodes().zip(nodes);
     let fronts = listed.filter_map(|((_, listed), node)| Some((listed.key, format!("{scheme}://{}", node.front?))));
     roster.web = Web { fronts: fronts.collect(), sign_in: plan.web.sign_in.clone() };
-    let signed = crate::hand_out(&plan.dir, tenant, &roster, plan.generated)?;
+    let signed = crate::hand_out(&plan.dir, tenant, &roster, plan.generated, &plan.collections)?;
     nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
 }

@@ -34,7 +34,7 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// With enough servers ready, how long the others are waited for.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What to start. For a folder that already holds a library, only `dir`, `port`, `web`, `scan`, `workers` and turning on `long_documents` count.
+/// What to start. For a folder that already holds a library, only `dir`, `port`, `collections`, `web`, `scan`, `workers` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The folder for every node's keys, data and log, and for the profiles.
@@ -69,6 +69,9 @@ pub struct Plan {
     pub distinct_addresses: bool,
     /// Where the register is, if not in a file.
     pub etcd: Option<EtcdSettings>,
+    /// Each has a reader and a writer of its own. Those that an old library lacks are added.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub collections: Vec<String>,
     /// How pages get in.
     pub web: WebPlan,
     /// What every server scans with from now on. By default each keeps its setting.
@@ -122,6 +125,7 @@ impl Plan {
             librarians: 1,
             distinct_addresses: false,
             etcd: None,
+            collections: Vec::new(),
             web: WebPlan::default(),
             scan: None,
             workers: WorkerPlan::default(),

@@ -110,11 +110,7 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
     let genesis: Genesis = read_binary(&plan.join("genesis"))?;
     let (founders, generated) = (Founders::open(&all_settings).await?, part.generated);
     let bar = ProgressBar::new(generated.documents as u64);
-    let generate = move || {
-        generated
-            .fill(&members.roster.scheme, &lanternfold_protocol::keyring::Keyring::provisional(), &founders, &bar)
-            .map(|()| founders)
-    };
+    let generate = move || generated.fill(&members.roster.scheme, &part.keyring, &founders, &bar).map(|()| founders);
     let founders = tokio::task::spawn_blocking(generate).await??;
     if let Some((librarian, etcd)) = all_settings.iter().find_map(|node| Some((node, node.etcd.as_ref()?))) {
         let notice = format!("Waiting up to {} s for etcd at {}", ETCD_PATIENCE.as_secs(), etcd.endpoints.join(", "));

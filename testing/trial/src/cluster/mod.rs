@@ -14,6 +14,7 @@ use lanternfold_disk::create_private_folder;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write_binary, write_toml};
 use lanternfold_node::{BadInput, bad_input, require};
 use lanternfold_protocol::catalog::Sizing;
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::{Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
@@ -57,6 +58,9 @@ pub struct Plan {
 #[derive(Serialize, Deserialize)]
 struct Part {
     generated: Generated,
+    /// A host seals the generated documents for its own servers.
+    #[serde(with = "lanternfold_protocol::trust::encoding::armored")]
+    keyring: Keyring,
     nodes: Vec<Planned>,
 }
 
@@ -95,7 +99,7 @@ impl Plan {
         (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms);
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
-        write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated)?)?;
+        write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated, &[])?)?;
 
         let mut parts: BTreeMap<&str, Part> = BTreeMap::new();
         for ((role, index, host, port), keys) in assignments.into_iter().zip(keys) {
@@ -103,7 +107,11 @@ impl Plan {
             let etcd = self.shape.etcd().filter(|_| role == Role::Librarian);
             let settings =
                 NodeSettings { etcd, ..lanternfold_testbed::node_settings(tenant.public(), role, index, listen) };
-            let part = parts.entry(host).or_insert(Part { generated, nodes: Vec::new() });
+            let part = parts.entry(host).or_insert_with(|| Part {
+                generated,
+                keyring: Keyring::founding(&tenant),
+                nodes: Vec::new(),
+            });
             part.nodes.push(Planned { role, index, settings, keys });
         }
         parts.par_iter().try_for_each(|(host, part)| {
@@ -114,7 +122,7 @@ impl Plan {
         let genesis = generated.genesis(
             &tenant,
             Sizing::new(scheme, self.shape.large_from),
-            &lanternfold_protocol::keyring::Keyring::provisional(),
+            &Keyring::founding(&tenant),
             &|_| Ok(()),
             &progress,
         )?;

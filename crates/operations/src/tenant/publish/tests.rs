@@ -213,6 +213,7 @@ fn tenant_of(dir: &std::path::Path) -> (Tenant, Roster) {
     let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
     let roster = Roster { version: 2, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
     let tenant = test_tenant(dir);
+    let roster = tenant.with_keys(roster, lanternfold_protocol::keyring::Vault::founding(tenant.key())).unwrap();
     tenant.release(&roster).unwrap();
     (tenant, roster)
 }

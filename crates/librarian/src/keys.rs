@@ -1,0 +1,78 @@
+//! The keys that the roster holds for this librarian, and handing people theirs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::keyring::{Keyring, Vault};
+use lanternfold_protocol::messages::{GetKeys, OfferRoster};
+use lanternfold_protocol::timing::NODE_PATIENCE;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Members, Peer, Refusal};
+use tokio::time::timeout;
+
+use crate::Librarian;
+use crate::delivery::to_a_quorum;
+
+#[derive(Default)]
+pub struct Keys {
+    /// The last that opened, and the roster that it is from.
+    vault: Option<(Arc<Members>, Arc<Vault>)>,
+    /// The escrow that a write quorum of servers is known to have stored.
+    stored: Option<Digest>,
+}
+
+impl Librarian {
+    /// Every collection's keys. They are those of an earlier roster if the newest has none for us, and then we commit nothing.
+    pub fn keyring(&self) -> Arc<Keyring> {
+        _ = self.vault();
+        self.keys.lock().vault.as_ref().map(|(_, vault)| vault.keyring().clone()).unwrap_or_default()
+    }
+
+    /// The keys of this very roster, unless a later one has changed them.
+    pub(crate) fn keyring_of(&self, members: &Members) -> Result<Arc<Keyring>, Refusal> {
+        Some(self.keyring()).filter(|ring| ring.edition() == members.roster.keys.edition).ok_or(Refusal::Behind)
+    }
+
+    /// The keys and collections of the newest roster.
+    pub(crate) fn vault(&self) -> Result<Arc<Vault>, Refusal> {
+        let mut keys = self.keys.lock();
+        let members = self.membership.members();
+        if let Some((_, vault)) = keys.vault.as_ref().filter(|(from, _)| Arc::ptr_eq(from, &members)) {
+            return Ok(vault.clone());
+        }
+        let vault = members.roster.keys.open(&self.key).ok();
+        let vault = vault.filter(|vault| vault.is_recoverable(&members.roster, &members.library)).map(Arc::new);
+        let why = "the roster's keys are not wrapped for this librarian and for the recovery keys";
+        let vault = vault.ok_or_else(|| Refusal::Unavailable(why.into()))?;
+        keys.vault = Some((members, vault.clone()));
+        Ok(vault)
+    }
+
+    pub(crate) fn hand_out_keys(&self, GetKeys { edition, by }: GetKeys) -> Result<Bytes, Refusal> {
+        // The person was let in under this roster or an earlier one, and must get no keys of one that shuts them out.
+        let (vault, members) = (self.vault()?, self.membership.members());
+        let person = by.filter(|person| !members.roster.revoked.contains(&person.key));
+        let person = person.ok_or_else(|| Refusal::Denied("this credential was revoked".into()))?;
+        match vault.keyring().edition().cmp(&edition) {
+            std::cmp::Ordering::Less => Err(Refusal::Behind),
+            std::cmp::Ordering::Equal => Ok(members.roster.keys.pad(&vault.keyring_of(&person))),
+            std::cmp::Ordering::Greater => Err(Refusal::Changed),
+        }
+    }
+
+    /// Nothing is sealed under a new secret before a write quorum of servers has it, wrapped for the recovery keys. They
+    /// were all given the first.
+    pub(crate) async fn store_secrets(&self, members: &Members) -> Result<(), Refusal> {
+        self.vault()?;
+        let escrow = Some(members.roster.keys.escrow_id());
+        if members.roster.keys.has_later_secrets() && self.keys.lock().stored != escrow {
+            let offer = |server: Arc<Peer>, _| {
+                let offer = OfferRoster(members.signed.clone());
+                async move { timeout(NODE_PATIENCE, server.call(offer)).await.unwrap_or(Err(Refusal::Broken)).map(drop) }
+            };
+            to_a_quorum(members, NODE_PATIENCE, NODE_PATIENCE, offer).await?;
+            self.keys.lock().stored = escrow;
+        }
+        Ok(())
+    }
+}

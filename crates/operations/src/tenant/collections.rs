@@ -1,0 +1,138 @@
+//! Making collections, and choosing their members. Each change is a roster of its own, as a revocation is.
+
+use anyhow::Result;
+use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::keyring::{CollectionError, Member, Right, Vault};
+use lanternfold_protocol::trust::{Role, Roster};
+use serde::Serialize;
+
+use super::{Record, Tenant};
+
+/// Members, as the tenant names them.
+#[derive(Default)]
+pub struct People {
+    /// Each stands for all that has been issued to this holder, or is the key of one credential.
+    pub holders: Vec<String>,
+    /// Values of the sign-in's `roles_claim`.
+    pub groups: Vec<String>,
+    /// People who sign in, by the subject of their tokens.
+    pub subjects: Vec<String>,
+}
+
+/// A collection, as it is listed.
+#[derive(Serialize)]
+pub struct Collection {
+    /// What people call it.
+    pub name: String,
+    /// Credentials and subjects, and then groups.
+    pub members: Vec<Membership>,
+}
+
+/// One member of a collection.
+#[derive(Serialize)]
+pub struct Membership {
+    /// `holder`, `group`, or `key` for a subject or a credential that is not on record or no longer counts.
+    pub kind: &'static str,
+    /// What removes it.
+    pub name: String,
+    /// What it may do.
+    pub right: Right,
+}
+
+impl Tenant {
+    /// The collections of the roster in force, oldest first.
+    pub fn collections(&self) -> Result<Vec<Collection>> {
+        let (collections, issued) = (self.vault()?.collections, self.live_credentials(&self.in_force()?.1)?);
+        let holders = std::collections::BTreeMap::from_iter(issued.into_iter().map(|it| (it.key, it.holder)));
+        let mut listed =
+            Vec::from_iter(collections.iter().map(|(_, name)| Collection { name: name.into(), members: Vec::new() }));
+        for (collection, member, right) in collections.rights() {
+            let (kind, name) = match member {
+                Member::Group(group) => ("group", group.clone()),
+                Member::Key(key) => holders.get(key).map_or(("key", key.to_string()), |it| ("holder", it.clone())),
+            };
+            listed[usize::from(collection.0) - 1].members.push(Membership { kind, name, right });
+        }
+        Ok(listed)
+    }
+
+    /// Signs a roster with these further collections.
+    pub fn create_collections(&self, names: &[String]) -> Result<()> {
+        self.change_keys(|vault| names.iter().try_for_each(|name| input(vault.collections.create(name)).map(drop)))
+    }
+
+    /// Signs a roster in which these people have this right in each of the collections.
+    pub fn add_members(&self, collections: &[String], people: &People, right: Right) -> Result<()> {
+        let members = self.members(people, Some(right))?;
+        self.change_keys(|vault| {
+            for name in collections {
+                let id = input(vault.collections.find(name))?;
+                let mut members = members.iter().flat_map(|(_, members)| members);
+                members.try_for_each(|member| input(vault.collections.add(id, member.clone(), right)))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Signs a roster in which they are in none of the collections. It begins a generation of the keys.
+    pub fn remove_members(&self, collections: &[String], people: &People) -> Result<()> {
+        let members = self.members(people, None)?;
+        self.change_keys(|vault| {
+            for name in collections {
+                let id = input(vault.collections.find(name))?;
+                for (who, members) in &members {
+                    let removed = members.iter().filter(|member| vault.collections.remove(id, member)).count();
+                    require!(
+                        removed > 0,
+                        "nothing was changed: {who:?} is not a member of {name:?}. If a removal was interrupted, finish \
+                         it with `lanternfold tenant publish`"
+                    );
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Signs a roster that only begins a generation of the keys.
+    pub fn turn_keys(&self) -> Result<()> {
+        self.change_keys(|vault| {
+            vault.turn();
+            Ok(())
+        })
+    }
+
+    fn change_keys(&self, change: impl FnOnce(&mut Vault) -> Result<()>) -> Result<()> {
+        let (mut roster, mut vault) = (Roster { version: self.next_version()?, ..self.in_force()?.1 }, self.vault()?);
+        roster.revoked.extend(self.pending_revocations());
+        change(&mut vault)?;
+        self.draft(&self.with_keys(roster, vault)?)
+    }
+
+    /// What each name stands for. Those who are to be `given` a right must be able to use it.
+    fn members<'a>(&self, people: &'a People, given: Option<Right>) -> Result<Vec<(&'a String, Vec<Member>)>> {
+        let (roster, mut members) = (self.in_force()?.1, Vec::new());
+        let issued = if given.is_some() { self.live_credentials(&roster) } else { self.credentials() }?;
+        for who in &people.holders {
+            let key = who.parse().ok();
+            let named = Vec::from_iter(issued.iter().filter(|it| it.holder == *who || Some(it.key) == key));
+            let has_use = |it: &&Record| given != Some(Right::Write) || it.role == Role::Writer;
+            let is_unrecorded = named.is_empty() && key.is_some();
+            require!(is_unrecorded || !named.is_empty(), "{who:?} has no credential; first `lanternfold tenant issue`");
+            require!(is_unrecorded || named.iter().any(has_use), "{who:?} has no writer's credential");
+            members.push((who, named.iter().map(|it| it.key).chain(key).map(Member::Key).collect()));
+        }
+        let sign_in = || roster.web.sign_in.as_ref().ok_or_else(|| bad_input!("this library has no sign-in provider"));
+        for group in &people.groups {
+            given.map(|_| sign_in()).transpose()?;
+            members.push((group, vec![Member::Group(group.clone())]));
+        }
+        for subject in &people.subjects {
+            members.push((subject, vec![Member::Key(sign_in()?.person(subject))]));
+        }
+        Ok(members)
+    }
+}
+
+fn input<T>(outcome: Result<T, CollectionError>) -> Result<T> {
+    Ok(outcome.map_err(|error| bad_input!("nothing was changed: {error}"))?)
+}

@@ -1,0 +1,159 @@
+//! A library's keys and collections in the open, as the tenant and the librarians have them.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::escrow::Escrow;
+use super::key::Key;
+use super::locked::checks_of;
+use super::{Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Wrapped};
+use crate::trust::encoding::{decode, encode};
+use crate::trust::{Digest, PublicKey, Recovery, Roster, SigningKey};
+
+/// Half of a roster, so that the rest always has room.
+const MOST_COLLECTIONS_BYTES: usize = Roster::MOST_BYTES / 2;
+const MOST_EXPANDED_BYTES: usize = 32 << 20;
+/// At 83 bytes each, in a roster that every device downloads.
+const MOST_SPARES: usize = 2000;
+
+/// What the keys of one roster hold.
+pub struct Vault {
+    /// The tenant changes these, and then [locks](Self::lock) the vault into the next roster.
+    pub collections: Collections,
+    /// The same as they were opened.
+    earlier: Collections,
+    locked: LockedKeys,
+    /// One for each era, oldest first.
+    secrets: Vec<Key>,
+    keyring: Arc<Keyring>,
+}
+
+impl Vault {
+    /// That of a library which this root key is about to found.
+    pub fn founding(root: &SigningKey) -> Self {
+        let (collections, earlier, locked) = Default::default();
+        let (secrets, keyring) = (vec![secret(root, Generation(0))], Keyring::founding(root).into());
+        Self { collections, earlier, locked, secrets, keyring }
+    }
+
+    pub(super) fn new(locked: &LockedKeys, secrets: Vec<Key>) -> Result<Self, Locked> {
+        let newest = secrets.last().filter(|_| secrets.len() == locked.generations.later_eras.len() + 1);
+        let compressed: Bytes = newest.and_then(|newest| newest.unlock(&locked.collections)).ok_or(Locked)?;
+        let expanded = zstd::bulk::decompress(&compressed, MOST_EXPANDED_BYTES).map_err(|_| Locked)?;
+        let collections: Collections = decode(&expanded).map_err(|_| Locked)?;
+        let keyring = Keyring::derive(locked.edition, &secrets, &locked.generations, collections.iter()).into();
+        Ok(Self { earlier: collections.clone(), collections, locked: locked.clone(), secrets, keyring })
+    }
+
+    /// Every key of the roster that it was opened from.
+    pub fn keyring(&self) -> &Arc<Keyring> {
+        &self.keyring
+    }
+
+    /// Those of them that are this person's.
+    pub fn keyring_of(&self, person: &Claimant) -> Keyring {
+        let held = self.earlier.held_by(person).into_iter();
+        let holdings = held.filter_map(|id| Some((id, self.keyring.holdings.get(&id)?.clone()))).collect();
+        Keyring { edition: self.keyring.edition, holdings }
+    }
+
+    /// Whether the recovery keys that `roster` names could open it.
+    pub fn is_recoverable(&self, roster: &Roster, library: &PublicKey) -> bool {
+        encode(&Escrow::new(&self.secrets, &recovery(roster, library))) == encode(&self.locked.escrow)
+    }
+
+    /// Takes on the further secrets and collections of a later roster that is being undone, but not its members. What was
+    /// written under it stays in the library, and must still open.
+    pub fn absorb(&mut self, later: Self) {
+        let bytes = |secrets: &[Key]| Vec::from_iter(secrets.iter().map(|secret| Digest::of(secret.as_bytes())));
+        let (own_eras, eras) = (&mut self.locked.generations.later_eras, later.locked.generations.later_eras);
+        let are_past = eras.iter().map(|start| start.0.into()).chain([later.locked.edition]).is_sorted();
+        if bytes(&later.secrets).starts_with(&bytes(&self.secrets)) && eras.starts_with(own_eras) && are_past {
+            (self.secrets, *own_eras) = (later.secrets, eras);
+        }
+        for (CollectionId(number), title) in later.collections.iter().skip(self.collections.titles.len()) {
+            _ = self.collections.create(title).or_else(|_| self.collections.create(&format!("collection {number}")));
+        }
+    }
+
+    /// Puts the keys into `roster`, which is otherwise ready for `root` to sign.
+    ///
+    /// A generation begins if anybody has been shut out, and an era if they knew the secrets. `credentials` are the keys
+    /// of those who have a profile and are to get a new generation, oldest first.
+    pub fn lock(
+        self,
+        roster: &mut Roster,
+        root: &SigningKey,
+        credentials: &[PublicKey],
+    ) -> Result<(), CollectionError> {
+        let Self { collections, earlier, locked: mut keys, mut secrets, .. } = self;
+        let (now, is_first) = (Generation(roster.version as u32), keys.edition == 0);
+        let keepers = BTreeSet::from_iter(roster.librarians_in_office().map(|node| node.key).chain([root.public()]));
+        let has_lost_a_keeper = keys.keepers.keys().any(|keeper| !keepers.contains(keeper));
+        if has_lost_a_keeper {
+            secrets.push(secret(root, now));
+            keys.generations.later_eras.push(now);
+            keys.keepers.clear();
+        }
+        // The recovery keys change only together with the root key.
+        if is_first || has_lost_a_keeper {
+            keys.escrow = Escrow::new(&secrets, &recovery(roster, &root.public()));
+        }
+        for keeper in keepers {
+            keys.keepers.entry(keeper).or_insert_with(|| Wrapped::new(&secrets, &keeper));
+        }
+
+        let exclusions = Digest::of(&encode(&(&roster.revoked, &roster.web.sign_in)));
+        let shuts_out = std::mem::replace(&mut keys.exclusions, exclusions) != exclusions;
+        let turns = !is_first && (shuts_out || has_lost_a_keeper || collections.have_lost_a_member(&earlier));
+        if turns {
+            keys.generations.newest = now;
+        }
+        if is_first || turns || collections != earlier {
+            let newest = secrets.last().expect("a library has a secret");
+            let ring = Keyring::derive(roster.version, &secrets, &keys.generations, collections.iter());
+            (keys.edition, keys.checks) = (roster.version, checks_of(&ring));
+            keys.collections = newest.lock(&compressed(&collections)?);
+            if turns {
+                let key = newest.derive("spare", &now.0.to_le_bytes());
+                let owners = credentials.iter().rev().filter(|it| !roster.revoked.contains(it)).take(MOST_SPARES);
+                keys.spares = owners.map(|owner| ([owner.0[0], owner.0[1]], Wrapped::new(&key, owner))).collect();
+                keys.spare = key.lock(&ring.holdings[&CollectionId::EVERYBODY]);
+            }
+        }
+        roster.keys = keys;
+        Ok(())
+    }
+
+    /// Has the next roster begin a generation, although it shuts nobody out.
+    pub fn turn(&mut self) {
+        self.locked.exclusions = Digest::default();
+    }
+
+    /// Notes that this key may have been given the secrets by a draft. An era begins unless it is a keeper of the next roster.
+    pub fn suspect(&mut self, key: PublicKey) {
+        self.locked.keepers.entry(key).or_insert_with(|| Wrapped::new(&self.secrets, &key));
+    }
+}
+
+/// The root key can open the secrets anyway. Deriving them gives a command that is repeated the same one.
+pub(super) fn secret(root: &SigningKey, since: Generation) -> Key {
+    Key::from(blake3::derive_key("lanternfold secrets 1", root.seed())).derive("era", &since.0.to_le_bytes())
+}
+
+/// A test library has no charter at first, and then its `own` key is its root key and its only recovery key.
+fn recovery(roster: &Roster, own: &PublicKey) -> Recovery {
+    roster.charters.last().map_or(Recovery { keys: vec![*own], threshold: 1 }, |charter| charter.recovery.clone())
+}
+
+fn compressed(collections: &Collections) -> Result<Bytes, CollectionError> {
+    let plain = encode(collections);
+    let compressed = zstd::bulk::compress(&plain, 9).expect("compressing in memory succeeds");
+    let fits = compressed.len() <= MOST_COLLECTIONS_BYTES && plain.len() <= MOST_EXPANDED_BYTES;
+    fits.then(|| compressed.into()).ok_or(CollectionError::TooLong)
+}

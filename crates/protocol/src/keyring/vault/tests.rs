@@ -1,0 +1,151 @@
+use itertools::Itertools;
+
+use super::*;
+use crate::keyring::{Member, NoKey, Right, Unopened};
+use crate::trust::{Charter, Node, Role};
+
+const EVERYBODY: CollectionId = CollectionId::EVERYBODY;
+const A: CollectionId = CollectionId(1);
+const ROOT: u8 = 0;
+const LIBRARIANS: [u8; 2] = [1, 2];
+const RECOVERY: [u8; 3] = [3, 4, 5];
+const ADA: u8 = 6;
+const BEN: u8 = 7;
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+/// With the collections A and B, and Ada and Ben in the first.
+fn founded() -> Roster {
+    let librarians = LIBRARIANS.map(|seed| Node { address: "host:1".into(), key: key(seed).public() }).into();
+    let mut roster = Roster { version: 1, librarians, ..Roster::default() };
+    let recovery = Recovery { keys: RECOVERY.map(|seed| key(seed).public()).into(), threshold: 2 };
+    let charter = Charter { root: key(ROOT).public(), after: 0, recovery };
+    roster.charters = roster.charters.then(&key(99).public(), charter, &[key(99)]).unwrap();
+    let mut vault = Vault::founding(&key(ROOT));
+    for (title, member) in [("A", ADA), ("B", BEN)] {
+        vault.collections.create(title).unwrap();
+        vault.collections.add(A, Member::Key(key(member).public()), Right::Read).unwrap();
+    }
+    vault.lock(&mut roster, &key(ROOT), &[]).unwrap();
+    roster
+}
+
+fn then(old: &Roster, change: impl FnOnce(&mut Roster, &mut Vault)) -> Roster {
+    let (mut roster, mut vault) = (Roster { version: old.version + 1, ..old.clone() }, open(old));
+    change(&mut roster, &mut vault);
+    vault.lock(&mut roster, &key(ROOT), &[ADA, BEN].map(|seed| key(seed).public())).unwrap();
+    roster
+}
+
+fn revoking(old: &Roster, seed: u8) -> Roster {
+    then(old, |roster, _| _ = roster.revoked.insert(key(seed).public()))
+}
+
+fn open(roster: &Roster) -> Vault {
+    roster.keys.open(&key(ROOT)).unwrap()
+}
+
+fn ring(roster: &Roster, seed: u8) -> Keyring {
+    open(roster).keyring_of(&Claimant { key: key(seed).public(), role: Role::Reader, groups: Vec::new() })
+}
+
+/// What `ring` makes of something that was written under `roster`.
+fn reading(ring: &Keyring, roster: &Roster, collection: CollectionId) -> Result<(), Unopened> {
+    let sealed = open(roster).keyring().sealer(collection).unwrap().seal("record", b"", b"a brief");
+    ring.open(collection, "record", b"", &sealed).map(drop)
+}
+
+#[test]
+fn a_removed_member_opens_nothing_later_and_the_others_everything() {
+    let first = founded();
+    let second = then(&first, |_, vault| assert!(vault.collections.remove(A, &Member::Key(key(ADA).public()))));
+    assert_eq!(reading(&ring(&first, ADA), &first, A), Ok(()));
+    assert_eq!(reading(&ring(&first, ADA), &second, A), Err(NoKey::Behind.into()));
+    assert_eq!(reading(&ring(&second, ADA), &second, A), Err(NoKey::NotAMember.into()));
+    assert_eq!([&first, &second].map(|roster| reading(&ring(&second, BEN), roster, A)), [Ok(()); 2]);
+}
+
+#[test]
+fn a_roster_that_changes_no_member_sends_nobody_to_a_librarian() {
+    let added = Node { address: "host:2".into(), key: key(50).public() };
+    let second = then(&founded(), |roster, _| roster.librarians.push(added));
+    assert_eq!(second.keys.edition, 1);
+    assert_eq!(reading(second.keys.open(&key(50)).unwrap().keyring(), &founded(), A), Ok(()));
+}
+
+#[test]
+fn only_credentials_that_still_count_have_a_spare() {
+    let (first, second) = (founded(), revoking(&founded(), ADA));
+    assert!(second.keys.with_spare(&ring(&first, ADA), &key(ADA)).is_none());
+    let bens = second.keys.with_spare(&ring(&first, BEN), &key(BEN)).unwrap();
+    assert_eq!([reading(&bens, &second, EVERYBODY), reading(&bens, &first, A)], [Ok(()); 2]);
+}
+
+#[test]
+fn a_revoked_librarian_cannot_derive_the_next_generation() {
+    let (first, second) = (founded(), revoking(&founded(), LIBRARIANS[0]));
+    assert!(second.keys.open(&key(LIBRARIANS[0])).is_err());
+    let known = first.keys.open(&key(LIBRARIANS[0])).unwrap().secrets.remove(0);
+    let guessed = Keyring::derive(2, &[known.clone(), known], &second.keys.generations, [].into_iter());
+    assert_eq!(reading(&guessed, &first, EVERYBODY), Ok(()));
+    assert_eq!(reading(&guessed, &second, EVERYBODY), Err(Unopened::Damaged));
+    assert_eq!(reading(second.keys.open(&key(LIBRARIANS[1])).unwrap().keyring(), &second, A), Ok(()));
+}
+
+#[test]
+fn it_takes_the_threshold_of_recovery_keys_to_open_every_era() {
+    let (first, second) = (founded(), revoking(&founded(), LIBRARIANS[0]));
+    let mut junk = second.clone();
+    junk.keys.escrow = first.keys.escrow.clone();
+    assert_eq!([&second, &junk].map(|roster| open(roster).is_recoverable(roster, &key(99).public())), [true, false]);
+    for keys in RECOVERY.into_iter().chain([ROOT]).powerset() {
+        let vault = second.keys.recover(&Vec::from_iter(keys.iter().copied().map(key)));
+        assert_eq!(vault.is_ok(), keys.iter().filter(|&&seed| seed != ROOT).count() >= 2);
+        assert!(vault.iter().all(|vault| [&first, &second].map(|it| reading(vault.keyring(), it, A)) == [Ok(()); 2]));
+    }
+}
+
+#[test]
+fn what_was_sealed_under_a_roster_that_is_undone_still_opens() {
+    let first = founded();
+    let thiefs = then(&revoking(&first, LIBRARIANS[0]), |_, vault| _ = vault.collections.create("C"));
+    let mended = then(&Roster { version: 10, ..first }, |_, vault| {
+        vault.absorb(open(&thiefs));
+        vault.suspect(key(50).public());
+    });
+    assert_eq!(reading(open(&mended).keyring(), &thiefs, CollectionId(3)), Ok(()));
+}
+
+#[test]
+fn a_device_takes_no_false_key_title_or_edition() {
+    let roster = founded();
+    let check = |forge: fn(&mut Keyring)| {
+        let mut ring = ring(&roster, ADA);
+        forge(&mut ring);
+        roster.keys.check(&roster.keys.pad(&ring)).is_some()
+    };
+    assert!(check(|_| {}));
+    assert!(!check(|ring| ring.holdings.get_mut(&A).unwrap().naming = Key::default()));
+    assert!(!check(|ring| ring.holdings.get_mut(&A).unwrap().title = "B".into()));
+    assert!(!check(|ring| _ = ring.holdings.insert(CollectionId(2), ring.holdings[&A].clone())));
+    assert!(!check(|ring| ring.edition += 1) && !check(|ring| ring.holdings.clear()));
+}
+
+#[test]
+fn the_most_collections_fit_a_roster_and_a_ring_is_as_long_for_a_member_of_none_as_of_the_most() {
+    let roster = then(&founded(), |_, Vault { collections, .. }| {
+        let member = || Member::Key(key(50).public());
+        for number in 3..=CollectionId::MOST {
+            let id = collections.create(&Digest::of(&encode(&number)).to_string()).unwrap();
+            collections.add(id, Member::Group(format!("{:.32}", Digest::of(&encode(&!number)))), Right::Write).unwrap();
+            assert_eq!(collections.add(id, member(), Right::Read).is_ok(), number < 3 + Collections::MOST_HELD);
+        }
+        assert_eq!(collections.create("one more"), Err(CollectionError::TooMany));
+    });
+    let [most, none] = [50, 51].map(|seed| ring(&roster, seed));
+    assert_eq!([&most, &none].map(|ring| ring.collections().count()), [Collections::MOST_HELD, 0]);
+    assert_eq!(roster.keys.pad(&most).len(), roster.keys.pad(&none).len());
+    assert!(encode(&roster).len() < 400_000);
+}

@@ -1,0 +1,139 @@
+//! Who gets which keys as members, librarians and root keys come and go, and who may write.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use lanternfold_client::{Client, Error, Options};
+use lanternfold_operations::tenant::People;
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Right};
+use lanternfold_protocol::messages::{Call, GetKeys, Request};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{PublicKey, Role};
+use lanternfold_server::store::File;
+
+use crate::library::Library;
+use crate::regressions::holds;
+use crate::shape::Shape;
+use crate::tenant::{self, sign_and_publish};
+use crate::wide_rows::name;
+
+const A: CollectionId = CollectionId(1);
+
+fn person(library: &Arc<Library>, role: Role) -> (Client, PublicKey) {
+    library.client_and_key(role, Options { follow: false, ..Options::default() })
+}
+
+fn people(key: PublicKey) -> People {
+    People { holders: vec![key.to_string()], ..People::default() }
+}
+
+async fn create(library: &Arc<Library>) {
+    sign_and_publish(library, |tenant| tenant.create_collections(&["A".into()])).await;
+}
+
+async fn add(library: &Arc<Library>, key: PublicKey, right: Right) {
+    sign_and_publish(library, |tenant| tenant.add_members(&["A".into()], &people(key), right)).await;
+}
+
+async fn remove(library: &Arc<Library>, key: PublicKey) {
+    sign_and_publish(library, |tenant| tenant.remove_members(&["A".into()], &people(key))).await;
+}
+
+async fn assert_reads(reader: &Client, text: &str) {
+    assert_eq!(reader.get(&name(text)).await.unwrap().bytes, Some(text.into()));
+}
+
+#[test]
+fn a_removed_member_gets_no_key_to_what_is_written_afterwards() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        let [(leaver, leavers), (stayer, stayers)] = [(); 2].map(|()| person(library, Role::Reader));
+        create(library).await;
+        add(library, leavers, Right::Read).await;
+        add(library, stayers, Right::Read).await;
+        leaver.refresh().await.unwrap();
+        let kept = leaver.keyring();
+        assert_eq!(kept.find("A"), Some(A));
+
+        remove(library, leavers).await;
+        let opens = |ring: &Keyring| ring.sealer_at(A, library.keyring().generation()).map(drop);
+        tokio::try_join!(biased; leaver.refresh(), stayer.refresh()).unwrap();
+        let outcomes = [&kept, &leaver.keyring(), &stayer.keyring()].map(|ring| opens(ring));
+        assert_eq!(outcomes, [Err(NoKey::Behind), Err(NoKey::NotAMember), Ok(())]);
+    });
+}
+
+#[test]
+fn only_those_who_may_write_to_a_collection_do() {
+    for librarians in [1, 3] {
+        holds(Shape { librarians, ..Shape::small() }, async |load| {
+            let (library, (writer, key)) = (&load.library, person(&load.library, Role::Writer));
+            let is_refused = async || match writer.delete(name("brief").within(A)).await {
+                Err(Error::NotAuthorised(_)) => true,
+                outcome => outcome.map(|_| false).unwrap(),
+            };
+            create(library).await;
+            assert!(is_refused().await);
+            add(library, key, Right::Read).await;
+            assert!(is_refused().await);
+            add(library, key, Right::Write).await;
+            assert!(!is_refused().await);
+            remove(library, key).await;
+            assert!(is_refused().await);
+        });
+    }
+}
+
+#[test]
+fn a_new_device_with_an_old_profile_reads_every_era_while_no_librarian_runs() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let [(writer, _), (reader, _)] = [Role::Writer, Role::Reader].map(|role| person(library, role));
+        let write = async |text: &'static str| _ = writer.put(name(text), text).await.unwrap();
+        write("first").await;
+        tenant::revoke(library, person(library, Role::Reader).1).await;
+        write("second").await;
+        let (old, new) = (library.machine("librarian-0"), library.add_machine("heir".into(), Role::Librarian));
+        tenant::change(library, |roster| roster.librarians.push(new.node())).await;
+        tenant::revoke(library, old.key.public()).await;
+        assert!(library.roster().keys.open(&old.key).is_err());
+        write("third").await;
+        tenant::replace_root(library, false).await;
+        write("fourth").await;
+
+        old.kill();
+        new.kill();
+        for text in ["first", "second", "third", "fourth"] {
+            assert_reads(&reader, text).await;
+        }
+        let keys = &library.roster().keys;
+        let is_stored = |files: crate::disk::Files| {
+            files.get(&File::Keys(keys.escrow_id()).to_string()).is_some_and(|file| *file == encode(keys))
+        };
+        assert!(library.servers().iter().all(|server| is_stored(server.drive.files())));
+    });
+}
+
+#[test]
+fn a_device_passes_over_a_librarian_that_hands_out_false_keys() {
+    holds(Shape { librarians: 3, ..Shape::small() }, async |load| {
+        let (library, (reader, key)) = (&load.library, person(&load.library, Role::Reader));
+        person(library, Role::Writer).0.put(name("brief"), "brief").await.unwrap();
+        create(library).await;
+        add(library, key, Right::Read).await;
+        for stolen in ["librarian-0", "librarian-1"] {
+            library.machine(stolen).misbehave(|honest, request| {
+                let is_for_keys = matches!(request, Request::GetKeys(_));
+                let falsify = |reply: bytes::Bytes| {
+                    let mut ring: Vec<u8> = decode(&reply)?;
+                    // This lies in everybody's naming key.
+                    ring[10] ^= 1;
+                    GetKeys::reply(Ok(ring.into()))
+                };
+                honest.handle(request).map(move |reply| if is_for_keys { falsify(reply?) } else { reply })
+            });
+        }
+        assert_reads(&reader, "brief").await;
+        assert!(reader.keyring().holds(A));
+    });
+}
