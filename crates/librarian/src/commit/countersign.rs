@@ -160,6 +160,7 @@ impl Committer {
         if have != Some(choices.parent) {
             self.follow_register_to(members, choices.parent).await?;
         }
+        let keyring = self.take_up_keys(members)?;
         let parent = self.current.as_ref().filter(|current| current.manifest.id() == choices.parent);
         let parent = parent.ok_or(Refusal::OtherLibrarian)?;
 
@@ -186,16 +187,8 @@ impl Committer {
         let subjects = Vec::from_iter(applied.iter().map(|write| &write.subject));
         let gives_up = subjects.iter().any(|subject| subject.roots_to_give_up().is_some());
         require(!gives_up || subjects.len() == 1 && !choices.housekeeping)?;
-        let mut draft = Draft::begin(
-            members,
-            self.librarian.keyring_of(members)?,
-            parent,
-            &mut self.stripe_cache,
-            &self.archivist,
-            choices,
-            &subjects,
-        )
-        .await;
+        let mut draft =
+            Draft::begin(members, keyring, parent, &mut self.stripe_cache, &self.archivist, choices, &subjects).await;
         for write in applied {
             require(!draft.must_wait(write.known.id, &write.subject))?;
             draft.apply(choices, write.known.id, &write.subject).await?.map_or(Ok(()), Err)?;
