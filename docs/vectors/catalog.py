@@ -30,7 +30,7 @@ class Row:
         return uint(self.slot, len(self.stored), self.length, self.slots, self.is_text)
 
     def record(self, name):
-        return (2**31 + len(self.stored)).to_bytes(4, "big") + sha256(name.encode()) + self.stored
+        return (2**31 + len(self.stored)).to_bytes(4, "big") + hash_of_name(name) + self.stored
 
 
 DELETED = Row(0, b"", 0, False, "", 0)
@@ -128,8 +128,16 @@ def hash_of(manifest):
     return sha256(b"\2" + manifest[37:69] + sha256(front_of(manifest)))
 
 
+def hash_of_name(name):
+    whole = sha256(name.encode())
+    if not name.startswith("\2"):
+        return whole
+    first = int.from_bytes(sha256(name[:-8].encode() + b"0" * 8)[:8], "little") | 1
+    return ((first + 2 * int(name[-8:], 16)) % 2**64).to_bytes(8, "little") + whole[8:]
+
+
 def key_of(name):
-    return int.from_bytes(sha256(name.encode())[:8], "little") | 1
+    return int.from_bytes(hash_of_name(name)[:8], "little") | 1
 
 
 def root_of(manifests):
@@ -192,7 +200,7 @@ class Library:
             keys += [word.to_bytes(8, "little") for word in [*(key - 1 for key in others), last]]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
         wide = listed(row.indexed() for row in self.wide) + self.longest_plain()
-        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index + wide + self.directory.guide()
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index + wide + self.directory.guide() + listed([])
 
     def facts(self):
         facts = {(key_of(name), 1): row.slot for name, row in self.rows.items()}
@@ -269,7 +277,6 @@ class Library:
             root_of(self.manifests)
             + uint(number)
             + self.id()[-32:]
-            + attempt
             + uint(roster)
             + (uint(0) + sha256(self.contents))
             + uint(0, 0, 0)
@@ -277,12 +284,14 @@ class Library:
             + (uint(len(self.rows)) + self.longest_plain())
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + option(text_index)
-            + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
             + self.directory.changes(self.facts())
+            + option(None)  # No brief, in a small library.
         )
         named = segment(number, b"".join(self.table(names)), False) if names else b""
         back = (
-            listed(map(self.move, names))
+            attempt
+            + (listed([]) + listed(row.encode() + uint(0) for row in self.new_wide))
+            + listed(map(self.move, names))
             + string(named)
             + listed(write + uint(existed) for write, existed in writes)
             + self.archive_changes(number, writes)

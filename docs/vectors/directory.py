@@ -56,7 +56,7 @@ class Directory:
         """What the manifest of a commit says that leads to these facts."""
         before = len(self.buckets)
         self.hold(facts)
-        return self.root() + uint(ceiling(len(self.buckets), self.scheme.seats)) + self.fences(before) + uint(0)
+        return self.root() + uint(ceiling(len(self.buckets), self.scheme.seats)) + self.fences(before)
 
     def section(self) -> bytes:
         names = sum(kind == 1 for bucket in self.buckets for _, kind in bucket.facts)

@@ -14,7 +14,7 @@ use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
 
 use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies, Spooled};
-pub use crate::secret::apart::{Opened, Retrieval, SecretHalf, Wish};
+pub use crate::secret::apart::{Opened, PostedHint, Retrieval, SecretHalf, Wish};
 use crate::state::Mark;
 use crate::threads::Threads;
 use crate::{Class, Client, Error, Given, Options};
@@ -73,6 +73,20 @@ impl Apart {
     ) -> Result<Vec<u8>, Error> {
         let spool = move |Spooled { range, set, replies }| spool(range, posted([(set, replies)]).unwrap_or_default());
         self.fetch_for(Purpose::Document(class), aim, spool).await
+    }
+
+    /// Likewise for a document whose [hint](PostedHint) is of this snapshot.
+    pub async fn fetch_hinted(
+        &self,
+        snapshot: &[u8],
+        aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
+    ) -> Result<Vec<u8>, Error> {
+        self.fetch_for(Purpose::Hinted(decode(snapshot).map_err(Refusal::from)?), aim, drop).await
+    }
+
+    /// Likewise for a look-up of results.
+    pub async fn locate(&self, aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>) -> Result<Vec<u8>, Error> {
+        self.fetch_for(Purpose::Results, aim, drop).await
     }
 
     /// Likewise for blocks of the index of the text that was `switched` to at that snapshot.

@@ -54,6 +54,8 @@ pub enum Mistake {
     Unfit(Unfit),
     #[error("a search fetches at most {} blocks", TextIndex::BLOCKS_IN_A_SEARCH)]
     TooManyBlocks,
+    #[error("at most {} names can be located at once", crate::Hint::MOST)]
+    TooManyNames,
     #[error("an index has at most {} generations", TextIndex::MOST_GENERATIONS)]
     TooManyGenerations,
     #[error("no version is kept under that entry; it may have expired or been purged")]

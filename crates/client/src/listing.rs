@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Listing, Part};
 use lanternfold_protocol::keyring::CollectionId;
-use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 
 use crate::network::NetworkHalf;
@@ -21,11 +21,18 @@ impl Client {
     pub async fn refresh_listing(&self) -> Result<u64, Error> {
         let marks = self.marks.clone();
         let refresh = |network: Arc<NetworkHalf>| async move {
-            let reader = network.clone();
-            // A folder is read aside. A store that yields is then read here.
-            offload(move || reader.listing.load().now_or_never()).await;
-            network.listing.load().await;
+            network.load_listing().await;
             Ok(network.refresh(&network.listing, &marks).await?.number())
+        };
+        self.ask(refresh).await?
+    }
+
+    /// The same, except that a [large](Self::is_large) library's listing is not fetched, which gives `None`.
+    pub async fn refresh_listing_unless_large(&self) -> Result<Option<u64>, Error> {
+        let marks = self.marks.clone();
+        let refresh = |network: Arc<NetworkHalf>| async move {
+            network.load_listing().await;
+            Ok(network.refresh_listing_unless_large(&marks).await?.map(|head| head.number()))
         };
         self.ask(refresh).await?
     }

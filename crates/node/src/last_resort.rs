@@ -58,7 +58,7 @@ impl Service for RelayingLibrarian {
                 Err(Refusal::Missing) => self.relay().handle_for(account, request).await,
                 page => page,
             },
-            Pin(_) | Park(_) | Retrieve(_) | GetNews(_) | GetCatchUp(_) | GetOutline(_) | GetBlob(_)
+            Pin(_) | Park(_) | Retrieve(_) | GetNews(_) | GetCatchUp(_) | GetOutline(_) | GetBlob(_) | GetFronts(_)
             | GetAncestry(_) | Certify(_) | GetSurvey(_) => self.relay().handle_for(account, request).await,
             request => librarian.handle_for(account, request).await,
         }

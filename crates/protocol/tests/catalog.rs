@@ -386,16 +386,17 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let front = bytes(&[
         &zeros,                                // the root of no history
         "01", &zeros,                          // number and parent
-        "05 06 07",                            // attempt and roster
+        "07",                                  // roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01 00",                               // stripes, and how many of them hold blocks
         "01 01",                               // one document, and the longest plain one
         "01 00 01 55", &digest, &root,         // one stripe: its number, width, digest and root
         "01", text_index,                      // a switch to an index with a header and one generation
-        "00 00",                               // no wide rows dropped or added
         &zeros, "00 00 00",                    // the directory's root, its stripes, no new bucket, and a small library
     ]);
     let back = bytes(&[
+        "05 06",                               // attempt
+        "00 00",                               // no wide rows dropped or added
         "01 cb978112ca1bbdca 01 09 01 02",     // one key moves from slot 9 to slot 2
         "a601", &hex::encode(&named),          // its name, sealed
         "01", &write, "01",                    // one write, whose name existed
@@ -419,6 +420,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "00 01",                               // no wide rows, and the longest plain document
         &zeros, "00 00",                       // the manifest's root of the directory, no fence, a small library,
         "00 00",                               // and the seats and width of stripes of blocks
+        "00",                                  // no runs of blocks
     ]));
     let slots = bytes(&["02 00 00 00", "07 00 00 00"]);
     let listing = bytes(&[
@@ -463,9 +465,11 @@ fn a_made_up_manifest_of_a_million_empty_items_is_not_parsed() {
 #[test]
 fn a_front_proves_its_snapshot_and_never_passes_for_the_whole_manifest() {
     let moves = vec![Move { key: 1, from: None, to: Some(Slot(2)) }; 1000];
-    let whole = Manifest::new(Commit { number: 1, documents: 1000, moves, ..Commit::default() });
-    let front = Manifest::parse_front_as(whole.id(), whole.front()).unwrap();
-    assert!(whole.is_whole() && !front.is_whole() && front.bytes().len() < 200);
+    let small = Manifest::new(Commit { number: 1, documents: 1000, moves, ..Commit::default() });
+    assert!(Manifest::parse_for_the_index(Some(small.id()), small.front()).is_err());
+    let whole = Manifest::new(Commit { brief: Some(Default::default()), ..Commit::clone(&small) });
+    let front = Manifest::parse_for_the_index(Some(whole.id()), whole.front()).unwrap();
+    assert!(whole.is_whole() && !front.is_whole() && front.bytes().len() < 250);
     assert_eq!((front.id(), front.documents), (whole.id(), 1000));
     assert!(Manifest::parse_as(whole.id(), whole.front()).is_err());
     for at in 0..whole.bytes().len() {

@@ -16,11 +16,14 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::Relay;
 
 const MANIFEST_BYTES: usize = 64 << 20;
+const FRONT_BYTES: usize = 16 << 20;
 const BLOB_BYTES: usize = 256 << 20;
 
 /// Everything in it was checked against the hash that it is kept under, so it is never stale.
 pub struct Cache {
     manifests: Mutex<Recent<SnapshotId, Arc<Manifest>>>,
+    /// Of a large library. The manifests of an import would soon push them out.
+    fronts: Mutex<Recent<SnapshotId, Arc<Manifest>>>,
     /// Each with the number of a checkpoint that has it.
     blobs: Mutex<Recent<Digest, (u64, Bytes)>>,
     /// It holds no history that the snapshot of this number has let go.
@@ -31,6 +34,7 @@ impl Default for Cache {
     fn default() -> Self {
         Self {
             manifests: Mutex::new(Recent::new(MANIFEST_BYTES)),
+            fronts: Mutex::new(Recent::new(FRONT_BYTES)),
             blobs: Mutex::new(Recent::new(BLOB_BYTES)),
             forgotten_up_to: 0.into(),
         }
@@ -46,9 +50,22 @@ impl Cache {
         self.blobs.lock().get(digest).map(|(_, compressed)| compressed)
     }
 
+    fn keep(&self, manifest: &Arc<Manifest>) {
+        let keep = |cache: &Mutex<Recent<_, _>>, one: Arc<Manifest>| {
+            cache.lock().insert(one.id(), one.clone(), 3 * one.bytes().len());
+        };
+        if manifest.is_whole() {
+            keep(&self.manifests, manifest.clone());
+        }
+        if manifest.is_large() {
+            keep(&self.fronts, manifest.for_the_index());
+        }
+    }
+
     fn forget_with(&self, newest: &Manifest) {
         let start = newest.log_start();
         self.manifests.lock().retain(|id, _| id.number > start);
+        self.fronts.lock().retain(|id, _| id.number > start);
         self.blobs.lock().retain(|_, &(checkpoint, _)| checkpoint >= start);
         self.forgotten_up_to.store(newest.number, Relaxed);
     }
@@ -72,12 +89,33 @@ impl Relay {
         account: &Arc<Account>,
         wanted: GetManifests,
     ) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        self.page(account, wanted, false).await
+    }
+
+    /// The same with only [what the index needs](Manifest::for_the_index) of each.
+    pub(crate) async fn fronts(
+        &self,
+        account: &Arc<Account>,
+        wanted: GetManifests,
+    ) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        let is_large = self.cache.fronts.lock().get(&wanted.newest).is_some();
+        let is_large = is_large || self.manifest(account, wanted.newest).await?.is_large();
+        self.page(account, wanted, is_large).await
+    }
+
+    async fn page(
+        &self,
+        account: &Arc<Account>,
+        wanted: GetManifests,
+        of_fronts: bool,
+    ) -> Result<Vec<Arc<Manifest>>, Refusal> {
         // Giving up leaves the reader time for another relay.
         let (peers, deadline) = (OnceLock::new(), Instant::now() + (QUERY_LIFETIME - ATTEMPT_LATE));
         loop {
             let cached = {
-                let manifests = self.cache.manifests.lock();
-                page(&wanted, |id| manifests.get(&id)).unwrap_or_default()
+                let (manifests, fronts) = (self.cache.manifests.lock(), self.cache.fronts.lock());
+                let front = |id| fronts.get(&id).or_else(|| Some(manifests.get(&id)?.for_the_index()));
+                page(&wanted, |id| if of_fronts { front(id) } else { manifests.get(&id) }).unwrap_or_default()
             };
             let newest = cached.last().map_or(wanted.newest, |oldest| oldest.parent_id());
             let bytes: usize = cached.iter().map(|manifest| manifest.bytes().len()).sum();
@@ -86,15 +124,11 @@ impl Relay {
             if cached.first().is_some_and(is_whole) || bytes >= GetManifests::PAGE_BYTES {
                 return Ok(cached);
             }
-            let rest =
-                peers.get_or_init(|| self.peers(account, newest.manifest)).manifests(GetManifests { newest, ..wanted });
+            let (peers, rest) =
+                (peers.get_or_init(|| self.peers(account, newest.manifest)), GetManifests { newest, ..wanted });
+            let rest = if of_fronts { peers.fronts(rest) } else { peers.manifests(rest) };
             match timeout_at(deadline, rest).await.unwrap_or(Err(Refusal::TimedOut)) {
-                Ok(rest) => {
-                    let mut manifests = self.cache.manifests.lock();
-                    for manifest in rest.iter().rev() {
-                        manifests.insert(manifest.id(), manifest.clone(), 3 * manifest.bytes().len());
-                    }
-                }
+                Ok(rest) => rest.iter().rev().for_each(|manifest| self.cache.keep(manifest)),
                 Err(refusal) => return if cached.is_empty() { Err(refusal) } else { Ok(cached) },
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Blob, CheckpointId, Contents, Section, SnapshotId};
+use lanternfold_protocol::catalog::{Blob, CheckpointId, Contents, Index, Part, Section, SnapshotId};
 use lanternfold_protocol::messages::{CatchUp, GetBlob, GetCatchUp, GetManifests, Page};
 use lanternfold_protocol::{Account, Refusal};
 
@@ -24,7 +24,8 @@ impl Relay {
         let head = self.newest_head().await?;
         let newest = self.manifest(account, head.id).await?;
         // The manifests that nodes keep are fewer bytes than the index, so they are the shorter way wherever they reach.
-        let checkpoint = (after == 0 || after < newest.log_start()).then_some(newest.checkpoint);
+        let (checkpoint, log_start) = Index::start(&newest);
+        let checkpoint = (after == 0 || after < log_start).then_some(checkpoint);
         let manifests = match part {
             0 => self.log(account, head.id, checkpoint.map_or(after, |checkpoint| checkpoint.number)).await,
             _ => Page(Vec::new()),
@@ -40,7 +41,7 @@ impl Relay {
     async fn log(&self, account: &Arc<Account>, mut newest: SnapshotId, above: u64) -> Page {
         let (mut log, mut bytes) = (Vec::new(), 0);
         while newest.number > above
-            && let Ok(page) = self.manifests(account, GetManifests { newest, above }).await
+            && let Ok(page) = self.fronts(account, GetManifests { newest, above }).await
         {
             for manifest in page {
                 bytes += manifest.bytes().len();

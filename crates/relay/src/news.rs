@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::newest_head;
-use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::catalog::{Head, Index, Part};
 use lanternfold_protocol::messages::{GetManifests, GetNews, GetStatus, News, Page};
 use lanternfold_protocol::timing::{LINK_PATIENCE, NEWS_PAUSE, RELAY_NEWS_PAUSE};
 use lanternfold_protocol::trust::Digest;
@@ -59,10 +59,10 @@ impl Relay {
     }
 
     async fn manifests_since(&self, account: &Arc<Account>, after: u64, head: Head) -> Result<Page, Refusal> {
-        if after < self.manifest(account, head.id).await?.log_start() {
+        if after < Index::start(&*self.manifest(account, head.id).await?).1 {
             return Ok(Page(Vec::new()));
         }
-        let manifests = self.manifests(account, GetManifests { newest: head.id, above: after }).await?;
+        let manifests = self.fronts(account, GetManifests { newest: head.id, above: after }).await?;
         Ok(manifests.iter().map(|manifest| manifest.bytes().clone()).collect())
     }
 

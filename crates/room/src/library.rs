@@ -100,8 +100,8 @@ impl Library for Client {
 
     async fn refresh(&self) -> Result<u64, Error> {
         // The index first, so that a document can be opened by its name while the larger listing is on its way.
-        self.refresh().await?;
-        self.refresh_listing().await
+        let snapshot = self.refresh().await?;
+        Ok(self.refresh_listing_unless_large().await?.unwrap_or(snapshot))
     }
 
     async fn tidy(&self) {

@@ -201,13 +201,18 @@ impl Scheme {
         self.lanes * self.part_bytes((self.slot_bytes / 32).clamp(256, 8 << 10))
     }
 
+    /// The size of a bucket's proof: a hash for each seat, and one for each level.
+    pub fn bucket_proof_bytes(&self) -> usize {
+        self.lanes * self.part_bytes(32 * (self.seats + Self::DIRECTORY_HEIGHT))
+    }
+
     /// The same code with answers as wide as `count` buckets, each with its proof.
     ///
     /// # Panics
     /// If there are none, or so many that they would fill the largest slot.
     pub fn for_buckets(&self, count: usize) -> Self {
-        let proof_bytes = self.lanes * self.part_bytes(32 * (self.seats + Self::DIRECTORY_HEIGHT));
-        let slot_bytes = count * (self.bucket_bytes() + proof_bytes) - self.binding_bytes() - Self::HEADER_BYTES;
+        let slot_bytes =
+            count * (self.bucket_bytes() + self.bucket_proof_bytes()) - self.binding_bytes() - Self::HEADER_BYTES;
         Self::try_from(Settings { slot_bytes, ..self.0 }).expect("a few buckets fit a slot")
     }
 

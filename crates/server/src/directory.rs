@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use lanternfold_net::gather::history::Update;
-use lanternfold_protocol::catalog::{CodedDirectory, Directory, Fork, Part, Summary};
+use lanternfold_protocol::catalog::{CodedDirectory, Directory, Fork, Index, Part, PublicCatalog, Summary};
 use lanternfold_protocol::messages::Ask;
 use lanternfold_protocol::timing::QUEUE_WAIT;
 use lanternfold_protocol::{Refusal, offload};
@@ -20,24 +20,27 @@ pub const LOOK_UPS_AT_ONCE: usize = 4;
 /// The directory after an update.
 pub struct Derived {
     pub plain: Directory,
+    /// For making outsets.
+    pub index: Index,
     /// For each of its last manifests, as many as are retained.
     pub coded: Vec<Arc<CodedDirectory>>,
 }
 
 impl Server {
     /// Takes the directory out of an update, and brings it up to date. After a start that takes long, so it holds no lock.
-    pub(crate) async fn derive(
-        &self,
-        update: Update<(Summary, Directory)>,
-    ) -> Result<(Update<Summary>, Derived), Refusal> {
+    pub(crate) async fn derive(&self, update: Update<PublicCatalog>) -> Result<(Update<Summary>, Derived), Refusal> {
         let Update { checkpoint, manifests, .. } = update;
-        let ((checkpoint, anew), share) = (checkpoint.unzip(), self.share);
+        let ((checkpoint, anew), share) = (checkpoint.map(PublicCatalog::into_parts).unzip(), self.share);
         let mut before = self.inventory.lock().newest_directory();
-        let mut plain = anew.or_else(|| Some(before.as_ref()?.0.clone())).ok_or(Refusal::Behind)?;
+        let held = || Some((before.as_ref()?.0.clone(), self.inventory.lock().index.clone()));
+        let (mut plain, mut index) = anew.or_else(held).ok_or(Refusal::Behind)?;
+        let (outsets, newest) = (self.outsets.clone(), manifests.last().map_or(0, |newest| newest.number));
         let derive = move || {
             let mut coded = Vec::new();
             for (done, manifest) in manifests.iter().enumerate() {
                 plain.apply(manifest)?;
+                index.apply(manifest)?;
+                outsets.note(manifest, &index, newest);
                 if manifests.len() - done <= RETAINED_OF_A_BACKLOG {
                     let last = before.as_ref().map(|(plain, coded)| (plain, &**coded));
                     let next = Arc::new(CodedDirectory::new(&plain, share, last));
@@ -45,7 +48,7 @@ impl Server {
                     coded.push(next);
                 }
             }
-            Ok::<_, Fork>((Update { checkpoint, sections: Vec::new(), manifests }, Derived { plain, coded }))
+            Ok::<_, Fork>((Update { checkpoint, sections: Vec::new(), manifests }, Derived { plain, index, coded }))
         };
         Ok(offload(derive).await?)
     }

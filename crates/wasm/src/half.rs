@@ -54,7 +54,8 @@ impl Half {
     pub fn about(&self) -> Value {
         let (members, limits) = (self.client().members(), self.client().limits());
         let Roster { name, test, .. } = &members.roster;
-        json!({ "name": name, "test": test, "slotBytes": limits.slot_bytes, "documentBytes": limits.document_bytes() })
+        let (slot, document, is_large) = (limits.slot_bytes, limits.document_bytes(), self.client().is_large());
+        json!({ "name": name, "test": test, "slotBytes": slot, "documentBytes": document, "isLarge": is_large })
     }
 
     /// The version of the roster that last set a part of the history aside, or 0.

@@ -147,14 +147,17 @@ impl NetworkHalf {
     }
 
     /// Fetches the replies to queries that the secret half aims, and has them opened.
-    pub async fn retrieve(&self, retrieval: u32, slots: usize) -> Outcome<()> {
+    pub async fn retrieve(&self, retrieval: u32, slots: usize, hinted: Option<Vec<u8>>) -> Outcome<()> {
         // Only an opening ends the drawing of the last document. A search leaves that on the desk.
         self.latest.set(Some(retrieval));
         self.half.line.pace.end_own_quiet();
         let (class, aim) = (Class::long(slots).unwrap_or_default(), async |order| self.aim(retrieval, order).await);
         let line = SendWrapper::new(self.half.line.clone());
         let spool = move |range, replies: Vec<u8>| line.surroundings.spool(retrieval, range, replies[..].into());
-        let replies = self.half.run(self.half.apart.fetch(class, aim, spool)).await;
+        let replies = match hinted {
+            Some(snapshot) => self.half.run(self.half.apart.fetch_hinted(&snapshot, aim)).await,
+            None => self.half.run(self.half.apart.fetch(class, aim, spool)).await,
+        };
         self.finish(retrieval, replies, || self.latest.get() == Some(retrieval)).await
     }
 
@@ -162,6 +165,12 @@ impl NetworkHalf {
     pub fn classes(&self) -> JsValue {
         let plain = |(class, documents): (Class, usize)| json!({ "slots": class.slots(), "documents": documents });
         to_js(&Vec::from_iter(self.client().classes().into_iter().flatten().map(plain)))
+    }
+
+    /// As `retrieve`, for a look-up of results.
+    pub async fn locate(&self, retrieval: u32) -> Outcome<()> {
+        let fetch = self.half.apart.locate(async |order| self.aim(retrieval, order).await);
+        self.finish(retrieval, self.half.run(fetch).await, || true).await
     }
 
     /// As `retrieve`, for the blocks of a search.

@@ -1,7 +1,7 @@
 //! The secret half. It is given no way to send anything.
 
 use js_sys::{Array, Uint8Array};
-use lanternfold_client::apart::{self, Opened};
+use lanternfold_client::apart::{self, Opened, PostedHint};
 use lanternfold_client::{BlockNumber, Class, Generation, Limits, TextIndex};
 use lanternfold_protocol::catalog::{self, Name, Packed, RecordSealer};
 use lanternfold_protocol::keyring::Keyring;
@@ -56,6 +56,14 @@ impl Wish {
         Ok(Self(apart::Wish::document(&name_of(name)?, Class::long(slots).unwrap_or_default(), or_text)))
     }
 
+    pub fn hinted(name: &str, snapshot: Vec<u8>, rest: Vec<u8>, or_text: bool) -> Outcome<Self> {
+        Ok(Self(apart::Wish::hinted(name_of(name)?, &[snapshot, rest], or_text).map_err(Problem::input)?))
+    }
+
+    pub fn results(names: Vec<String>) -> Outcome<Self> {
+        Ok(Self(apart::Wish::results(&names.iter().map(|name| name_of(name)).collect::<Result<Vec<_>, _>>()?)?))
+    }
+
     pub fn blocks(blocks: JsValue) -> Outcome<Self> {
         let Blocks { switched, generations, numbers } = from_js(&blocks)?;
         let numbers = Vec::from_iter(numbers.into_iter().map(|(generation, block)| BlockNumber { generation, block }));
@@ -103,6 +111,11 @@ impl Retrieval {
             Ok(Opened::Blocks(blocks)) => {
                 let blocks = Array::from_iter(blocks.iter().map(|block| Uint8Array::from(&block[..])));
                 with_field(&json!({ "outcome": "blocks" }), "blocks", blocks)
+            }
+            Ok(Opened::Hints(hints)) => {
+                let parts = |hint: &PostedHint| Array::from_iter(hint.iter().map(|part| Uint8Array::from(&part[..])));
+                let hints = Array::from_iter(hints.iter().map(|hint| JsValue::from(hint.as_ref().map(parts))));
+                with_field(&json!({ "outcome": "hints" }), "hints", hints)
             }
             Err(error) => to_js(&json!({ "outcome": "failed", "why": Problem::from(error).message })),
         }

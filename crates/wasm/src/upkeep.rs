@@ -43,7 +43,8 @@ impl Upkeep {
             let turn = self.turn.lock().await;
             if now() >= self.next_round.get() {
                 let wait = if self.check_all().await { every_ms } else { OUTAGE_RETRY_MS };
-                let wait = if self.half.apart.has_listing().await { wait } else { FIRST_LISTING_RETRY_MS };
+                let can_search = self.half.client().is_large() || self.half.apart.has_listing().await;
+                let wait = if can_search { wait } else { FIRST_LISTING_RETRY_MS };
                 self.next_round.set(now() + roughly(wait.min(every_ms)));
             } else if now() >= next_catch_up && self.is_listing_behind() {
                 // Each costs a pin, for every open page. So while writes or failures go on, they thin out to one a round.
@@ -72,9 +73,12 @@ impl Upkeep {
         drop(self.turn.lock().await);
     }
 
-    /// Returns whether the listing is now current.
+    /// Returns whether the listing is now current, or the library is large and needs none.
     pub async fn check_listing(&self) -> bool {
-        let problem = self.half.run(self.half.client().refresh_listing()).await.err();
+        let problem = match self.half.run(self.half.client().refresh_listing_unless_large()).await {
+            Ok(None) => return true,
+            outcome => outcome.err(),
+        };
         let mut check = json!({ "of": "listing" });
         problem.iter().for_each(|problem| check["problem"] = json!(problem));
         self.half.tell(json!({ "check": check }));
@@ -86,7 +90,7 @@ impl Upkeep {
     fn is_listing_behind(&self) -> bool {
         let client = self.half.client();
         let is_behind = client.listing().is_some_and(|listing| Some(listing.snapshot()) < client.steps().snapshot());
-        is_behind && self.half.apart.is_following()
+        is_behind && !client.is_large() && self.half.apart.is_following()
     }
 
     /// Returns whether all is well.

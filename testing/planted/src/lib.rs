@@ -123,6 +123,14 @@ pub const RANGES_ONLY_IF_LONG: &str = "ranges-only-if-long";
 pub const UNCHECKED_EMPTY_RANGES: &str = "unchecked-empty-ranges";
 /// The masks do not depend on a range's number, so a relay can pass one range off as another.
 pub const ONE_MASK_FOR_ALL_RANGES: &str = "one-mask-for-all-ranges";
+/// No retrieval follows a look-up whose name is missing, or whose replies are forged.
+pub const NO_RETRIEVAL_UNLESS_FOUND: &str = "no-retrieval-unless-found";
+/// The retrieval leaves later if its look-up has found the name.
+pub const DELAY_IF_FOUND: &str = "delay-if-found";
+/// A look-up does not verify the bytes after a bucket's proof.
+pub const UNCHECKED_BUCKET_FILLER: &str = "unchecked-bucket-filler";
+/// A reader whose hint leads to no document looks the name up.
+pub const LOOK_UP_IF_STALE: &str = "look-up-if-stale";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 

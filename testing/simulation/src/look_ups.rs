@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use lanternfold_client::{Client, Error, Name, Options};
+use lanternfold_protocol::catalog::Manifest;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::{LookUp, Span};
 use lanternfold_protocol::trust::Role;
@@ -110,6 +112,87 @@ fn an_open_reader_reads_every_write_while_its_library_becomes_large() {
             let (first, spans) = reader.spans(reader.client.get(&name(0))).await;
             assert_eq!(first.unwrap().bytes, Some(vec![0; 20]));
             assert_eq!((reader.client.is_large(), spans.len()), if number < 4 { (false, 1) } else { (true, 2) });
+        }
+    });
+}
+
+async fn put_many(writer: &Client, numbers: std::ops::Range<usize>, byte: u8) {
+    let writer = &writer.importing();
+    try_join_all(numbers.map(|number| writer.put(name(number), vec![byte; 20]))).await.unwrap();
+}
+
+#[test]
+fn a_result_opens_without_a_look_up_whatever_has_become_of_it() {
+    holds(large_from(0), async |load| {
+        let (reader, writer) = (Watched::open(load).await, load.person(Role::Writer).client);
+        put_many(&writer, 0..4, 1).await;
+        let (hints, spans) = reader.spans(reader.client.locate(&Vec::from_iter((0..5).map(name)))).await;
+        assert_eq!(spans, [Span::Directory(LookUp::Results)]);
+        let hints = hints.unwrap();
+        assert_eq!(Vec::from_iter(hints.iter().map(Option::is_some)), [true, true, true, true, false]);
+
+        writer.put(name(1), Vec::from_iter(0..100)).await.unwrap();
+        writer.delete(name(2)).await.unwrap();
+        writer.delete(name(3)).await.unwrap();
+        put_many(&writer, 10..20, 1).await;
+        writer.put(name(3), vec![3; 20]).await.unwrap();
+        let expected = [Some(vec![1; 20]), Some(Vec::from_iter(0..100)), None, Some(vec![3; 20])];
+        for (hint, expected) in hints.iter().flatten().zip(expected) {
+            let (found, spans) = reader.spans(reader.client.get_by(hint)).await;
+            assert_eq!((found.unwrap().bytes, spans), (expected, vec![Span::Documents]));
+        }
+
+        // A device that has not seen those commits cannot vouch for any hint.
+        for number in 20..40 {
+            writer.put(name(number), "Later.").await.unwrap();
+        }
+        let newcomer = Watched::open(load).await;
+        for (at, byte) in [(0, 1), (3, 3)] {
+            let (found, spans) = newcomer.spans(newcomer.client.get_by(hints[at].as_ref().unwrap())).await;
+            assert_eq!((found.unwrap().bytes, spans), (Some(vec![byte; 20]), vec![LOOK_UP, Span::Documents]));
+        }
+
+        reader.spoils_look_ups.store(true, Relaxed);
+        assert!(matches!(reader.client.locate(&[name(0)]).await, Err(Error::Verification(_))), "unused buckets count");
+    });
+}
+
+#[test]
+fn no_device_is_sent_the_back_of_a_manifest() {
+    holds(large_from(0), async |load| {
+        let (writer, fronts) = (load.person(Role::Writer).client, Arc::new(Mutex::new(0)));
+        let device = |options| {
+            let fronts = fronts.clone();
+            tapped_with(load, options, move |_, request, reply| {
+                let fronts = fronts.clone();
+                let check = move |bytes: &bytes::Bytes| {
+                    let Page(page) = match request {
+                        Request::GetNews(_) => decode::<News>(bytes).unwrap().manifests,
+                        Request::GetCatchUp(_) => decode::<CatchUp>(bytes).unwrap().manifests,
+                        Request::GetFronts(_) | Request::GetManifests(_) => decode(bytes).unwrap(),
+                        _ => return,
+                    };
+                    *fronts.lock() += page.len();
+                    assert!(page.into_iter().all(|one| !Manifest::parse_for_the_index(None, one).unwrap().is_whole()));
+                };
+                reply.inspect_ok(check).boxed()
+            })
+        };
+        let kinds = [(true, false), (false, false), (false, true)];
+        let devices = || kinds.map(|(follow, direct)| device(Options { follow, direct, ..Options::default() }));
+        let early = devices();
+        for number in 0..40 {
+            writer.put(name(number), vec![number as u8; 20]).await.unwrap();
+            for device in early.iter().filter(|_| number % 13 == 0) {
+                assert_eq!(device.get(&name(number)).await.unwrap().bytes, Some(vec![number as u8; 20]));
+            }
+        }
+        drop(early);
+        for newcomer in devices() {
+            assert_eq!(newcomer.refresh_listing_unless_large().await.unwrap(), None);
+            *fronts.lock() = 0;
+            assert_eq!(newcomer.get(&name(39)).await.unwrap().bytes, Some(vec![39; 20]));
+            assert!(*fronts.lock() <= 8, "it starts from the last outset");
         }
     });
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
-use lanternfold_client::{About, Class, Client, Delivery, Error, Name, Options, Profile, Wanted};
+use lanternfold_client::{About, Class, Client, Delivery, Error, Hint, Name, Options, Profile, Wanted};
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::NEWS_PAUSE;
@@ -188,6 +188,14 @@ impl<'a> Bench<'a> {
 
         let failed = outcomes.iter().zip(names).map(|(outcome, name)| self.stage.has_failed(name, class, outcome));
         Ok((self.events()?, failed.map_ok(usize::from).sum::<Result<_>>()?))
+    }
+
+    /// Likewise for one retrieval by a hint.
+    pub(crate) fn open_result(&self, hint: &Hint, script: Script) -> Result<(Vec<Event>, bool)> {
+        let client = self.start_reader(script)?;
+        let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(client.get_by(hint));
+        client.steps().disconnect();
+        Ok((self.events()?, self.stage.has_failed(hint.name(), Class::Plain, &outcome)?))
     }
 
     /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.

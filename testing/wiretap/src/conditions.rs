@@ -50,6 +50,8 @@ pub enum Condition {
     RelayAimsAtPadding,
     RelayAimsAtFiller,
     RelayAimsAtSeat,
+    /// As at the filler, in look-ups alone.
+    RelayAimsAtBucketFiller,
     /// The relay alters the aim, in a way that would spare the retrievals of one row if the masks stayed the same.
     RelayAltersTheAim,
     /// The relay spoils the third range of a long retrieval, which is empty for a short document, or the fourth
@@ -89,6 +91,7 @@ impl Condition {
             // Its ranges are as the others', and four times as many.
             _ if pair.class() == Class::SixtyFour => self == Self::Healthy,
             Self::RelaySpoilsOneSlot => pair.class() != Class::Plain || pair.is_of_words(),
+            Self::RelayAimsAtBucketFiller => pair == Pair::FirstAndLastBucket,
             Self::RelayRepeatsARange => pair.class() == Class::Four,
             Self::HastyReader => pair.needs_long_documents() || pair.is_of_words(),
             Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,
@@ -132,11 +135,12 @@ impl Condition {
                 }
                 Move::pass(retrieve.into())
             }
+            (Self::RelayAimsAtBucketFiller, ..) if span_of(&request).is_scanned() => Move::pass(request),
             _ => {
                 let is_aimed_at = self == Self::RelaySpoilsOneSlot && post == Post::Relay && earlier == 3;
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES) | is_aimed_at);
                 let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };
-                let scheme = axes_of(&request).scheme(&scheme);
+                let scheme = axes_of(&request).scheme(&span_of(&request).scheme(&scheme));
                 let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &widths, &reply);
                 Move::Forward(Box::new(request), Box::new(tamper), self.timing(route, post))
             }
@@ -159,7 +163,9 @@ impl Condition {
             Post::Server(_) => {
                 matches!(self, ServersAimAtPadding | ServersAimAtFiller | ServersAimAtSeat | ServersTimeAHangUp)
             }
-            Post::Relay => matches!(self, RelayAimsAtPadding | RelayAimsAtFiller | RelayAimsAtSeat),
+            Post::Relay => {
+                matches!(self, RelayAimsAtPadding | RelayAimsAtFiller | RelayAimsAtSeat | RelayAimsAtBucketFiller)
+            }
         }
     }
 
@@ -204,7 +210,9 @@ impl Condition {
     fn damage(self, scheme: &Scheme, share: usize, sum_width: usize, honest: &[u8]) -> Vec<u8> {
         let (width, last_lane) = (scheme.answer_bytes(), scheme.lanes - 1);
         let (lanes, columns) = match self {
-            Self::ServersAimAtFiller | Self::RelayAimsAtFiller => (last_lane..scheme.lanes, width - 1..width),
+            Self::ServersAimAtFiller | Self::RelayAimsAtFiller | Self::RelayAimsAtBucketFiller => {
+                (last_lane..scheme.lanes, width - 1..width)
+            }
             Self::ServersAimAtPadding | Self::RelayAimsAtPadding => (0..1, width / 2..width / 2 + 16),
             _ => (0..scheme.lanes, 0..width),
         };
@@ -231,6 +239,13 @@ pub(crate) fn axes_of(query: &Request) -> Axes {
     match query {
         Request::Ask(Ask { axes, .. }) | Request::Retrieve(Retrieve { axes, .. }) => *axes,
         _ => unreachable!("only queries have axes"),
+    }
+}
+
+fn span_of(query: &Request) -> Span {
+    match query {
+        Request::Ask(Ask { span, .. }) | Request::Retrieve(Retrieve { span, .. }) => *span,
+        _ => unreachable!("only queries have spans"),
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
+use lanternfold_client::{Class, Client, Error, Hint, Name, Options, Profile, Retrieved};
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
@@ -41,6 +41,7 @@ pub struct Stage {
     pub(crate) roster: Roster,
     /// Whether it has texts, and an index of them.
     pub(crate) has_text: bool,
+    pub(crate) is_large: bool,
     /// Signs rosters whose addresses lead through the taps.
     pub(crate) tenant: SigningKey,
     /// In the order of [`COALITION`].
@@ -63,6 +64,9 @@ pub struct Names {
     pub neighbour: Name,
     pub busy: Name,
     pub missing: Name,
+    /// By their short keys.
+    pub lowest: Name,
+    pub highest: Name,
     /// These exist only where the library hands out long documents. This lies in one slot, and expands to four.
     pub compressed: Name,
     pub four_slots: Name,
@@ -90,21 +94,33 @@ impl Stage {
 
     /// As [`Self::start`], with long and compressed documents if `long_documents`.
     pub fn start_with(program: &Path, slot_bytes: usize, long_documents: bool) -> Result<Self> {
-        Self::start_as(program, slot_bytes, long_documents, KEY_PERIOD)
+        Self::start_as(program, slot_bytes, long_documents, false, KEY_PERIOD)
+    }
+
+    /// With long documents, and readers who look names up.
+    pub fn start_large(program: &Path) -> Result<Self> {
+        Self::start_as(program, Self::SMALL_SLOT_BYTES, true, true, KEY_PERIOD)
     }
 
     /// With servers that change their keys this often. Only the coalition's first keys are known.
     pub fn start_with_keys_for(program: &Path, period: Duration) -> Result<Self> {
-        Self::start_as(program, Self::SMALL_SLOT_BYTES, false, period)
+        Self::start_as(program, Self::SMALL_SLOT_BYTES, false, false, period)
     }
 
-    fn start_as(program: &Path, slot_bytes: usize, long_documents: bool, key_period: Duration) -> Result<Self> {
+    fn start_as(
+        program: &Path,
+        slot_bytes: usize,
+        long_documents: bool,
+        is_large: bool,
+        key_period: Duration,
+    ) -> Result<Self> {
         lanternfold_node::allow_many_connections();
         let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
         plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
         plan.long_documents = long_documents;
+        plan.large_from = is_large.then_some(0);
         let (scheme, generated) = (plan.scheme, plan.generated);
         let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
         let mut library =
@@ -114,7 +130,11 @@ impl Stage {
         let catalog = runtime.block_on(patiently(|| writer.admin().catalog(None)))?;
         let by_slot: BTreeMap<u32, Name> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
         let by_slot: Vec<&str> = by_slot.values().map(Name::as_str).collect();
+        let by_key = (0..DOCUMENTS).map(|index| generated.name(index)).minmax_by_key(|name| name.key().short());
+        let (lowest, highest) = by_key.into_option().context("there are documents")?;
         let names = Names {
+            lowest,
+            highest,
             first: by_slot[0].parse()?,
             last: by_slot[DOCUMENTS - 1].parse()?,
             busy: by_slot[DOCUMENTS / 2 + 7].parse()?,
@@ -161,6 +181,7 @@ impl Stage {
             reader: library.reader()?,
             roster: writer.members().roster.clone(),
             has_text: false,
+            is_large,
             library,
             scheme,
             names,
@@ -219,6 +240,17 @@ impl Stage {
                     return Ok(present);
                 }
             }
+        })
+    }
+
+    /// Locates two documents, and then deletes the first.
+    pub(crate) fn stale_and_fresh_hint(&self) -> Result<Vec<Hint>> {
+        self.runtime.block_on(async {
+            let names = [Name::new(&format!("fleeting-{}", rand::random::<u64>()))?, self.names.first.clone()];
+            patiently(|| self.writer.put(names[0].clone(), "Soon gone.")).await?;
+            let hints = patiently(|| self.writer.locate(&names)).await?;
+            patiently(|| self.writer.delete(names[0].clone())).await?;
+            hints.into_iter().collect::<Option<_>>().context("both were there")
         })
     }
 

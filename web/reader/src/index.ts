@@ -11,7 +11,7 @@
 import { ReaderError } from "./error.ts";
 import type { Config } from "./types.ts";
 
-export { BLOCKS_IN_A_SEARCH } from "./limits.ts";
+export { BLOCKS_IN_A_SEARCH, RESULTS_LOCATED } from "./limits.ts";
 export { Listing, type ListingData, type ListingUpdate } from "./listing.ts";
 export { type ErrorKind, inDoubt, type Problem, ReaderError } from "./error.ts";
 export { loadModule, type ModuleSource } from "./module.ts";

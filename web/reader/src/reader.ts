@@ -3,7 +3,7 @@
 import type { Bytes } from "./bytes.ts";
 import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
-import { BLOCKS_IN_A_SEARCH, HEADING_BYTES } from "./limits.ts";
+import { BLOCKS_IN_A_SEARCH, HEADING_BYTES, RESULTS_LOCATED } from "./limits.ts";
 import type { Listing, ListingUpdate } from "./listing.ts";
 import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
@@ -21,6 +21,7 @@ import type {
   DescribeOptions,
   Details,
   GetOptions,
+  Hint,
   LibraryStatus,
   Listed,
   LongClass,
@@ -156,18 +157,35 @@ export class Reader {
    * settles at a moment that was set before decoding began. Peers see every call and its `slots`, so never retry,
    * prefetch, skip or lengthen one because of what an earlier one brought.
    */
-  async get(name: string, { slots = 1, orText = false }: GetOptions = {}): Promise<Retrieved> {
+  async get(name: string, { slots = 1, orText = false, hint }: GetOptions = {}): Promise<Retrieved> {
     checkName(name);
     if (![1, 4, 16, 64, 256, 1024].includes(slots)) {
       throw new ReaderError("input", "a retrieval fetches 1, 4, 16, 64, 256 or 1024 slots");
     }
-    const number = this.#retrievals++;
+    if (hint && hint.name.normalize() !== name.normalize())
+      throw new ReaderError("input", "the hint is another name's");
+    const [number, parts] = [this.#retrievals++, slots === 1 ? hint?.parts : undefined];
     const [, { opened }] = await Promise.all([
-      this.#network.retrieve(number, slots),
-      this.#secret.want(number, { name, slots, orText }),
+      this.#network.retrieve(number, slots, parts?.[0]),
+      this.#secret.want(number, { name, slots, orText, hint: parts }),
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened as Retrieved;
+  }
+
+  /**
+   * Looks up to 12 names up privately, and gives a hint for each that the library has. Peers see the call, and neither the
+   * names nor their number. They also see whether a `get` has a hint, so locate all of a search's results, always, and
+   * nothing else. The promise settles as that of `get` does.
+   */
+  async locate(names: string[]): Promise<(Hint | undefined)[]> {
+    if (names.length > RESULTS_LOCATED) throw new ReaderError("input", "at most 12 names can be located at once");
+    for (const name of names) checkName(name);
+    const number = this.#retrievals++;
+    const [, { opened }] = await Promise.all([this.#network.locate(number), this.#secret.want(number, { names })]);
+    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    const hints = opened!.outcome === "hints" ? opened!.hints : [];
+    return names.map((name, at) => hints[at] && { name, parts: hints[at] });
   }
 
   /**

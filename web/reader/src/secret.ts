@@ -8,7 +8,7 @@
 import type { Bytes } from "./bytes.ts";
 import { wasm } from "./module.ts";
 import { now } from "./network/waiting.ts";
-import type { Retrieved, Slots, TextIndex } from "./types.ts";
+import type { Hint, Retrieved, Slots, TextIndex } from "./types.ts";
 
 /** The secret half, as the network half calls it. Only `aim` and `open` touch the name or a decoded byte. */
 export interface Handover {
@@ -25,10 +25,16 @@ export interface Handover {
 }
 
 /** A failure is a value here, so that nothing but the caller can learn of it. */
-export type Opened = Retrieved | { outcome: "blocks"; blocks: Bytes[] } | { outcome: "failed"; why: string };
+export type Opened =
+  | Retrieved
+  | { outcome: "blocks"; blocks: Bytes[] }
+  | { outcome: "hints"; hints: (Hint["parts"] | undefined)[] }
+  | { outcome: "failed"; why: string };
 
 export type Wanted =
-  { name: string; slots: Slots; orText: boolean } | (Omit<TextIndex, "header"> & { numbers: [number, number][] });
+  | { name: string; slots: Slots; orText: boolean; hint?: Hint["parts"] }
+  | { names: string[] }
+  | (Omit<TextIndex, "header"> & { numbers: [number, number][] });
 
 /** Where a keystream's counter starts. */
 const COUNTER = Uint8Array.from({ length: 16 }, (_, at) => (at === 15 ? 2 : 0));
@@ -53,8 +59,7 @@ export class SecretHalf implements Handover {
   /** For the caller, who has checked what is `wanted`. It brings nothing if the network half gave up. */
   async want(number: number, wanted: Wanted): Promise<{ opened?: Opened; transfer: ArrayBuffer[] }> {
     const retrieval = this.#retrieval(number);
-    const wish =
-      "name" in wanted ? wasm.Wish.document(wanted.name, wanted.slots, wanted.orText) : wasm.Wish.blocks(wanted);
+    const wish = wishFor(wanted);
     retrieval.setWish(wish);
     await retrieval.released;
     this.#retrievals.delete(number);
@@ -104,4 +109,11 @@ export class SecretHalf implements Handover {
     if (!this.#retrievals.has(number)) this.#retrievals.set(number, new Retrieval());
     return this.#retrievals.get(number)!;
   }
+}
+
+function wishFor(wanted: Wanted): wasm.Wish {
+  if ("names" in wanted) return wasm.Wish.results(wanted.names);
+  if (!("name" in wanted)) return wasm.Wish.blocks(wanted);
+  const { name, slots, orText, hint } = wanted;
+  return hint ? wasm.Wish.hinted(name, ...hint, orText) : wasm.Wish.document(name, slots, orText);
 }

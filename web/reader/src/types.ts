@@ -124,6 +124,14 @@ export interface GetOptions {
    * listing says that this is the document's text, and then ask `isTextAt` whether it still was. Peers cannot tell.
    */
   orText?: boolean;
+  /** What `locate` gave for this name. In a large library it saves a plain retrieval its look-up, and changes no outcome. */
+  hint?: Hint;
+}
+
+/** Where a document lay at one snapshot. It is as secret as the name. */
+export interface Hint {
+  readonly name: string;
+  readonly parts: readonly [snapshot: Uint8Array, rest: Uint8Array];
 }
 
 export interface WriteOptions {
@@ -183,6 +191,8 @@ export interface About {
   slotBytes: number;
   /** The longest document that may be stored. */
   documentBytes: number;
+  /** Whether it has so many documents that a device holds none of their names. It is known once there is an index. */
+  isLarge: boolean;
 }
 
 /** Blobs while a whole index or listing is being downloaded, and bytes while long retrievals or uploads are under way. */

@@ -12,10 +12,26 @@ use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError};
 use super::following::Ready;
 use super::retrieval::Snapshot;
-use crate::handover::{Aim, Aimer, Finding, Order};
+use crate::handover::{Aim, Aimer, Finding, Order, Purpose};
 
 impl NetworkHalf {
-    pub(super) async fn look_up(
+    /// Makes a look-up if the snapshot, and that of any hint, call for one.
+    pub(super) async fn finding(
+        &self,
+        attempt: &Attempt<'_>,
+        aimer: &Aimer,
+        purpose: Purpose,
+        snapshot: &Snapshot,
+    ) -> Result<Finding, AttemptError> {
+        let Snapshot { head, index, .. } = snapshot;
+        match purpose {
+            _ if !index.is_large() || purpose.span() != Span::Documents => Ok(Finding::InTheIndex),
+            Purpose::Hinted(at) if let Some(updates) = index.updates(at, head.id) => Ok(Finding::Hinted(updates)),
+            _ => Box::pin(self.look_up(attempt, aimer, snapshot)).await,
+        }
+    }
+
+    async fn look_up(
         &self,
         attempt: &Attempt<'_>,
         aimer: &Aimer,

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::marker::PhantomData;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
@@ -50,6 +50,8 @@ pub struct Mirror<P> {
 struct Resuming<'a, P> {
     source: &'a dyn Source,
     state: &'a State,
+    /// Whether the library is known to be large.
+    is_large: AtomicBool,
     part: PhantomData<P>,
 }
 
@@ -159,7 +161,8 @@ impl<P: ReadersPart> Mirror<P> {
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
         let have = have.filter(|_| !self.view().is_some_and(|part| part.is_overgrown()));
-        let source = Resuming { source, state: &self.state, part: PhantomData::<P> };
+        let is_large = self.view().is_some_and(|part| part.is_of_a_large_library()).into();
+        let source = Resuming { source, state: &self.state, is_large, part: PhantomData::<P> };
         let mut fetch = std::pin::pin!(history::fetch(&source, have, target, &self.progress));
         let update = tokio::select! {
             biased;
@@ -231,7 +234,7 @@ impl<P: ReadersPart> Mirror<P> {
         let _updating = offload(move || {
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
-                trail.extend(update.manifests.iter().cloned());
+                trail.extend(update.manifests.iter().filter(|manifest| manifest.is_whole()).cloned());
                 trail.drain(..trail.len().saturating_sub(LONGEST_TRAIL));
             }
             let is_anew = update.checkpoint.is_some();
@@ -270,11 +273,14 @@ impl<P: ReadersPart> Mirror<P> {
 #[async_trait::async_trait]
 impl<P: ReadersPart> Source for Resuming<'_, P> {
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        self.source.manifests(wanted).await
+        let takes_fronts = P::TAKES_FRONTS && self.is_large.load(SeqCst);
+        let page = if takes_fronts { self.source.fronts(wanted) } else { self.source.manifests(wanted) }.await?;
+        self.is_large.fetch_or(page[0].is_large(), SeqCst);
+        Ok(page)
     }
 
     async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
-        self.source.outline(newest).await
+        self.source.outline(newest).await.inspect(|(newest, _)| _ = self.is_large.fetch_or(newest.is_large(), SeqCst))
     }
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{BlockNumber, Class, Guide, Index, Location, Name, Part, Ranges, TextIndex};
 use lanternfold_protocol::queries::{Secrets, Span};
-use lanternfold_protocol::trust::encoding::{Malformed, decode};
+use lanternfold_protocol::trust::encoding::{Malformed, decode, encode};
 use lanternfold_scheme::Slot;
 
 use super::assembly::{Outcome, assemble};
 use super::opener::{MaskedSum, Opener, PlainFold};
 use super::query::Wanted;
-use crate::Error;
-use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Replies};
+use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Purpose, Replies};
+use crate::{Error, Hint};
 
 /// What lasts from one retrieval to the next.
 #[derive(Default)]
@@ -57,13 +57,28 @@ pub enum Opened {
     Missing { snapshot: u64 },
     Long { snapshot: u64, parts: usize },
     Blocks(Vec<Vec<u8>>),
+    Hints(Vec<Option<PostedHint>>),
 }
+
+/// Its snapshot, which is all that the network half may be given, and the rest.
+pub type PostedHint = [Vec<u8>; 2];
 
 impl Wish {
     /// With `or_text`, a document that is long at the pinned snapshot stands for its [text](Name::of_text), if it has one.
     /// The work is the same either way.
     pub fn document(name: &Name, class: Class, or_text: bool) -> Self {
         Self { own: Wanted::new(name, class), or_text: Some(or_text) }
+    }
+
+    /// The same for a document that has been located.
+    pub fn hinted(name: Name, [snapshot, rest]: &PostedHint, or_text: bool) -> Result<Self, Malformed> {
+        let hint = Hint { name, located: (decode(snapshot)?, decode(rest)?) };
+        Ok(Self { own: Wanted::hinted(&hint), or_text: Some(or_text) })
+    }
+
+    /// As [`Client::locate`](crate::Client::locate).
+    pub fn results(names: &[Name]) -> Result<Self, Error> {
+        Ok(Self { own: Wanted::results(names)?, or_text: None })
     }
 
     /// These blocks of the index of the text.
@@ -97,7 +112,11 @@ impl Retrieval {
         let (Some(order), Ok(name)) = (&self.order, Name::new("-")) else { return };
         let location = std::hint::black_box(Wanted::new(&name, Class::Plain).find_one(order, None, 0));
         if let Finding::LookedUp(..) = order.finding {
-            std::hint::black_box(Guide::open(&order.scheme, &location, &vec![0; order.narrow.padded_bytes()]));
+            std::hint::black_box(Guide::open(
+                &order.scheme,
+                &location,
+                &vec![0; order.scheme.for_buckets(1).padded_bytes()],
+            ));
         }
         order.secrets.rehearse();
     }
@@ -106,10 +125,8 @@ impl Retrieval {
     pub fn aim(&mut self, wish: &Wish) -> Result<Bytes, Malformed> {
         let order = self.order.take().ok_or(Malformed)?;
         let known = match &order.finding {
-            Finding::InTheIndex => None,
-            Finding::LookedUp(set, replies) => {
-                Some(self.openers[*set].open_buckets(&order.scheme, replies, &self.looked_up))
-            }
+            Finding::InTheIndex | Finding::Hinted(_) => wish.own.by_hint(&order),
+            Finding::LookedUp(set, replies) => Some(self.openers[*set].open_buckets(replies, &self.looked_up)),
         };
         let (mut locations, mut is_text) = (wish.own.find(&order, known.as_deref()), false);
         if let Some(or_text) = wish.or_text.filter(|_| !matches!(order.secrets.span(), Span::Directory(_))) {
@@ -161,6 +178,11 @@ impl Retrieval {
 
     /// Step 9 of a retrieval: decodes, verifies and decompresses.
     pub fn open(&mut self, wish: &Wish) -> Result<Opened, Error> {
+        if wish.own.purpose == Purpose::Results {
+            let (set, fold) = self.replies.remove(0);
+            let located = self.openers[set].open_results(&Replies::Fold(fold), &self.plain[0])?.into_iter();
+            return Ok(Opened::Hints(located.map(|it| it.map(|(at, rest)| [encode(&at), encode(&rest)])).collect()));
+        }
         let (scheme, mut decoded) = (self.openers[0].scheme, std::mem::take(&mut self.spool));
         let mut ranges = Ranges::new(scheme);
         for (number, (shares, slot)) in self.ranges.iter().enumerate() {

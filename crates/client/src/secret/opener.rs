@@ -13,6 +13,7 @@ use lanternfold_protocol::trust::{Mask, MaskNonce};
 use lanternfold_scheme::{OfWidth, Scheme};
 
 use crate::handover::{Answers, Course, Replies};
+use crate::hints::Located;
 use crate::{Error, Mismatch};
 
 /// What it takes to read the answers to one set of queries.
@@ -138,7 +139,7 @@ impl Opener {
     }
 
     /// What each bucket of a look-up says of its name. `plain` is what [`Self::unmask`] gave, if the replies are a fold.
-    pub fn open_buckets(&self, library: &Scheme, replies: &Replies, plain: &PlainFold) -> Vec<Whereabouts> {
+    pub fn open_buckets(&self, replies: &Replies, plain: &PlainFold) -> Vec<Whereabouts> {
         let Self { scheme, narrow, locations, .. } = self;
         let unfold = |(position, bucket): (usize, &Location)| {
             let (shares, fold) = plain.as_ref()?;
@@ -149,11 +150,18 @@ impl Opener {
             Replies::Answers(answers) => self.corrected(answers).into_iter().map(|it| Some(it?.0)).collect(),
         };
         let lanes = lanes.into_iter().map(|lanes| lanes.unwrap_or_else(|| vec![0; narrow.padded_bytes()]));
-        let mut all = Vec::from_iter(lanes.zip(locations).map(|(lanes, bucket)| Guide::open(library, bucket, &lanes)));
+        let mut all = Vec::from_iter(lanes.zip(locations).map(|(lanes, bucket)| Guide::open(scheme, bucket, &lanes)));
         // One fails them all, or damage aimed at one would find out whether it was needed.
         let is_any_forged = all.iter().fold(false, |any, one| any | one.is_forged);
         all.iter_mut().for_each(|one| one.is_forged = is_any_forged);
         all
+    }
+
+    /// The same by documents, for a look-up of results.
+    pub fn open_results(&self, replies: &Replies, plain: &PlainFold) -> Result<Vec<Option<Located>>, Error> {
+        let all = self.open_buckets(replies, plain);
+        let located = all.as_chunks().0.iter().map(|pair: &[_; 2]| pair[0].exists().then_some((self.head.id, *pair)));
+        if all[0].is_forged { Err(Error::Verification(Mismatch::Answers)) } else { Ok(located.collect()) }
     }
 
     /// As [`Self::unmask`], with our own keystreams. Sums keep their masks until they are corrected.

@@ -35,6 +35,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (OfferRoster(roster).into(), EVERYONE),
         (GetManifests { newest: head.id, above: 0 }.into(), EVERYONE),
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
+        (GetFronts(GetManifests { newest: head.id, above: 0 }).into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
         (GetAncestry { earlier: 1, later: head.id }.into(), EVERYONE),
         (GetTile(digest).into(), &[Server]),

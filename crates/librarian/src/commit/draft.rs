@@ -175,7 +175,7 @@ impl<'a> Draft<'a> {
         }
         let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
         let named = plan.to_commit()?;
-        let mut commit = Commit {
+        let commit = Commit {
             attempt: choices.attempt,
             roster: members.roster.version,
             checkpoint,
@@ -189,7 +189,7 @@ impl<'a> Draft<'a> {
             archive: archived.changes,
             ..named
         };
-        commit.directory = seating.catalog.directory().changes_by(&commit);
+        let commit = seating.catalog.complete(&parent.manifest, commit);
         let pieces = encoded
             .into_iter()
             .map(|stripe| stripe.pieces)

@@ -10,6 +10,7 @@ use lanternfold_protocol::catalog::{
 };
 use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Page};
 use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::Malformed;
 use lanternfold_protocol::{Refusal, offload};
 
 pub use crate::gather::peers::Peers;
@@ -23,6 +24,11 @@ const NEAR: u64 = 256;
 pub trait Source: Sync {
     /// At least one manifest: that of `newest`, and then its ancestors.
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal>;
+
+    /// The same, except that each may be only [what the index needs](Manifest::for_the_index).
+    async fn fronts(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        self.manifests(wanted).await
+    }
 
     /// A blob's plain bytes.
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal>;
@@ -68,7 +74,8 @@ pub async fn fetch<P: Part>(
         Some(above) => (source.manifests(GetManifests { newest: target, above }).await?, None),
         None => source.outline(target).await.map(|(manifest, contents)| (vec![manifest], contents))?,
     };
-    let (checkpoint_id, log_start) = (manifests[0].checkpoint, manifests[0].log_start());
+    let (checkpoint_id, log_start) = P::start(&manifests[0]);
+    let contents = contents.filter(|_| checkpoint_id == manifests[0].checkpoint);
     let (mut checkpoint, mut sections) = (None, Vec::new());
     if let Some(known) = known.filter(|&known| known >= checkpoint_id.number) {
         extend(source, &mut manifests, known).await?;
@@ -187,10 +194,23 @@ pub fn page(
 }
 
 /// The manifests of a page that a stranger sent, if it answers `wanted`.
-pub fn check_page(wanted: &GetManifests, Page(page): Page) -> Result<Vec<Arc<Manifest>>, Refusal> {
+pub fn check_page(wanted: &GetManifests, page: Page) -> Result<Vec<Arc<Manifest>>, Refusal> {
+    check_chain(wanted, page, Manifest::parse_as)
+}
+
+/// The same for a page of [fronts](Source::fronts).
+pub fn check_fronts(wanted: &GetManifests, page: Page) -> Result<Vec<Arc<Manifest>>, Refusal> {
+    check_chain(wanted, page, |id, bytes| Manifest::parse_for_the_index(Some(id), bytes))
+}
+
+fn check_chain(
+    wanted: &GetManifests,
+    Page(page): Page,
+    parse: fn(SnapshotId, Bytes) -> Result<Manifest, Malformed>,
+) -> Result<Vec<Arc<Manifest>>, Refusal> {
     let mut next = wanted.newest;
     let link = |bytes| {
-        let manifest = Manifest::parse_as(next, bytes).ok().filter(|manifest| manifest.number > wanted.above);
+        let manifest = parse(next, bytes).ok().filter(|manifest| manifest.number > wanted.above);
         let manifest = manifest.ok_or(Refusal::Malformed)?;
         next = manifest.parent_id();
         Ok(Arc::new(manifest))

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Fork, Manifest, NewRun, Runs, SnapshotId};
+use crate::catalog::{Fork, Index, Manifest, NewRun, Runs, SnapshotId};
 use crate::trust::Digest;
 use crate::trust::encoding::{FORMAT, Malformed, decode, encode};
 
@@ -44,6 +44,11 @@ pub trait Part: Clone + Send + Sync + 'static {
     /// From the bytes of its [`Self::SECTIONS`], in that order.
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed>;
 
+    /// Where a newcomer to `newest` starts, and the oldest snapshot from which manifests are the better way.
+    fn start(newest: &Manifest) -> (CheckpointId, u64) {
+        (newest.checkpoint, newest.log_start())
+    }
+
     /// The snapshot that it describes.
     fn id(&self) -> SnapshotId;
 
@@ -55,6 +60,14 @@ pub trait Part: Clone + Send + Sync + 'static {
 pub trait ReadersPart: Part {
     /// What its files are called.
     const NAME: &str;
+
+    /// Whether the fronts of a large library's manifests are all that it needs.
+    const TAKES_FRONTS: bool = false;
+
+    /// Whether it can tell that its library is large.
+    fn is_of_a_large_library(&self) -> bool {
+        false
+    }
 
     /// The form in which a device stores it.
     fn to_bytes(&self) -> Vec<u8>;
@@ -102,6 +115,12 @@ impl Checkpoint {
         let mut checkpoint = Self { number, sections: Default::default(), runs };
         public.into_iter().for_each(|(section, bytes)| checkpoint.sections[section as usize] = bytes.into());
         checkpoint
+    }
+
+    /// An [outset](crate::catalog::Brief::outset).
+    pub fn of_index(index: &Index) -> Self {
+        let section = |section| (section, if section == Section::Index { index.to_bytes() } else { Vec::new() });
+        Self::new(index.id().number, Runs::default(), Section::PUBLIC.map(section))
     }
 
     pub(super) fn with(mut self, only_run: NewRun) -> Self {

@@ -8,6 +8,7 @@
 mod bucket;
 mod coded;
 mod guide;
+mod updates;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -19,7 +20,12 @@ use serde::{Deserialize, Serialize};
 use self::bucket::{Bucket, Fact};
 pub use self::coded::CodedDirectory;
 pub use self::guide::{DirectoryChanges, Guide, Whereabouts};
-use crate::catalog::{Commit, Fork, Manifest, Part, RowId, Section, SnapshotId, Summary, WideRow};
+use self::updates::Update;
+pub use self::updates::Updates;
+use crate::catalog::wide::RowChanges;
+use crate::catalog::{
+    Brief, CheckpointId, Commit, Fork, Manifest, Move, Part, RowId, Section, SnapshotId, Stripe, WideRow,
+};
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -103,14 +109,34 @@ impl Directory {
 
     /// What a reader holds of it.
     pub fn guide(&self) -> Guide {
-        Guide::new(&self.sizing.scheme, &self.changes_since(0))
+        Guide::new(&self.sizing.scheme, &self.changes_since(0), self.is_large)
     }
 
-    /// What `commit` must say of the directory, once its moves and its wide rows are filled in.
-    pub fn changes_by(&self, commit: &Commit) -> DirectoryChanges {
+    /// Fills in what follows from the rest of `commit`: the directory after it, and its brief. `stripes` are its parent's.
+    pub fn complete(&self, commit: Commit, stripes: &[Option<Stripe>], outset: CheckpointId) -> Commit {
         let mut next = self.clone();
-        next.take_in(commit);
-        next.changes_since(self.order.len())
+        next.take_in(&commit);
+        let brief = next.is_large.then(|| self.brief_of(&commit, stripes, outset));
+        Commit { directory: next.changes_since(self.order.len()), brief, ..commit }
+    }
+
+    fn brief_of(&self, commit: &Commit, stripes: &[Option<Stripe>], outset: CheckpointId) -> Brief {
+        let scheme = &self.sizing.scheme;
+        let (number, narrow) = (|slot| scheme.stripe_and_seat(slot).0, scheme.for_blocks().map(|it| it.answer_bytes()));
+        let stripe_of = |moved: &Move| match moved.from {
+            Some(from) => stripes.get(number(from))?.as_ref(),
+            None => commit.stripes.iter().find(|new| Some(new.0 as usize) == moved.to.map(number))?.1.as_ref(),
+        };
+        let is_block = |moved: &Move| stripe_of(moved).is_some_and(|stripe| Some(stripe.width as usize) == narrow);
+        let (blocks, documents): (Vec<_>, Vec<_>) = commit.moves.iter().copied().partition(is_block);
+        let runs = |end: fn(&Move) -> Option<Slot>| blocks.iter().filter_map(|it| Some((end(it)?, it.key))).collect();
+
+        let moved = documents.iter().filter(|moved| moved.from != moved.to);
+        let updates = moved.map(|moved| Update { key: moved.key, fact: moved.to.map(Fact::slot) });
+        let updates = updates.chain(berths(commit.new_rows()).map(|(key, fact)| Update { key, fact: Some(fact) }));
+        let (to_old, to_new) = updates.partition(|update| self.get(update.key).is_some());
+        let (blocks, rows) = ([runs(|it| it.from), runs(|it| it.to)], RowChanges::of(commit).without_names());
+        Brief { outset, blocks, rows, updates: Updates::new(to_old, to_new) }
     }
 
     /// Its section of a checkpoint.
@@ -122,7 +148,7 @@ impl Directory {
     fn changes_since(&self, buckets: usize) -> DirectoryChanges {
         let fences = (buckets..self.order.len()).map(|number| (*self.bucket(number).keys().start()).into());
         let (root, stripes) = (self.tree()[Scheme::DIRECTORY_HEIGHT][0], self.stripes.len() as u32);
-        DirectoryChanges { root, stripes, fences: fences.collect(), is_large: self.is_large }
+        DirectoryChanges { root, stripes, fences: fences.collect() }
     }
 
     fn take_in(&mut self, commit: &Commit) {
@@ -155,7 +181,7 @@ impl Directory {
                 self.set(number, part);
             }
         }
-        self.is_large |= commit.directory.is_large || self.names >= self.sizing.large_from;
+        self.is_large |= commit.is_large() || self.names >= self.sizing.large_from;
     }
 
     fn number_of(&self, key: u64) -> usize {
@@ -215,24 +241,6 @@ impl Part for Directory {
     }
 }
 
-/// What a server keeps.
-impl Part for (Summary, Directory) {
-    const SECTIONS: &[Section] = &[Section::Summary, Section::Directory];
-
-    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
-        Ok((Summary::parse(sections)?, Directory::parse(&sections[1..])?))
-    }
-
-    fn id(&self) -> SnapshotId {
-        self.0.id()
-    }
-
-    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        self.0.apply(manifest)?;
-        self.1.apply(manifest)
-    }
-}
-
 impl Buckets {
     /// One for each seat. That of a free one is zeros.
     fn leaves(&self, scheme: &Scheme) -> Vec<Digest> {
@@ -242,7 +250,9 @@ impl Buckets {
 
 fn berths<'a>(rows: impl Iterator<Item = (RowId, &'a Arc<WideRow>)>) -> impl Iterator<Item = (u64, Fact)> {
     rows.filter(|(_, row)| row.kept_by.is_none()).flat_map(|(id, row)| {
-        (0..).zip(&row.lodgers).flat_map(move |(seat, lodger)| Fact::berth(id, seat).map(|fact| (lodger.key, fact)))
+        (0..)
+            .zip(&row.lodgers)
+            .flat_map(move |(seat, lodger)| Fact::berth(id.short(), seat).map(|fact| (lodger.key, fact)))
     })
 }
 

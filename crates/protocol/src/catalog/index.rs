@@ -9,13 +9,14 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use lanternfold_scheme::{Scheme, Slot};
 
+use crate::catalog::brief::KeyRuns;
 use crate::catalog::checkpoint::{read_header, take, write_header};
 use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
-    Catalog, Fork, GenerationId, Guide, Location, Manifest, Name, NameKey, Part, ReadersPart, Section, SnapshotId,
-    Stripe, TextIndex, Whereabouts, WideIndex,
+    Catalog, CheckpointId, Commit, Fork, GenerationId, Guide, Location, Manifest, Move, Name, NameKey, Part,
+    ReadersPart, Section, SnapshotId, Stripe, TextIndex, Updates, Whereabouts, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -56,6 +57,7 @@ struct Step {
     stripes: Vec<(u32, Bound)>,
     /// The directory's root before it, and how many buckets that had.
     directory: (Digest, usize),
+    updates: Updates,
 }
 
 /// The outcome of looking for a name.
@@ -88,6 +90,12 @@ impl Index {
     /// For look-ups at the snapshot `pinned`. `None` as for [`Self::find`].
     pub fn guide_at(&self, pinned: SnapshotId) -> Result<Option<Guide>, Fork> {
         Ok(self.way_back(pinned)?.map(|(first, _)| self.guide_before(first)))
+    }
+
+    /// What has become of the names of snapshot `from` by snapshot `pinned`, if that is known for them all.
+    pub fn updates(&self, from: SnapshotId, pinned: SnapshotId) -> Option<Updates> {
+        let (first, end) = (self.way_back(from).ok()??.0, self.way_back(pinned).ok()??.0);
+        Updates::joined((first <= end).then(|| self.steps.range(first..end))?.map(|step| &step.updates))
     }
 
     fn guide_before(&self, step: usize) -> Guide {
@@ -215,12 +223,21 @@ impl Part for Index {
 
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
         let bytes = &mut &sections[0][..];
-        let (id, [stripes, words]) = read_header(bytes)?;
+        let (id, [count, words]) = read_header(bytes)?;
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
-        let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
-        let keys = Keys::from_words(take(bytes, words)?);
-        let (text_index, wide, guide) = decode(bytes)?;
+        let stripes = take(bytes, count)?.iter().zip(take(bytes, count)?).map(bound).collect();
+        let words = take(bytes, words)?;
+        let (text_index, wide, guide, runs): (_, _, Guide, KeyRuns) = decode(bytes)?;
+        let blocks = runs.iter().filter(|&(slot, _)| may_exist(slot, count));
+        let keys = if guide.is_large() { blocks.collect() } else { Keys::from_words(words) };
         Ok(Self { id, keys, stripes, text_index, wide, guide, ..Self::default() })
+    }
+
+    fn start(newest: &Manifest) -> (CheckpointId, u64) {
+        let Some(brief) = &newest.brief else { return (newest.checkpoint, newest.log_start()) };
+        let is_later = (newest.checkpoint.number + 1..newest.number).contains(&brief.outset.number);
+        let start = if is_later { brief.outset } else { newest.checkpoint };
+        (start, newest.log_start().max(start.number.saturating_sub(4 * Commit::OUTSET_PERIOD)))
     }
 
     fn id(&self) -> SnapshotId {
@@ -237,15 +254,27 @@ impl Part for Index {
                 stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
             }
         }
+        let (was_large, directory) = (self.is_large(), self.guide.apply(manifest));
+        let [left, taken] = match &manifest.brief {
+            Some(brief) => brief.blocks.each_ref().map(|runs| Vec::from_iter(runs.iter())),
+            None => [|it: &Move| it.from, |it: &Move| it.to]
+                .map(|end| manifest.moves.iter().filter_map(|moved| Some((end(moved)?.0, moved.key))).collect()),
+        };
         let mut slots = Vec::new();
-        for (slot, key) in manifest.moves.iter().filter_map(|moved| Some((moved.from?.0, moved.key))) {
+        for (slot, key) in left {
             if self.keys.in_slot(slot).contains(&key) {
                 self.keys.remove(slot, key);
                 slots.push((slot, key, NONE));
             }
         }
-        let taken = manifest.moves.iter().filter_map(|moved| Some((moved.to?.0, moved.key)));
-        for (slot, key) in Vec::from_iter(taken.filter(|&(slot, _)| self.keeps_keys_of(slot))) {
+        if self.is_large() && !was_large {
+            let (seats, width) = self.guide.stripes_of_blocks;
+            // A stripe that had documents until this commit may have blocks now.
+            let had_blocks = |slot| !stripes.iter().any(|&(at, old)| at == slot / seats && old.width != width);
+            self.keys = self.keys.iter().filter(|&(slot, _)| self.keeps_keys_of(slot) && had_blocks(slot)).collect();
+            self.wide.forget_names();
+        }
+        for (slot, key) in Vec::from_iter(taken.into_iter().filter(|&(slot, _)| self.keeps_keys_of(slot))) {
             self.keys.insert(slot, key);
             slots.push((slot, NONE, key));
         }
@@ -255,14 +284,8 @@ impl Part for Index {
         if let Some(new) = &manifest.text_index {
             self.text_index = new.clone().into();
         }
-        let (was_large, directory) = (self.is_large(), self.guide.apply(&manifest.directory));
-        if self.is_large() {
-            self.wide.forget_names();
-        }
-        if self.is_large() && !was_large {
-            self.keys = self.keys.iter().filter(|&(slot, _)| self.keeps_keys_of(slot)).collect();
-        }
-        self.steps.push_back(Arc::new(Step { from, slots, stripes, directory }));
+        let updates = manifest.brief.as_ref().map(|brief| brief.updates.clone()).unwrap_or_default();
+        self.steps.push_back(Arc::new(Step { from, slots, stripes, directory, updates }));
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
         Ok(())
     }
@@ -270,14 +293,22 @@ impl Part for Index {
 
 impl ReadersPart for Index {
     const NAME: &str = "index";
+    const TAKES_FRONTS: bool = true;
+
+    fn is_of_a_large_library(&self) -> bool {
+        self.is_large()
+    }
 
     fn to_bytes(&self) -> Vec<u8> {
-        let words = self.keys.to_words();
+        let (words, runs) = match self.is_large() {
+            true => (Vec::new(), self.keys.iter().map(|(slot, key)| (Slot(slot), key)).collect()),
+            false => (self.keys.to_words(), KeyRuns::default()),
+        };
         let mut bytes = write_header(self.id, &[self.stripes.len(), words.len()]);
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(words.into_flattened());
-        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide))
+        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide, runs))
     }
 }
 

@@ -3,13 +3,15 @@
 //! A manifest has a *front*, which is what its hash is of, and a *back*, whose hash the front has. All that grows with the
 //! number of writes is in the back, so a device can follow an import by the fronts alone.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
 use crate::catalog::{
-    ArchiveChanges, Arrival, CheckpointId, DirectoryChanges, Fork, SnapshotId, Stripe, TextIndex, WideChanges,
+    ArchiveChanges, Arrival, Brief, CheckpointId, DirectoryChanges, Fork, SnapshotId, Stripe, TextIndex, WideChanges,
 };
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, decode_sharing, encode, shared};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
@@ -45,8 +47,6 @@ pub struct Commit {
     pub number: u64,
     /// The hash of the manifest before it.
     pub parent: Digest,
-    /// Which librarian's try at this number it is.
-    pub attempt: CommitAttempt,
     /// The version of the roster whose servers the librarian waited for. It never goes down.
     pub roster: u64,
     /// Where a newcomer starts.
@@ -66,11 +66,17 @@ pub struct Commit {
     pub stripes: Vec<(u32, Option<Stripe>)>,
     /// The index of the documents' text that this commit switches readers to, if it does.
     pub text_index: Option<TextIndex>,
-    /// The wide rows that it drops and adds.
-    pub wide: WideChanges,
     /// The directory afterwards.
     pub directory: DirectoryChanges,
+    /// Only a large library's commits have one.
+    pub brief: Option<Brief>,
 
+    /// Which librarian's try at this number it is.
+    #[serde(skip)]
+    pub attempt: CommitAttempt,
+    /// The wide rows that it drops and adds.
+    #[serde(skip)]
+    pub wide: WideChanges,
     /// One for each name that it changes.
     #[serde(skip)]
     pub moves: Vec<Move>,
@@ -92,6 +98,8 @@ pub struct Commit {
 /// The back of a manifest, as [`Commit::back`] writes it.
 #[derive(Deserialize)]
 struct Back {
+    attempt: CommitAttempt,
+    wide: WideChanges,
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     moves: Vec<Move>,
     #[serde(deserialize_with = "shared")]
@@ -124,11 +132,6 @@ impl Statement for Approval {
 }
 
 impl Commit {
-    /// Whether the library is [large](crate::catalog::Sizing::large_from) afterwards.
-    pub fn is_large(&self) -> bool {
-        self.directory.is_large
-    }
-
     /// What the librarians of this library sign.
     pub fn approval(&self, library: &PublicKey) -> Approval {
         self.approval_in(library, &encode(self), &self.back()).expect("the signatures come last")
@@ -140,7 +143,8 @@ impl Commit {
     }
 
     fn back(&self) -> Vec<u8> {
-        encode(&(&self.moves, &self.named, &self.writes, &self.archive, &self.signatures))
+        let Self { attempt, wide, moves, named, writes, archive, signatures, .. } = self;
+        encode(&(attempt, wide, moves, named, writes, archive, signatures))
     }
 }
 
@@ -244,11 +248,6 @@ impl Manifest {
         Self::front_of(Some(id), &bytes)?.with_back(bytes)
     }
 
-    /// The same for a [front](Self::front). The result has nothing in the fields of the back.
-    pub fn parse_front_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
-        Self::front_of(Some(id), &bytes).ok().filter(|front| front.front_bytes == bytes.len()).ok_or(Malformed)
-    }
-
     /// Reads a manifest. The caller must compare its [id](Self::id) with one that it trusts.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         Self::front_of(None, &bytes)?.with_back(bytes)
@@ -278,13 +277,31 @@ impl Manifest {
         if !bytes[1..].starts_with(&Digest::of(back).0) {
             return Err(Malformed);
         }
-        let Back { moves, named, writes, archive, signatures } = decode_sharing(&bytes.slice_ref(back))?;
-        Ok(Self { commit: Commit { moves, named, writes, archive, signatures, ..self.commit }, bytes, ..self })
+        let Back { attempt, wide, moves, named, writes, archive, signatures } = decode_sharing(&bytes.slice_ref(back))?;
+        Ok(Self {
+            commit: Commit { attempt, wide, moves, named, writes, archive, signatures, ..self.commit },
+            bytes,
+            ..self
+        })
     }
 
     /// The start of its bytes, which is enough to check its hash.
     pub fn front(&self) -> Bytes {
         self.bytes.slice(..self.front_bytes)
+    }
+
+    /// As much of it as the index needs: in a large library its front, and otherwise all.
+    pub fn for_the_index(self: &Arc<Self>) -> Arc<Self> {
+        if !(self.is_large() && self.is_whole()) {
+            return self.clone();
+        }
+        Self::front_of(None, &Bytes::copy_from_slice(&self.front())).expect("it was parsed before").into()
+    }
+
+    /// Reads [so much](Self::for_the_index), or more. Without an `id` it is as [`Self::parse`].
+    pub fn parse_for_the_index(id: Option<SnapshotId>, bytes: Bytes) -> Result<Self, Malformed> {
+        let front = Self::front_of(id, &bytes)?;
+        if front.is_large() && front.front_bytes == bytes.len() { Ok(front) } else { front.with_back(bytes) }
     }
 
     /// Whether it has its back.

@@ -8,6 +8,7 @@
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
 mod archive;
+mod brief;
 mod certificate;
 mod checkpoint;
 mod date;
@@ -40,11 +41,12 @@ mod whole;
 mod wide;
 
 pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
+pub use brief::Brief;
 pub use certificate::{Certificate, Vote};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use date::{Date, DateError, DateHabits};
 pub use details::{Details, DetailsError, EarlierDetails, Fields, Heading};
-pub use directory::{CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Whereabouts};
+pub use directory::{CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Updates, Whereabouts};
 pub use filling::{Bulk, Filling};
 pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};

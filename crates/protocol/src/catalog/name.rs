@@ -121,9 +121,14 @@ impl Name {
 }
 
 impl NameKey {
-    /// The hash of this text.
+    /// The hash of this text. The blocks of a generation get consecutive short keys, which an index holds as runs.
     pub fn of(name: &str) -> Self {
-        Self(Digest::of(name.as_bytes()))
+        let mut key = Self(Digest::of(name.as_bytes()));
+        if let Some((generation, number)) = GenerationId::of_block(name) {
+            let first = Self(Digest::of(generation.block(0).as_str().as_bytes())).short();
+            key.0.0[..8].copy_from_slice(&first.wrapping_add(2 * u64::from(number)).to_le_bytes());
+        }
+        key
     }
 
     /// What the index holds of it: the first 8 bytes, little-endian, with the lowest bit set so that it is never 0.

@@ -25,6 +25,11 @@ pub struct SealedCatalog {
 }
 
 impl PublicCatalog {
+    /// A server keeps each in a form of its own.
+    pub fn into_parts(self) -> (Summary, (Directory, Index)) {
+        (self.summary, (self.directory, self.index))
+    }
+
     /// The checkpoint whose listing lies in these runs.
     pub fn to_checkpoint(&self, runs: Runs) -> Checkpoint {
         let sections = [

@@ -138,6 +138,13 @@ impl Catalog {
         }
     }
 
+    /// [Completes](Directory::complete) a commit that follows this snapshot, which `parent` made.
+    pub fn complete(&self, parent: &Commit, commit: Commit) -> Commit {
+        let last = parent.brief.as_ref().map(|brief| brief.outset).unwrap_or_default();
+        let outset = if parent.makes_an_outset() { Checkpoint::of_index(&self.public.index).id() } else { last };
+        self.directory().complete(commit, self.stripes(), outset)
+    }
+
     /// Every stripe by its number, with `None` for one that is empty.
     pub fn stripes(&self) -> &[Option<Stripe>] {
         self.public.summary.stripes()

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::chunks::{ChunkId, Shelved};
 pub use self::class::Class;
 pub use self::coding::{Ranges, Stub};
+pub(crate) use self::finding::RowChanges;
 pub use self::finding::{Berth, WideIndex};
 use crate::catalog::{Commit, Entry, Limits, Name, NameKey};
 use crate::trust::Digest;

@@ -69,6 +69,7 @@ impl HostileRelay {
             Request::GetOutline(_)
             | Request::GetManifests(_)
             | Request::GetBlob(_)
+            | Request::GetFronts(_)
             | Request::GetAncestry(_)
             | Request::Certify(_)
             | Request::GetNews(_)

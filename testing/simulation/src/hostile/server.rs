@@ -82,6 +82,7 @@ impl HostileServer {
             Request::GetOutline(_)
             | Request::GetManifests(_)
             | Request::GetBlob(_)
+            | Request::GetFronts(_)
             | Request::GetAncestry(_)
             | Request::GetTile(_)
             | Request::GetVote(_)

@@ -2,6 +2,7 @@
 
 mod history;
 mod long;
+mod look_ups;
 mod planted;
 mod relay;
 mod text;

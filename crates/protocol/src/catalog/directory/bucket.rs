@@ -10,9 +10,9 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use lanternfold_scheme::{Scheme, Slot};
+use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
-use crate::catalog::RowId;
 use crate::catalog::select::Mask;
 use crate::trust::Digest;
 use crate::trust::encoding::Malformed;
@@ -28,8 +28,8 @@ pub(super) struct Bucket {
 }
 
 /// Something about a name. The top two bits say what: its slot, or one half of its wide row's id and its seat there.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Fact(u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Fact(#[serde(with = "postcard::fixint::le")] pub u32);
 
 impl Bucket {
     /// One bucket with these entries if they fit, and otherwise several that have room to grow.
@@ -94,13 +94,22 @@ pub(super) fn search(bytes: &[u8], key: u64) -> (Whereabouts, bool) {
         let own = is_key(other).word(fact.0, 0);
         facts.iter_mut().zip(&is_of_kind).for_each(|(found, is_it)| *found |= is_it(fact.kind().into()).word(own, 0));
     }
-    let [slot, upper, lower] = facts.map(|fact| Fact(fact).value());
-    let slot = Mask::of(facts[0] == 0).word(Whereabouts::NOWHERE.slot, slot);
-    let berth = u64::from(upper) << FACT_BITS | u64::from(lower);
-    (
-        Whereabouts { slot, row: berth >> 8, seat: lower & 0xff, is_forged: false },
-        (*keys.start() <= key) & (key <= *keys.end()),
-    )
+    (Whereabouts::of(facts.map(Fact)), (*keys.start() <= key) & (key <= *keys.end()))
+}
+
+impl Whereabouts {
+    /// From a fact of each kind, or a zero in its place.
+    pub(super) fn of(facts: [Fact; 3]) -> Self {
+        let [slot, upper, lower] = facts.map(Fact::value);
+        let slot = Mask::of(facts[0].0 == 0).word(Self::NOWHERE.slot, slot);
+        let berth = u64::from(upper) << FACT_BITS | u64::from(lower);
+        Self { slot, row: berth >> 8, seat: lower & 0xff, is_forged: false }
+    }
+
+    pub(super) fn to_facts(self) -> [Fact; 3] {
+        let [upper, lower] = Fact::berth(self.row, self.seat.into());
+        [Fact(Mask::of(self.exists()).word(Fact::new(1, self.slot).0, 0)), upper, lower]
+    }
 }
 
 fn keys_of(bytes: &[u8]) -> RangeInclusive<u64> {
@@ -124,8 +133,8 @@ impl Fact {
         Self::new(1, slot.0.min((1 << FACT_BITS) - 1))
     }
 
-    pub fn berth(row: RowId, seat: u64) -> [Self; 2] {
-        let berth = row.short() << 8 | seat;
+    pub fn berth(row: u64, seat: u64) -> [Self; 2] {
+        let berth = row << 8 | seat;
         [Self::new(2, (berth >> FACT_BITS) as u32), Self::new(3, berth as u32)]
     }
 

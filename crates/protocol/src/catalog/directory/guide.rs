@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{bucket, joined};
 use crate::catalog::select::Mask;
-use crate::catalog::{Location, NameKey};
+use crate::catalog::{Commit, Location, NameKey};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -32,8 +32,6 @@ pub struct DirectoryChanges {
     /// Of the new buckets.
     #[serde(deserialize_with = "at_most::<{ 1 << 16 }, _, _>")]
     pub(super) fences: Vec<Fence>,
-    /// See [`Sizing::large_from`](super::Sizing::large_from).
-    pub is_large: bool,
 }
 
 /// A bucket's lowest key, with its bits reversed. It is a round number, so that makes it short.
@@ -70,10 +68,10 @@ impl DirectoryChanges {
 }
 
 impl Guide {
-    pub(super) fn new(scheme: &Scheme, all: &DirectoryChanges) -> Self {
+    pub(super) fn new(scheme: &Scheme, all: &DirectoryChanges, is_large: bool) -> Self {
         let width = scheme.for_blocks().map_or(u32::MAX, |narrow| narrow.answer_bytes() as u32);
         let stripes_of_blocks = (scheme.seats as u32, width);
-        Self { root: all.root, fences: all.fences.clone().into(), is_large: all.is_large, stripes_of_blocks }
+        Self { root: all.root, fences: all.fences.clone().into(), is_large, stripes_of_blocks }
     }
 
     pub(crate) fn is_large(&self) -> bool {
@@ -81,12 +79,13 @@ impl Guide {
     }
 
     /// Returns what [`Self::back_at`] takes to undo it.
-    pub(crate) fn apply(&mut self, changes: &DirectoryChanges) -> (Digest, usize) {
+    pub(crate) fn apply(&mut self, commit: &Commit) -> (Digest, usize) {
+        let changes = &commit.directory;
         let before = (std::mem::replace(&mut self.root, changes.root), self.fences.len());
         if !changes.fences.is_empty() {
             Arc::make_mut(&mut self.fences).extend(&changes.fences);
         }
-        self.is_large |= changes.is_large;
+        self.is_large |= commit.is_large();
         before
     }
 
@@ -117,7 +116,7 @@ impl Guide {
     pub fn open(scheme: &Scheme, bucket: &Location, lanes: &[u8]) -> Whereabouts {
         let lanes = lanes.chunks(lanes.len() / scheme.lanes);
         let (bytes, proof): (Vec<_>, Vec<_>) =
-            lanes.map(|it| it.split_at(scheme.bucket_bytes() / scheme.lanes)).unzip();
+            lanes.map(|it| it.split_at(it.len() - scheme.bucket_proof_bytes() / scheme.lanes)).unzip();
         let (bytes, proof) = (bytes.concat(), Vec::from_iter(proof.concat().as_chunks().0.iter().copied().map(Digest)));
         let ((leaves, rest), (stripe, seat)) = (proof.split_at(scheme.seats), scheme.stripe_and_seat(bucket.slot));
         let (path, filler) = rest.split_at(Scheme::DIRECTORY_HEIGHT);

@@ -18,12 +18,12 @@ fn founded(names: u32, large_from: u64) -> Directory {
     Directory::founding(Sizing { scheme: scheme(), large_from }, slots, std::iter::empty())
 }
 
-fn commit(directory: &mut Directory, moves: impl Iterator<Item = (u64, Option<u32>)>) -> DirectoryChanges {
-    let moves = moves.map(|(key, to)| Move { key, from: None, to: to.map(Slot) }).collect();
+fn commit(directory: &mut Directory, moves: impl Iterator<Item = (u64, Option<u32>)>) -> Commit {
+    let moves = moves.map(|(key, to)| Move { key, from: directory.get(key), to: to.map(Slot) }).collect();
     let commit = Commit { number: directory.id.number + 1, parent: directory.id.manifest, moves, ..Commit::default() };
-    let changes = directory.changes_by(&commit);
-    directory.apply(&Manifest::new(Commit { directory: changes.clone(), ..commit })).unwrap();
-    changes
+    let commit = directory.complete(commit, &[], CheckpointId::default());
+    directory.apply(&Manifest::new(commit.clone())).unwrap();
+    commit
 }
 
 fn coded(directory: &Directory) -> Vec<CodedDirectory> {
@@ -94,8 +94,28 @@ fn no_damaged_byte_passes_and_neither_does_another_bucket() {
 #[test]
 fn keys_that_were_chosen_to_lie_together_only_split_their_bucket() {
     let (mut directory, keys) = (founded(100, 3000), (0..3000).map(|nth| (1 << 40) + 2 * nth + 1));
-    assert!(commit(&mut directory, keys.clone().map(|key| (key, Some(5)))).is_large);
+    assert!(commit(&mut directory, keys.clone().map(|key| (key, Some(5)))).is_large());
     assert!(keys.clone().all(|key| directory.get(key) == Some(Slot(5))));
     assert!(Directory::parse(&[directory.to_bytes().into()]).is_ok());
-    assert!(commit(&mut directory, keys.map(|key| (key, None))).is_large, "a library never becomes small again");
+    assert!(commit(&mut directory, keys.map(|key| (key, None))).is_large(), "a library never becomes small again");
+}
+
+#[test]
+fn updates_keep_a_finding_true_or_else_void_them_all() {
+    let (mut directory, mut commits) = (founded(100, 0), Vec::new());
+    let mut after = |names: std::ops::Range<u32>, to| {
+        commits.push(commit(&mut directory, names.map(|name| (key(name).short(), to))).brief.unwrap().updates);
+        let updates = Updates::joined(commits.iter());
+        let slot =
+            |name| Some(updates.as_ref()?.apply(&key(name), Whereabouts { slot: name, ..Whereabouts::NOWHERE }).slot);
+        let slots = [1, 2].map(slot);
+        commits.truncate(if updates.is_some() { usize::MAX } else { 0 });
+        slots
+    };
+    assert_eq!(after(1..2, Some(50)), [Some(50), Some(2)]);
+    assert_eq!(after(1000..2000, Some(60)), [Some(50), Some(2)], "an import moves nothing");
+    assert_eq!(after(2..3, None), [Some(50), Some(u32::MAX)]);
+    assert_eq!(after(2..3, Some(70)), [Some(50), Some(70)]);
+    assert_eq!(after(2000..3000, Some(60)), [None, None], "it may have brought a deleted name back");
+    assert_eq!(after(10..90, Some(80)), [None, None]);
 }

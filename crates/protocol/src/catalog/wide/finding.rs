@@ -5,10 +5,11 @@ use std::sync::Arc;
 use lanternfold_scheme::{Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Class, RowId, WideRow, WideRows};
+use super::{Class, RowId, WideChanges, WideRow, WideRows};
 use crate::catalog::select::Mask;
 use crate::catalog::{Commit, Location, NameKey, Whereabouts};
 use crate::ranges::Range;
+use crate::trust::encoding::at_most;
 
 /// The rows that queries cover, at one snapshot and at the few before it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -18,7 +19,16 @@ pub struct WideIndex {
     longest_plain: u32,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+/// What a commit does to those rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RowChanges {
+    #[serde(deserialize_with = "at_most::<{ WideChanges::MOST_DROPPED }, _, _>")]
+    dropped: Vec<RowId>,
+    #[serde(deserialize_with = "at_most::<4096, _, _>")]
+    added: Vec<Indexed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Indexed {
     id: RowId,
     slots: u16,
@@ -48,23 +58,22 @@ impl WideIndex {
     /// Rows that no snapshot from `oldest` on has are forgotten.
     pub(crate) fn apply(&mut self, commit: &Commit, oldest: u64) {
         self.longest_plain = self.longest_plain.max(commit.longest_plain);
-        if commit.wide.dropped.is_empty() && commit.wide.added.is_empty() {
+        let changes = commit.brief.as_ref().map_or_else(|| RowChanges::of(commit), |brief| brief.rows.clone());
+        if changes.dropped.is_empty() && changes.added.is_empty() {
             return;
         }
         let rows = Arc::make_mut(&mut self.rows);
         rows.retain(|row| row.dropped.is_none_or(|dropped| dropped > oldest));
-        for id in &commit.wide.dropped {
+        for id in &changes.dropped {
             if let Ok(at) = rows.binary_search_by_key(id, |row| row.id) {
                 rows[at].dropped.get_or_insert(commit.number);
             }
         }
-        rows.extend(commit.new_rows().filter_map(Indexed::of));
+        rows.extend(changes.added);
     }
 
     pub(crate) fn forget_names(&mut self) {
-        if self.rows.last().is_some_and(|row| !row.keys.is_empty()) {
-            Arc::make_mut(&mut self.rows).iter_mut().for_each(|row| row.keys = Arc::default());
-        }
+        Arc::make_mut(&mut self.rows).iter_mut().for_each(|row| row.keys = Arc::default());
     }
 
     /// That of one snapshot alone.
@@ -130,6 +139,17 @@ impl WideIndex {
     fn covered(&self, class: Class, snapshot: u64) -> impl Iterator<Item = &Indexed> {
         let is_there = move |row: &&Indexed| (row.id.added..row.dropped.unwrap_or(u64::MAX)).contains(&snapshot);
         self.rows.iter().filter(is_there).filter(move |row| usize::from(row.slots) <= class.slots())
+    }
+}
+
+impl RowChanges {
+    pub fn of(commit: &Commit) -> Self {
+        Self { dropped: commit.wide.dropped.clone(), added: commit.new_rows().filter_map(Indexed::of).collect() }
+    }
+
+    pub fn without_names(mut self) -> Self {
+        self.added.iter_mut().for_each(|row| row.keys = Arc::default());
+        self
     }
 }
 

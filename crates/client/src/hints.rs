@@ -1,0 +1,51 @@
+//! Looking up all that a search has found, so that whichever result is chosen then opens in one round trip.
+
+use std::fmt;
+
+use lanternfold_protocol::catalog::{Name, SnapshotId, Whereabouts};
+use lanternfold_protocol::queries::LookUp;
+
+use crate::{Client, Delivery, Error, Retrieved, Wanted};
+
+/// Where a document lay at one snapshot. It is as secret as its name.
+#[derive(Clone)]
+pub struct Hint {
+    pub(crate) name: Name,
+    pub(crate) located: Located,
+}
+
+/// The snapshot, and the whereabouts of the document and of its text.
+pub(crate) type Located = (SnapshotId, [Whereabouts; 2]);
+
+impl Hint {
+    /// The most names that [`Client::locate`] takes.
+    pub const MOST: usize = LookUp::Results.documents();
+
+    /// The document's.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+}
+
+impl Client {
+    /// Looks up to [`Hint::MOST`] names up privately. `None` stands for one that the library does not have.
+    ///
+    /// Peers see the call, and neither the names nor their number. They also see whether a retrieval has a hint, so
+    /// locate all of a search's results, always, and nothing else. It returns as [`Self::get`] does.
+    pub async fn locate(&self, names: &[Name]) -> Result<Vec<Option<Hint>>, Error> {
+        let located = self.fetch_and_open(vec![Wanted::results(names)?], Delivery::open_results).await.remove(0)?;
+        Ok(names.iter().zip(located).map(|(name, it)| it.map(|located| Hint { name: name.clone(), located })).collect())
+    }
+
+    /// As [`Self::get`] for the hint's name, with the same outcome whatever has become of the document. In a
+    /// [large](Self::is_large) library it needs no look-up, unless a great many documents have moved since the hint.
+    pub async fn get_by(&self, hint: &Hint) -> Result<Retrieved, Error> {
+        self.fetch_and_open(vec![Wanted::hinted(hint)], Delivery::open).await.remove(0)
+    }
+}
+
+impl fmt::Debug for Hint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Hint(..)")
+    }
+}
