@@ -1,13 +1,11 @@
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
 
-use crate::{Disk, Draft};
+use crate::{Disk, Draft, system};
 
 /// A real folder, held by this process alone.
 pub struct Folder(Arc<Held>);
@@ -22,7 +20,7 @@ impl Held {
     fn check_in_place(&self) -> io::Result<()> {
         let (held, there) = (self.handle.metadata()?, fs::metadata(&self.path)?);
         let why = "another folder has taken the place of its data folder; put that back, or restart the server";
-        if (held.dev(), held.ino()) == (there.dev(), there.ino()) { Ok(()) } else { Err(io::Error::other(why)) }
+        if system::is_same_file(&held, &there) { Ok(()) } else { Err(io::Error::other(why)) }
     }
 }
 
@@ -43,7 +41,7 @@ impl Folder {
 
     /// Makes every write to this folder's file system durable.
     pub fn sync_everything(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(&self.0.handle)?)
+        system::sync_file_system(&self.0.handle)
     }
 
     async fn blocking<T: Send + 'static>(
@@ -70,7 +68,7 @@ impl Disk for Folder {
         let path = self.0.path.join(name);
         self.blocking(|_| {
             let file = File::open(path)?;
-            fadvise(&file, 0, None, Advice::DontNeed)?;
+            system::drop_cached(&file)?;
             read_bounded(file)
         })
         .await
@@ -86,7 +84,7 @@ impl Disk for Folder {
                     let draft = Draft::new(&held.path, &[bytes], 0o600)?;
                     crate::give_to_owner(&draft.file, &folder)?;
                     // Starts the writing, so that the group's syncs wait for the device together and not in turn.
-                    fadvise(&draft.file, 0, None, Advice::DontNeed)?;
+                    system::drop_cached(&draft.file)?;
                     drafts.push(draft);
                 }
                 drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
@@ -101,8 +99,8 @@ impl Disk for Folder {
         let path = self.0.path.join(name);
         self.blocking(move |held| {
             held.check_in_place()?;
-            let file = File::options().write(true).open(path)?;
-            file.write_all_at(&bytes, 0)?;
+            let mut file = File::options().write(true).open(path)?;
+            file.write_all(&bytes)?;
             file.sync_data()
         })
         .await

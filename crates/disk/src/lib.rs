@@ -3,16 +3,17 @@
 #![warn(missing_docs)]
 
 mod folder;
+mod system;
 
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use folder::Folder;
-use rustix::fs::{Mode, OFlags};
+use system::give_to_owner;
+pub use system::{create_private_folder, options_with_mode, sync_folder};
 
 const MOST_TRIES: usize = 500;
 
@@ -85,7 +86,7 @@ pub fn replace_if(path: &Path, bytes: &[u8], mut check: impl FnMut() -> io::Resu
         }
         match draft.finish(path) {
             Err(error) if is_gone(&error) => std::thread::sleep(Duration::from_micros(rand::random_range(0..4000))),
-            finished => return finished.and_then(|()| File::open(folder)?.sync_all()).map(|()| true),
+            finished => return finished.and_then(|()| sync_folder(folder)).map(|()| true),
         }
     }
     Err(io::Error::new(io::ErrorKind::ResourceBusy, "other processes keep replacing it"))
@@ -101,27 +102,16 @@ pub fn create_folder_for_owner(path: &Path) -> io::Result<()> {
     }
     create_private_folder(path)?;
     // That owner could have put a link here since.
-    let made = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
-    give_to_owner(&made.into(), &folder_of(path).metadata()?)
-}
-
-fn give_to_owner(file: &File, folder: &Metadata) -> io::Result<()> {
-    let is_roots_alone = folder.uid() != 0 && file.metadata()?.uid() == 0;
-    if is_roots_alone { fchown(file, Some(folder.uid()), Some(folder.gid())) } else { Ok(()) }
+    give_to_owner(&system::open_own_folder(path)?, &folder_of(path).metadata()?)
 }
 
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Creates a folder, and its parents, that only its owner may enter.
-pub fn create_private_folder(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
 /// Makes all that was written to this folder's file system durable.
 pub fn sync_everything(folder: &Path) -> io::Result<()> {
-    Ok(rustix::fs::syncfs(File::open(folder)?)?)
+    system::sync_file_system(&File::open(folder)?)
 }
 
 /// Holds `folder` for this process until the result is dropped, or fails at once if another holds it.
@@ -165,7 +155,7 @@ impl Draft {
 
     fn named(folder: &Path, prefix: &str, parts: &[&[u8]], mode: u32) -> io::Result<Self> {
         let path = folder.join(format!("{prefix}{:016x}", rand::random::<u64>()));
-        let mut draft = Self { file: File::options().write(true).create_new(true).mode(mode).open(&path)?, path };
+        let mut draft = Self { file: options_with_mode(mode).write(true).create_new(true).open(&path)?, path };
         parts.iter().try_for_each(|part| draft.file.write_all(part))?;
         Ok(draft)
     }
@@ -173,7 +163,7 @@ impl Draft {
     fn finish_durably(self, path: &Path) -> io::Result<()> {
         self.file.sync_data()?;
         self.finish(path)?;
-        File::open(folder_of(path))?.sync_all()
+        sync_folder(folder_of(path))
     }
 
     fn finish(mut self, path: &Path) -> io::Result<()> {

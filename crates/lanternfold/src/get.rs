@@ -1,4 +1,5 @@
 use std::io::{self, Write};
+#[cfg(unix)]
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -193,7 +194,11 @@ async fn fetch_all(client: &Client, names: &[Name], class: Class) -> Vec<Fetched
 /// The path that a name stands for inside `folder`. A name that could lead anywhere else is refused.
 pub fn below(folder: &Path, name: &str) -> Result<PathBuf> {
     let is_plain = |part: &str| matches!(Path::new(part).components().next(), Some(Component::Normal(_)));
-    require!(name.split('/').all(is_plain), "{name:?} is not a path inside a folder; get it alone, with -o FILE");
+    let has_other_marks = cfg!(windows) && name.contains(['\\', ':']);
+    require!(
+        name.split('/').all(is_plain) && !has_other_marks,
+        "{name:?} is not a path inside a folder; get it alone, with -o FILE"
+    );
     Ok(folder.join(name))
 }
 
@@ -217,6 +222,7 @@ fn write_through(path: &Path, bytes: &[u8]) -> io::Result<()> {
         // Among these are a ring of links, and one that the system does not let us follow.
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => match path.read_link() {
+            #[cfg(target_os = "linux")]
             Ok(_) if is_in_proc(path) => {
                 Err(io::Error::other("it stands for an open file; name that, or leave out -o"))
             }
@@ -227,6 +233,7 @@ fn write_through(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Such a link, as /dev/stdout leads to, stands for a descriptor, whose holder would go on writing to the old file.
+#[cfg(target_os = "linux")]
 fn is_in_proc(link: &Path) -> bool {
     let device = |path: &Path| path.symlink_metadata().ok().map(|found| found.dev());
     device(link) == device(Path::new("/proc/self"))
@@ -234,7 +241,10 @@ fn is_in_proc(link: &Path) -> bool {
 
 /// The new file has no permissions that the old one lacked.
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    lanternfold_disk::replace_with(path, &[bytes], path.metadata().map_or(0o666, |old| old.mode() & 0o666))
+    cfg_select! {
+        unix => lanternfold_disk::replace_with(path, &[bytes], path.metadata().map_or(0o666, |old| old.mode() & 0o666)),
+        _ => lanternfold_disk::replace(path, bytes),
+    }
 }
 
 #[cfg(test)]

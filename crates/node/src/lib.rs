@@ -33,9 +33,7 @@ use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scan;
 use lanternfold_server::{KeySchedule, LocalPiece, Mark, Server};
 use lanternfold_worker::Pool;
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 pub use crate::input::BadInput;
@@ -239,7 +237,13 @@ async fn open_shard(settings: &NodeSettings, roster: &Roster, server: PublicKey)
 
 /// Resolves at SIGTERM or Ctrl-C. Listening begins now, not when it is first awaited.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    #[cfg(unix)]
+    let (mut terminate, mut interrupt) = {
+        use tokio::signal::unix::{SignalKind, signal};
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    #[cfg(windows)]
+    let (mut terminate, mut interrupt) = (tokio::signal::windows::ctrl_close()?, tokio::signal::windows::ctrl_c()?);
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -250,9 +254,14 @@ pub fn stop_signal() -> Result<impl Future<Output = ()>> {
 
 /// The usual soft limit of 1,024 open files is less than one large library's nodes.
 pub fn allow_many_connections() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    _ = setrlimit(Resource::Nofile, limit);
+    #[cfg(unix)]
+    {
+        use rustix::process::{Resource, getrlimit, setrlimit};
+        let mut limit = getrlimit(Resource::Nofile);
+        // macOS has no maximum, and yet refuses more than this.
+        limit.current = limit.maximum.or(Some(10_240));
+        _ = setrlimit(Resource::Nofile, limit);
+    }
 }
 
 /// The number of cores that this process may use.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+#[cfg(unix)]
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -160,13 +161,17 @@ pub fn read_toml_or_default<T: DeserializeOwned + Default>(path: &Path) -> Resul
 /// As [`read_toml`], but refuses a file that other users can read.
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let secret = read_toml(path)?;
-    let file = std::fs::metadata(path)?;
-    let why = format!("others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
-    ensure!(is_private(file.uid(), file.mode()), why);
+    #[cfg(unix)]
+    {
+        let file = std::fs::metadata(path)?;
+        let why = format!("others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
+        ensure!(is_private(file.uid(), file.mode()), why);
+    }
     Ok(secret)
 }
 
 /// Root may also lend a file to one group, for reading alone, which is how Kubernetes mounts a Secret.
+#[cfg(unix)]
 fn is_private(owner: u32, mode: u32) -> bool {
     mode & 0o077 == 0 || owner == 0 && mode & 0o777 == 0o440
 }

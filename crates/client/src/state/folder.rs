@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use lanternfold_disk::{create_private_folder, replace};
+use lanternfold_disk::{create_private_folder, replace, sync_folder};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat};
@@ -58,7 +58,7 @@ fn take_over(folder: &Path, names: &[String]) -> io::Result<()> {
             None => return Err(io::Error::other(DAMAGED_MARK)),
         }
     }
-    fs::File::open(folder)?.sync_all()?;
+    sync_folder(folder)?;
     for name in names.iter().filter(|name| !name.starts_with("format-") && !name.starts_with('.')) {
         let path = folder.join(name);
         // Today's keys all lie in folders, which this leaves.

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use lanternfold_disk::{DRAFT_PREFIX, create_private_folder, replace, replace_unsynced};
+use lanternfold_disk::{DRAFT_PREFIX, create_private_folder, replace, replace_unsynced, sync_folder};
 use lanternfold_protocol::offload;
 
 use super::Store;
@@ -70,12 +70,12 @@ impl Store for FileStore {
             let (path, is_new) = (folder.join(name), !folder.is_dir());
             // Another process has put it there, and may have yet to sync its name. That takes no room on the disk.
             if read(&path).is_ok_and(|stored| stored == value) {
-                return File::open(&folder)?.sync_all();
+                return sync_folder(&folder);
             }
             create_private_folder(&folder)?;
             replace(&path, &value)?;
             let parents = [Some(&*root), root.parent()].into_iter().flatten().filter(|it| is_new && it.is_dir());
-            parents.into_iter().try_for_each(|parent| File::open(parent)?.sync_all())
+            parents.into_iter().try_for_each(sync_folder)
         })
         .await
     }
@@ -110,7 +110,8 @@ fn list(folder: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
 #[allow(unsafe_code)]
 fn read(path: &Path) -> io::Result<Bytes> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    if file.metadata()?.len() <= MOST_COPIED {
+    // Windows does not let a file be replaced while it is mapped.
+    if cfg!(windows) || file.metadata()?.len() <= MOST_COPIED {
         return file.read_to_end(&mut bytes).map(|_| bytes.into());
     }
     // SAFETY: the file is in a folder that is the user's alone, and is only ever replaced whole, never written into.

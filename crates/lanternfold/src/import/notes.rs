@@ -3,9 +3,8 @@
 //! The notes only ever save time. A document that they lack is sent, and the librarian leaves it alone if it is there. One that
 //! they have is skipped only if the library still lists it. So they are never synced, and may be deleted.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{BufReader, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -35,7 +34,7 @@ impl Notes {
         let path = state.join(format!("import-{job}"));
         let open = || {
             fs::create_dir_all(state)?;
-            let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(&path)?;
+            let file = lanternfold_disk::options_with_mode(0o600).read(true).append(true).create(true).open(&path)?;
             // The last may be torn.
             file.set_len(file.metadata()?.len() / 16 * 16).map(|()| file)
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Read, stdin};
+#[cfg(unix)]
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -106,7 +107,10 @@ fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
     let document = move |path: &Path, own: &Path| {
         let own = own.to_str().ok_or_else(|| bad_input!("its name is not Unicode"))?;
         let (name, file) = (Name::new(&format!("{prefix}{own}"))?, path.metadata()?);
-        let version = encode(&(file.ino(), file.ctime(), file.ctime_nsec(), file.mtime(), file.mtime_nsec()));
+        let version = cfg_select! {
+            unix => encode(&(file.ino(), file.ctime(), file.ctime_nsec(), file.mtime(), file.mtime_nsec())),
+            _ => format!("{:?}", file.modified()).into_bytes(),
+        };
         let (place, note) = (path.display().to_string(), Note::new(name.as_str(), file.len(), &[&version]));
         Ok(Document {
             place,

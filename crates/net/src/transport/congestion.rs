@@ -3,7 +3,6 @@
 //! A connection here is idle, and then has a fold or an answer to send at once. Linux's usual control, cubic, starts
 //! slowly again after every idle spell, which costs a fold several round trips. BBR remembers the line's rate.
 
-use std::os::fd::AsFd;
 use std::sync::{Once, OnceLock};
 
 use socket2::SockRef;
@@ -12,6 +11,7 @@ use socket2::SockRef;
 const VARIABLE: &str = "LANTERNFOLD_CONGESTION_CONTROL";
 const USUAL: &str = "bbr";
 /// In place of a control's name, this leaves sockets as the system makes them.
+#[cfg(target_os = "linux")]
 const SYSTEM: &str = "system";
 
 static CHOSEN: OnceLock<String> = OnceLock::new();
@@ -28,7 +28,8 @@ pub fn lacks_congestion_control() -> bool {
 }
 
 /// Asks for the chosen control. Connections inherit that of the socket that they were accepted from.
-pub(crate) fn apply(socket: &impl AsFd) {
+#[cfg(target_os = "linux")]
+pub(crate) fn apply(socket: &impl std::os::fd::AsFd) {
     let name = chosen_or(USUAL);
     if name != SYSTEM
         && let Err(error) = SockRef::from(socket).set_tcp_congestion(name.as_bytes())
@@ -38,6 +39,9 @@ pub(crate) fn apply(socket: &impl AsFd) {
         });
     }
 }
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn apply<'a>(_: impl Into<SockRef<'a>>) {}
 
 fn chosen_or(name: &str) -> &'static str {
     CHOSEN.get_or_init(|| std::env::var(VARIABLE).unwrap_or_else(|_| name.into()))

@@ -9,7 +9,6 @@ use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::{Digest, Role, unix_seconds};
 use lanternfold_protocol::vitals::{DiskSpace, Vitals};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 
 use super::library_health::PAUSE;
 use crate::settings::NodeSettings;
@@ -56,6 +55,12 @@ impl Gauges {
     }
 }
 
+#[cfg(not(unix))]
+fn disk_space(_: &Path) -> Option<DiskSpace> {
+    None
+}
+
+#[cfg(unix)]
 fn disk_space(path: &Path) -> Option<DiskSpace> {
     let space = rustix::fs::statvfs(path).ok()?;
     let mib = |blocks: u64| blocks.saturating_mul(space.f_frsize) >> 20;
@@ -69,7 +74,9 @@ pub(crate) fn memory_kib() -> Option<u64> {
     let machine = field("/proc/meminfo", "MemTotal:").and_then(|rest| rest.split_whitespace().next()?.parse().ok());
     let group = Path::new("/sys/fs/cgroup").join(field("/proc/self/cgroup", "0::/").unwrap_or_default());
     let limit = |group: &Path| read_to_string(group.join("memory.max")).ok()?.trim().parse().ok();
-    let limits = group.ancestors().filter_map(limit).chain(getrlimit(Resource::Data).current);
+    let limits = group.ancestors().filter_map(limit);
+    #[cfg(unix)]
+    let limits = limits.chain(rustix::process::getrlimit(rustix::process::Resource::Data).current);
     limits.map(|bytes: u64| bytes >> 10).chain(machine).min()
 }
 

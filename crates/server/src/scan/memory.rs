@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
 
 use parking_lot::Mutex;
+#[cfg(target_os = "linux")]
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 const HUGE_PAGE: usize = 2 << 20;
@@ -53,8 +54,11 @@ impl Drop for Resident {
         let first = start.next_multiple_of(HUGE_PAGE).max(own_start / HUGE_PAGE * HUGE_PAGE);
         let last = (end / HUGE_PAGE * HUGE_PAGE).min(own_end.next_multiple_of(HUGE_PAGE));
         if first < last {
-            // SAFETY: these pages lie wholly inside a free stretch, and the lock keeps anyone from taking it.
-            _ = unsafe { madvise(ptr::with_exposed_provenance_mut(first), last - first, Advice::LinuxDontNeed) };
+            #[cfg(target_os = "linux")]
+            {
+                // SAFETY: these pages lie wholly inside a free stretch, and the lock keeps anyone from taking it.
+                _ = unsafe { madvise(ptr::with_exposed_provenance_mut(first), last - first, Advice::LinuxDontNeed) };
+            }
         }
     }
 }
@@ -99,7 +103,13 @@ fn take(bytes: usize) -> usize {
     address
 }
 
+#[cfg(not(target_os = "linux"))]
+fn map_region(_: usize) -> (usize, usize) {
+    unreachable!("the command starts servers only on Linux")
+}
+
 /// Address space only: a page takes memory when it is first written.
+#[cfg(target_os = "linux")]
 fn map_region(length: usize) -> (usize, usize) {
     // The spare page keeps stretches of different regions from ever touching.
     let (mapped, access) = (length + HUGE_PAGE, ProtFlags::READ | ProtFlags::WRITE);

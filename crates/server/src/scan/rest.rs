@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
 /// A thread that runs for less than this part of the time in which it could is competing.
 const UNCONTENDED: f64 = 0.9;
 /// A rest, as a part of the processor time before it.
@@ -42,7 +40,10 @@ impl Rests {
 
 /// The processor time that this thread has used.
 pub(crate) fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    cfg_select! {
+        unix => rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
+        _ => Duration::ZERO,
+    }
 }
 
 #[cfg(test)]

@@ -20,7 +20,9 @@ use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::trust::{Profile, Role, SignIn};
 use lanternfold_scheme::Scheme;
-pub use processes::{Process, Signal, list, supervise};
+#[cfg(unix)]
+pub use processes::Signal;
+pub use processes::{Process, list, supervise};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 

@@ -1,6 +1,5 @@
 use std::fs::File;
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -10,7 +9,9 @@ use lanternfold_disk::create_private_folder;
 use lanternfold_node::TIED_TO_INPUT;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, write, write_toml};
 use lanternfold_protocol::trust::Role;
+#[cfg(unix)]
 pub use rustix::process::Signal;
+#[cfg(unix)]
 use rustix::process::{Pid, kill_process};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -90,7 +91,9 @@ impl Process {
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).envs(self.environment.iter().cloned()).env(TIED_TO_INPUT, "1");
         // In a group of its own, so that Ctrl-C reaches only us, and we stop the nodes.
-        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).process_group(0).spawn();
+        #[cfg(unix)]
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
         self.pid = self.child.insert(child.with_context(|| format!("cannot run {}", self.command[0].display()))?).id();
         Ok(())
     }
@@ -102,6 +105,7 @@ impl Process {
     }
 
     /// Does nothing to a node that has ended, whose id may be someone else's by now.
+    #[cfg(unix)]
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         match &self.child {
             Some(child) => Ok(kill_process(Pid::from_child(child), signal)?),
@@ -149,6 +153,7 @@ pub async fn supervise(nodes: &mut [Process], mut stop: impl Future<Output = ()>
 
 /// Gives the nodes some seconds to finish what they are doing.
 pub(super) async fn stop_cleanly(nodes: &mut [Process]) {
+    #[cfg(unix)]
     for node in &mut *nodes {
         _ = node.signal(Signal::TERM).and_then(|()| node.signal(Signal::CONT));
     }
