@@ -76,6 +76,36 @@ paths:
                         slots: { type: integer, description: "With more than 1 it is a long document, which takes `long`" }
                         text: { type: [string, "null"], description: The name of the ordinary document with a long PDF's text }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/search/text:
+    get:
+      operationId: searchText
+      summary: Search the documents' text privately
+      description: Servers see that a search was made, and nothing else. Each page takes a search of its own.
+      parameters:
+        - { name: q, in: query, required: true, schema: { type: string }, description: "Words, quoted phrases and citations" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/1" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/2" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/3" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/4" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/5" }
+      responses:
+        "200": { $ref: "#/components/responses/TextPage" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/search/citing:
+    get:
+      operationId: searchCiting
+      summary: Search privately for the documents that cite one
+      description: To the servers it looks like any search of the text. A name that does not exist has no results.
+      parameters:
+        - { name: name, in: query, required: true, schema: { type: string } }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/1" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/2" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/3" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/4" }
+        - { $ref: "#/paths/~1v1~1search/get/parameters/5" }
+      responses:
+        "200": { $ref: "#/components/responses/TextPage" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/document:
     parameters:
       - { name: name, in: query, required: true, schema: { type: string } }
@@ -95,6 +125,7 @@ paths:
         "200":
           description: The verified bytes
           headers:
+            ETag: { schema: { type: string }, description: "For a write's `If-Match`" }
             Lanternfold-Snapshot: { schema: { type: integer }, description: The snapshot they were verified at }
           content:
             application/octet-stream: {}
@@ -106,9 +137,10 @@ paths:
         Needs a writer's profile. Writes are not private. The text of a long PDF is stored in the same commit, under
         its name with `.txt` added, unless another document has that name. Replacing or deleting the PDF takes its text along.
         Details that are not given here are read from the document itself, as far as they can be.
-        The body is the whole document, with a length or in chunks. A range, an encoding, a form, an `If-` header, a
+        The body is the whole document, with a length or in chunks. A range, an encoding, a form, another `If-` header, a
         parameter that is not listed here and one that is not UTF-8 each give 400.
       parameters:
+        - { $ref: "#/components/parameters/IfMatch" }
         - { name: title, in: query, schema: { type: string, maxLength: 400 } }
         - { name: citations, in: query, schema: { type: string }, description: "Up to 6, with semicolons between them" }
         - { name: docket, in: query, schema: { type: string, maxLength: 64 } }
@@ -134,6 +166,8 @@ paths:
       operationId: delete
       summary: Delete a document
       description: Needs a writer's profile. Writes are not private.
+      parameters:
+        - { $ref: "#/components/parameters/IfMatch" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
         default: { $ref: "#/components/responses/Problem" }
@@ -216,6 +250,12 @@ paths:
             application/yaml: {}
         default: { $ref: "#/components/responses/Problem" }
 components:
+  parameters:
+    IfMatch:
+      name: If-Match
+      in: header
+      schema: { type: string }
+      description: The `ETag` of a GET or PUT of this name. If the name may have been written since, the write gives 412.
   requestBodies:
     Bytes:
       required: true
@@ -223,6 +263,19 @@ components:
       content:
         application/octet-stream: {}
   responses:
+    TextPage:
+      description: One page of results, best first
+      content:
+        application/json:
+          schema:
+            allOf:
+              - { $ref: "#/paths/~1v1~1search/get/responses/200/content/application~1json/schema" }
+              - type: object
+                properties:
+                  indexed: { type: [integer, "null"], description: "The snapshot that was searched, or null if there is no index" }
+                  without_text: { type: integer, description: "How many documents are not searched in full, such as scans" }
+                  unsearched: { type: integer, description: How many were written since the index was updated }
+                  left_out: { type: array, items: { type: string }, description: Words that the search had no room for }
     Problem:
       description: |
         | Status | `error` | Meaning |
@@ -231,6 +284,7 @@ components:
         | 403 | `forbidden` | Wrong token, host or origin |
         | 403 | `not_authorised` | The profile may not do this |
         | 404 | `not_found` | No such document at the snapshot |
+        | 412 | `changed` | The name may have been written since the `If-Match` |
         | 409 | `exists` | The name is taken, and `replace` was false |
         | 409 | `long` | The document lies in more slots than were fetched. See the parameter `long` |
         | 413 | `too_large` | Larger than the library takes |
@@ -296,7 +350,7 @@ components:
       required: [error, message]
       properties:
         error:
-          enum: [bad_input, forbidden, not_authorised, not_found, exists, long, too_large, internal,
+          enum: [bad_input, forbidden, not_authorised, not_found, exists, changed, long, too_large, internal,
                  verification, loss, refused, no_catalog, unknown_outcome]
         message: { type: string }
     Status:

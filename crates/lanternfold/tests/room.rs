@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::{
-    Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt, Retrieved,
+    About, Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt,
+    Retrieved,
 };
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_protocol::catalog::{Manifest, Outcome};
@@ -129,7 +131,13 @@ impl Library for Recorder {
         self.record("put");
         Ok((Receipt { snapshot: 8, existed: true }, Vec::new()))
     }
-    async fn delete(&self, _: Name) -> Result<Receipt, Error> {
+    async fn search_text(&self, _: About, _: SearchRequest) -> Result<TextPage, Error> {
+        self.record("search");
+        self.answers.acquire().await.unwrap().forget();
+        self.record("answer");
+        Err(Error::Superseded)
+    }
+    async fn delete(&self, _: Name, _: Option<u64>) -> Result<Receipt, Error> {
         Err(Error::UnknownOutcome(Doubt::Disconnected))
     }
 }
@@ -277,6 +285,17 @@ async fn a_retrieval_runs_to_its_end_when_the_caller_leaves() {
 }
 
 #[tokio::test]
+async fn a_search_of_the_text_runs_to_its_end_when_the_caller_leaves() {
+    let mut visit = Visit::start(true, 0).await;
+    let caller = visit.begin("GET", "search/text?q=a", "").await;
+    visit.expect(&["search"]).await;
+    drop(caller);
+    visit.expect_no_more().await;
+    visit.library.answers.add_permits(1);
+    visit.expect(&["answer"]).await;
+}
+
+#[tokio::test]
 async fn several_names_go_to_the_library_together() {
     let mut visit = Visit::start(true, 0).await;
     let names = json!({ "names": ["spoiled.txt", "gone", "Reyes-v-Alder.txt", "Reyes-v-Alder.txt"] });
@@ -377,7 +396,7 @@ async fn a_request_that_would_be_taken_for_another_is_refused() {
         ("PUT", "name=a", "\r\ncontent-encoding: gzip"),
         ("PUT", "name=a", "\r\ncontent-type: multipart/form-data; boundary=x"),
         ("PUT", "name=a", "\r\nif-none-match: *"),
-        ("DELETE", "name=a", "\r\nif-match: \"7\""),
+        ("DELETE", "name=a", "\r\nif-match: 7"),
     ] {
         let (path, headers) = (format!("/{TOKEN}/v1/document?{query}"), format!("host: {}{header}", visit.host));
         assert_eq!(reply(visit.send(method, &path, &headers, "").await).await.status, 400, "{method} {query} {header}");

@@ -6,19 +6,20 @@ use axum::extract::rejection::{BytesRejection, JsonRejection};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::handler::Handler;
 use axum::http::Method;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, ETAG, HeaderName};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, on};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use lanternfold_client::{Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
+use lanternfold_client::search::{Cursor, SearchRequest, Years};
+use lanternfold_client::{About, Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
 use lanternfold_text::split_citations;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backend::Backend;
-use crate::exact::{NoParameters, Parameters, Unconditional, WholeBody};
+use crate::exact::{NoParameters, Parameters, Seen, WholeBody};
 use crate::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
@@ -30,12 +31,14 @@ const NAMES_LIMIT_BYTES: usize = 64 << 10;
 type Route = (Method, &'static str, MethodRouter<Arc<Backend>>);
 
 /// A list, where a router would do, so that a test can hold the description against it.
-pub fn routes() -> [Route; 9] {
+pub fn routes() -> [Route; 11] {
     fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Arc<Backend>>) -> Route {
         (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
     }
     [
         route(Method::GET, "/v1/search", search),
+        route(Method::GET, "/v1/search/text", search_text),
+        route(Method::GET, "/v1/search/citing", search_citing),
         route(Method::GET, "/v1/document", get),
         route(Method::PUT, "/v1/document", put),
         route(Method::DELETE, "/v1/document", delete),
@@ -56,13 +59,37 @@ pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
-async fn search(
-    State(backend): State<Arc<Backend>>,
-    query: Parameters<lanternfold_client::search::SearchRequest>,
-) -> Reply {
+async fn search(State(backend): State<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
     let mut query = query.0;
     query.limit = query.limit.min(MAX_RESULTS);
     Ok(Json(backend.search(query).await?).into_response())
+}
+
+async fn search_text(State(backend): State<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
+    Ok(Json(backend.search_text(About::Words, query.0).await??).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Cited {
+    name: Name,
+    court: Option<String>,
+    year: Option<Years>,
+    after: Option<Cursor>,
+    #[serde(default)]
+    offset: usize,
+    limit: Option<usize>,
+}
+
+async fn search_citing(State(backend): State<Arc<Backend>>, cited: Parameters<Cited>) -> Reply {
+    let (Cited { name, court, year: years, after, offset, limit }, usual) = (cited.0, SearchRequest::default());
+    let query = SearchRequest { court, years, after, offset, limit: limit.unwrap_or(usual.limit), ..usual };
+    Ok(Json(backend.search_text(About::Citing(name), query).await??).into_response())
+}
+
+/// For `If-Match`. A document has many, since any snapshot from its last write on will do.
+fn tag(snapshot: u64) -> [(HeaderName, String); 1] {
+    [(ETAG, format!("\"{snapshot}\""))]
 }
 
 /// A stray parameter may be the rest of a name whose `&` was not escaped.
@@ -81,7 +108,7 @@ async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, Class::CHOICES))?;
     let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
-    Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
+    Ok((headers, tag(snapshot), [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
 
 fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
@@ -152,7 +179,7 @@ struct Upload {
 async fn put(
     State(backend): State<Arc<Backend>>,
     upload: Parameters<Upload>,
-    _: Unconditional,
+    Seen(seen): Seen,
     _: WholeBody,
     body: Body,
 ) -> Reply {
@@ -164,12 +191,12 @@ async fn put(
         (false, true) => EarlierDetails::Keep,
         (true, true) => return Err(Problem::new(Kind::BadInput, "Give clear_details or keep_details, not both.")),
     };
-    let (receipt, cautions) = backend.put(name, body?, given, earlier, replace.unwrap_or(true)).await?;
+    let (receipt, cautions) = backend.put(name, body?, given, earlier, replace.unwrap_or(true), seen).await?;
     let mut reply = json!(receipt);
     if !cautions.is_empty() {
         reply["cautions"] = cautions.iter().map(|code| json!({ "code": code, "message": code.to_string() })).collect();
     }
-    Ok(Json(reply).into_response())
+    Ok((tag(receipt.snapshot), Json(reply)).into_response())
 }
 
 #[derive(Deserialize)]
@@ -178,8 +205,8 @@ struct Deletion {
     name: Name,
 }
 
-async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Deletion>, _: Unconditional) -> Reply {
-    let receipt = backend.delete(document.0.name).await?;
+async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Deletion>, Seen(seen): Seen) -> Reply {
+    let receipt = backend.delete(document.0.name, seen).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
 }
 

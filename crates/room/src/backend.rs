@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::{Page, SearchRequest};
+use lanternfold_client::search::{Page, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -58,6 +58,10 @@ pub struct Overview {
 struct Download {
     parts_done: u64,
     parts: u64,
+}
+
+fn changed() -> Problem {
+    Problem::new(Kind::Changed, "The document may have been written since that ETag was given. Get it again.")
 }
 
 impl Backend {
@@ -184,6 +188,11 @@ impl Backend {
         })
     }
 
+    /// Like a retrieval, it runs to its end even if the caller leaves.
+    pub fn search_text(self: Arc<Self>, about: About, query: SearchRequest) -> JoinHandle<Result<TextPage, Error>> {
+        tokio::spawn(async move { self.library.search_text(about, query).await })
+    }
+
     pub async fn put(
         self: &Arc<Self>,
         name: Name,
@@ -191,13 +200,21 @@ impl Backend {
         given: Fields,
         earlier: EarlierDetails,
         may_replace: bool,
+        seen: Option<u64>,
     ) -> Result<(Receipt, Vec<Caution>), Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
-        let seen = if may_replace { None } else { Some(self.free_at(&name).await?) };
+        if seen.is_some() && !may_replace {
+            return Err(Problem::new(Kind::BadInput, "Give If-Match or replace=false, not both."));
+        }
+        self.check_reached(seen).await?;
+        let seen = if may_replace { seen } else { Some(self.free_at(&name).await?) };
         let is_pdf = bytes.starts_with(b"%PDF-");
         let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.pdfs).await;
         if matches!(stored, Err(Error::Refused(Cause::Changed))) {
+            if may_replace {
+                return Err(changed());
+            }
             self.free_at(&name).await?;
         }
         let (receipt, mut cautions) = stored?;
@@ -217,8 +234,18 @@ impl Backend {
         }
     }
 
-    pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {
-        Ok(self.show(self.library.delete(name).await?).await)
+    pub async fn delete(self: &Arc<Self>, name: Name, seen: Option<u64>) -> Result<Receipt, Problem> {
+        self.check_reached(seen).await?;
+        match self.library.delete(name, seen).await {
+            Err(Error::Refused(Cause::Changed)) => Err(changed()),
+            deleted => Ok(self.show(deleted?).await),
+        }
+    }
+
+    /// No write comes after a snapshot that is yet to be made, so such a condition would always hold.
+    async fn check_reached(&self, seen: Option<u64>) -> Result<(), Problem> {
+        let is_ahead = seen > self.library.newest_seen() && seen > Some(self.library.refresh().await?);
+        if is_ahead { Err(changed()) } else { Ok(()) }
     }
 
     /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.

@@ -1,7 +1,7 @@
 //! Refuses the requests that would otherwise be carried out as something else than their sender meant.
 
 use axum::extract::{FromRequestParts, Query};
-use axum::http::header::{self, HeaderName};
+use axum::http::header::{self, HeaderName, HeaderValue};
 use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -18,8 +18,8 @@ pub type NoParameters = Parameters<Nothing>;
 #[serde(deny_unknown_fields)]
 pub struct Nothing {}
 
-/// The request sets no condition that we would ignore.
-pub struct Unconditional;
+/// The snapshot in a write's `If-Match`, if it has one. It sets no condition that we would ignore.
+pub struct Seen(pub Option<u64>);
 
 /// The request's body is a whole document, as it is to be stored.
 pub struct WholeBody;
@@ -34,14 +34,20 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Unconditional {
+impl<S: Sync> FromRequestParts<S> for Seen {
     type Rejection = Problem;
 
-    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let conditions = [header::IF_MATCH, header::IF_NONE_MATCH, header::IF_UNMODIFIED_SINCE];
-        let has_none = !conditions.iter().any(|name| request.headers.contains_key(name));
-        require(has_none, "A write takes no If- header. To keep a name that is taken, add replace=false.")?;
-        Ok(Self)
+    async fn from_request_parts(Parts { headers, .. }: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let has_other =
+            headers.contains_key(header::IF_NONE_MATCH) || headers.contains_key(header::IF_UNMODIFIED_SINCE);
+        require(
+            !has_other,
+            "A write takes no If- header but If-Match. To keep a name that is taken, add replace=false.",
+        )?;
+        let snapshot = |tag: &HeaderValue| tag.to_str().ok()?.strip_prefix('"')?.strip_suffix('"')?.parse().ok();
+        let tags = Vec::from_iter(headers.get_all(header::IF_MATCH).iter().map(snapshot));
+        require(matches!(tags[..], [] | [Some(_)]), "If-Match takes one ETag of this document, with its quotes.")?;
+        Ok(Self(tags.first().copied().flatten()))
     }
 }
 

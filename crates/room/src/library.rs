@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{
-    Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+    About, Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
 };
 use lanternfold_intake::details;
 use lanternfold_intake::pdf::Sandbox;
 use serde::Serialize;
 
-/// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
+/// Only `refresh`, `status`, `get_all`, `search_text`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
     /// See [`Client::listing`].
@@ -40,6 +41,8 @@ pub trait Library: Send + Sync + 'static {
     async fn status(&self) -> Result<Status, Error>;
     /// See [`Client::get_all`].
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
+    /// See [`Client::search_text`].
+    async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error>;
     /// Stores a document. The text of a PDF is extracted in `pdfs`. For `seen`, see [`Client::having_seen`].
     async fn put(
         &self,
@@ -51,7 +54,7 @@ pub trait Library: Send + Sync + 'static {
         pdfs: &Sandbox,
     ) -> Result<(Receipt, Vec<Caution>), Error>;
     /// Removes a document.
-    async fn delete(&self, name: Name) -> Result<Receipt, Error>;
+    async fn delete(&self, name: Name, seen: Option<u64>) -> Result<Receipt, Error>;
 }
 
 /// What `lanternfold status` reports, and what that means for a reader.
@@ -145,7 +148,13 @@ impl Library for Client {
         Ok((stored.receipt, caution.into_iter().chain(stored.lacks_text).collect()))
     }
 
-    async fn delete(&self, name: Name) -> Result<Receipt, Error> {
-        self.delete(name).await
+    async fn delete(&self, name: Name, seen: Option<u64>) -> Result<Receipt, Error> {
+        seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen)).delete(name).await
+    }
+
+    async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error> {
+        // So that it sees an index that was stored a moment ago.
+        self.refresh().await?;
+        self.search_text(about, query).await
     }
 }
