@@ -85,7 +85,8 @@ class Suites:
 
     def run(self) -> None:
         if self._build():
-            side_by_side(self._usual, self._with_planted_bugs, self._with_the_card, self._with_the_release_build)
+            builds = self._with_planted_bugs, self._with_the_card, self._with_the_release_build, self._with_the_wheel
+            side_by_side(self._usual, *builds)
         # These look for leaks of a millisecond or less, which they would miss beside work that fills the other cores.
         self._test(*self._on_a_quiet_machine)
 
@@ -167,6 +168,11 @@ class Suites:
     def _with_the_card(self) -> None:
         test = Job("graphics card", ["testing/gpu/run"], cores=4)
         if self._wants(test.name) and self._machine.run(Job("build for a card", ["testing/gpu/run", "--no-run"])):
+            self._test(test)
+
+    def _with_the_wheel(self) -> None:
+        test = Job("python", ["python/tests/run", "--built"], cores=2)
+        if self._wants(test.name) and self._machine.run(Job("build of the wheel", ["python/tests/run", "--no-run"])):
             self._test(test)
 
     def _with_the_release_build(self) -> None:

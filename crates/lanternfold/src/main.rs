@@ -55,6 +55,8 @@ enum Command {
     Put(put::Put),
     /// Upload a large folder, or the records of JSON lines or a CSV. If it is cut short, repeat it to go on
     Import(import::Import),
+    /// Make the library match a folder, sending only what has changed
+    Sync(put::sync::Sync),
     /// Delete a document. An admin can restore it, for 30 days unless the tenant chooses otherwise
     Rm(put::Rm),
     /// List names, from the catalog on this device
@@ -113,10 +115,15 @@ fn main() -> ExitCode {
     let Cli { session, command } = Cli::parse();
     lanternfold_node::allow_many_connections();
     exit::report(match command {
+        // What a node acknowledges rests on how Linux syncs files.
+        Command::Up(_) | Command::Serve(_) | Command::Migrate(_) if !cfg!(target_os = "linux") => {
+            Err(lanternfold_node::bad_input!("a library's nodes run only on Linux").into())
+        }
         Command::Up(up) => up.run(),
         Command::Get(get) => get.run(&session),
         Command::Put(put) => put.run(&session),
         Command::Import(import) => import.run(&session),
+        Command::Sync(sync) => sync.run(&session),
         Command::Rm(rm) => rm.run(&session),
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),

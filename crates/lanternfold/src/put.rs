@@ -1,39 +1,41 @@
+mod ledger;
 pub(crate) mod outage;
 mod remarks;
+mod sending;
+pub(crate) mod sync;
 pub(crate) mod window;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::{MAIN_SEPARATOR, Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::StreamExt;
+use globset::GlobSet;
 use lanternfold_client::vetting::{Caution, Vetted, is_litter};
-use lanternfold_client::{Client, Details, EarlierDetails, Error, Name};
+use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Listing, Name};
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::{Limits, Packed};
-use lanternfold_protocol::timing::CLOSING_LIMIT;
 use lanternfold_protocol::trust::Digest;
-use tokio::sync::watch;
 use walkdir::WalkDir;
 
-use self::outage::{Prospects, Stored, settle_last};
+use self::ledger::Ledger;
+use self::outage::Prospects;
 use self::remarks::Remarks;
+use self::sending::{Outcome, listing, send_all};
 use self::window::Window;
 use crate::exit::{self, Code, Failure};
-use crate::open::pdf_command;
-use crate::session::{Session, online, runtime};
-use crate::terminal::{bar, showing};
+use crate::session::{Session, online};
 
 pub const PDFS_AT_ONCE: usize = 8;
 /// What to do with an exported text that cannot go with its document.
 const ALONE: &str = "to store it as a document of its own, add this file to the command";
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Put {
     /// A file is named as it is, and the files in a folder by their paths below it
     #[arg(required = true, value_name = "PATH")]
@@ -52,6 +54,11 @@ pub struct Put {
     /// Drop the details that these names had, even for a file with the same bytes
     #[arg(long)]
     clear_details: bool,
+    /// These two are set by `sync`.
+    #[arg(skip)]
+    prefix: String,
+    #[arg(skip)]
+    excluded: GlobSet,
 }
 
 #[derive(clap::Args)]
@@ -63,6 +70,8 @@ struct Upload<'a> {
     path: PathBuf,
     name: Name,
     bytes: u64,
+    /// See [`ledger::stamp`].
+    stamp: Option<Digest>,
     /// What the list says of it, if it is in the list.
     row: Option<&'a Row>,
     /// The file and the row of its text, if it is from an export that has one.
@@ -73,6 +82,8 @@ struct Upload<'a> {
 /// What became of a file that was stored.
 struct Sent {
     snapshot: u64,
+    /// See [`ledger::content`].
+    content: Digest,
     /// Whether a text went with it.
     has_text: bool,
     /// What became of the text that an export has of it. A document is stored even if that is not.
@@ -84,7 +95,6 @@ impl Put {
     pub fn run(self, session: &Session) -> Result<()> {
         let is_one_file = self.paths.len() == 1 && !self.paths[0].is_dir();
         require!(self.name.is_none() || is_one_file, "--name takes a single file");
-        let profile = session.profile()?;
         // One wait for all to settle, in place of one for each.
         let client = session.reader(false)?.provisional();
         let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
@@ -95,81 +105,55 @@ impl Put {
             let unlisted: Vec<_> = uploads.iter().filter(|upload| upload.row.is_none()).map(|it| &*it.path).collect();
             remarks::on_list(list, &unlisted, uploads.len());
         }
-        let mut total = uploads.len() + codes.len();
-        // Documents of one size share stripes, so in this order each stripe is written about once.
-        uploads.sort_by_key(|upload| upload.bytes);
-        let limits = client.limits();
-        let may_share =
-            |upload: &&Upload| (limits.slot_bytes + 1..=limits.enclosed_bytes()).contains(&(upload.bytes as usize));
-        // Fewer would get a row each anyway.
-        let client = if uploads.iter().filter(may_share).count() > 2 { client.importing() } else { client };
+        let mut known = self.ledger(session, &client, uploads.len())?;
+        let files = uploads.len();
+        uploads.retain(|upload| !known.as_mut().is_some_and(|(ledger, listing)| ledger.is_unchanged(upload, listing)));
+        let unchanged = files - uploads.len();
 
-        let rate = profile.credential.open(&profile.library)?.retrievals_per_second;
-        let window = Window::new(rate);
-        let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
-        let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
-        let (mut stored, done) = (0, Cell::new(0));
-        let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
-        let mut texts = Vec::new();
-        let send_all = async {
-            let mut outcomes = futures::stream::iter(&uploads)
-                .map(async |upload| (upload, upload.send(&client, &pdfs, &window, &prospects).await))
-                .buffer_unordered(window.writes);
-            while let Some((upload, outcome)) = outcomes.next().await {
-                done.set(done.get() + upload.bytes);
-                match outcome {
-                    Ok(Sent { snapshot, has_text, exported_text, cautions }) => {
-                        stored += 1;
-                        cautions.into_iter().for_each(|caution| remarks.note(&upload.path, caution));
-                        match (&upload.text, exported_text) {
-                            (Some((path, _)), Err(error)) => {
-                                total += 1;
-                                codes.push(progress.suspend(|| complain(path, &error)));
-                            }
-                            _ if has_text => texts.push(upload),
-                            _ => {}
-                        }
-                        Stored::note(&receipts, snapshot);
-                    }
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
-                    Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
-                }
-            }
-            drop(receipts);
-            Ok(())
-        };
-        let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
-        let show = || {
-            progress.set_position(progress.position().max(done.get() + client.upload_progress().unwrap_or_default().0))
-        };
-        let runtime = runtime()?;
-        let sent = runtime.block_on(showing(show, async { tokio::try_join!(biased; send_all, settle) }));
-        drop(progress);
-        let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts, &mut remarks)));
-        remarks.print();
-        runtime.shutdown_timeout(CLOSING_LIMIT);
-        let left_out = left_out?;
-        total += left_out.len();
-        codes.extend(left_out);
-        if stored > 0 || total == 0 {
-            eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
+        let Outcome { stored, codes: failed } = send_all(session, &client, &mut uploads, remarks)?;
+        // After a failure the library may be out of reach, and the ledger is not worth waiting for.
+        if let Some((ledger, before)) = known.filter(|_| failed.is_empty()) {
+            _ = listing(&client).and_then(|after| ledger.save(&stored, &before, &after));
+        }
+        codes.extend(failed);
+        let (stored, total) = (stored.len(), stored.len() + unchanged + codes.len());
+        if stored + unchanged > 0 || total == 0 {
+            let others = if unchanged > 0 { format!(" {unchanged} more had not changed.") } else { String::new() };
+            eprintln!("Stored {stored} document{}.{others}", if stored == 1 { "" } else { "s" });
         }
         exit::summary(&codes, total)
+    }
+
+    /// With the listing that it is to be held against. That is worth fetching only for a folder, in a small library.
+    fn ledger(&self, session: &Session, client: &Client, files: usize) -> Result<Option<(Ledger, Arc<Listing>)>> {
+        if files == 0 || !client.can_write() || !self.paths.iter().any(|path| path.is_dir()) {
+            return Ok(None);
+        }
+        let refreshed = online(client.refresh())?.map_err(anyhow::Error::from);
+        match refreshed.and_then(|_| (!client.is_large()).then(|| listing(client)).transpose()) {
+            Ok(Some(listing)) => Ok(Some((Ledger::open(session, client)?, listing))),
+            // The writes would wait out the same outage again.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(Cause::Unavailable(_)))) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
     fn list<'a>(&self, details: Option<&'a List>, remarks: &mut Remarks) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
-            for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
+            let is_wanted = |path: &Path| !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path));
+            let walk = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
+            for found in walk.filter_entry(|entry| is_wanted(entry.path())) {
                 let path =
                     found.as_ref().map_or_else(|error| error.path().unwrap_or(root), |entry| entry.path()).to_owned();
                 let upload = match found {
+                    Err(_) if !is_wanted(&path) => continue,
                     Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
                         continue;
                     }
                     // A file that is asked for, by the command or by the list, is wanted.
-                    Ok(_) if is_unlisted_litter(root, &path, details) => {
+                    _ if is_unlisted_litter(root, &path, details) => {
                         remarks.note_litter(&path);
                         continue;
                     }
@@ -207,8 +191,9 @@ impl Put {
     fn describe<'a>(&self, root: &Path, path: &Path, details: Option<&'a List>) -> Result<Upload<'a>> {
         let own =
             if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
-        let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.to_str())));
-        let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.to_str());
+        let own = own.to_str().map(|own| own.replace(MAIN_SEPARATOR, "/"));
+        let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.as_deref())));
+        let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.as_deref());
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
         let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
         require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
@@ -225,9 +210,12 @@ impl Put {
         let earlier = match (self.keep_details, self.clear_details) {
             (true, _) => EarlierDetails::Keep,
             (_, true) => EarlierDetails::Clear,
-            _ => EarlierDetails::KeepIfSame,
+            // Whoever puts one file by itself vouches for it, and the log should say so.
+            _ if self.paths == [path] => EarlierDetails::KeepIfSame,
+            _ => EarlierDetails::LeaveIfSame,
         };
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), row, text, earlier })
+        let (name, file) = (Name::new(&format!("{}{name}", self.prefix))?, path.metadata()?);
+        Ok(Upload { path: path.into(), name, bytes: file.len(), stamp: ledger::stamp(path, &file), row, text, earlier })
     }
 }
 
@@ -272,7 +260,13 @@ impl Upload<'_> {
         });
         let stored = outcome?;
         let cautions = caution.into_iter().chain(stored.lacks_text.filter(|_| !is_settled)).collect();
-        Ok(Sent { snapshot: stored.snapshot, has_text: has_text.get(), exported_text, cautions })
+        Ok(Sent {
+            snapshot: stored.snapshot,
+            content: ledger::content(&self.name, &document),
+            has_text: has_text.get(),
+            exported_text,
+            cautions,
+        })
     }
 
     /// It may be one that cannot be made anew, such as what its writer read from a scan.
@@ -288,29 +282,6 @@ impl Upload<'_> {
 /// Whether a long document's text can be stored with it.
 fn fits(limits: Limits, text: &[u8]) -> bool {
     Packed::new(limits, Bytes::copy_from_slice(text)).is_ok_and(|packed| !packed.is_long())
-}
-
-/// Tells of the uploads whose texts were sent and not stored, which no receipt says. For an export's that is a failure.
-async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Remarks) -> Vec<Code> {
-    if with_texts.is_empty() {
-        return Vec::new();
-    }
-    let refreshed = client.refresh_listing().await.map_err(anyhow::Error::from);
-    let listing = refreshed.and_then(|_| client.listing().context("the list of names was dropped"));
-    let listing = listing.context("cannot tell whether its text was stored");
-    let taken =
-        bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();
-    let mut codes = Vec::new();
-    for upload in with_texts {
-        match (listing.as_ref().map(|listing| Caution::of_displaced_text(&upload.name, listing)), &upload.text) {
-            (Ok(None), _) => {}
-            (Ok(Some(caution)), None) => remarks.note(&upload.path, caution),
-            (Ok(Some(_)), Some((path, _))) => codes.push(complain(path, &taken)),
-            (Err(error), Some((path, _))) => codes.push(complain(path, error)),
-            (Err(error), None) => _ = complain(&upload.path, error),
-        }
-    }
-    codes
 }
 
 /// Reads a file, up to a byte more than the library takes.

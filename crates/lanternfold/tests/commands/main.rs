@@ -1,6 +1,7 @@
 //! The commands as a person or a script uses them, on libraries of 40 real servers.
 
 mod adding;
+mod api;
 mod bad_input;
 mod documents;
 mod exit_codes;
@@ -13,6 +14,7 @@ mod losses;
 mod records;
 mod running;
 mod search;
+mod syncing;
 mod text;
 mod undoing;
 mod unplanted;

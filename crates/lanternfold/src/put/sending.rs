@@ -1,0 +1,121 @@
+//! Sending many files at once, for `put` and `sync`.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use lanternfold_client::vetting::Caution;
+use lanternfold_client::{Client, Error, Listing};
+use lanternfold_intake::pdf::Sandbox;
+use lanternfold_node::bad_input;
+use lanternfold_protocol::timing::CLOSING_LIMIT;
+use lanternfold_protocol::trust::Digest;
+use tokio::sync::watch;
+
+use super::outage::{Prospects, Stored, settle_last};
+use super::remarks::Remarks;
+use super::window::Window;
+use super::{PDFS_AT_ONCE, Sent, Upload, complain};
+use crate::exit::Code;
+use crate::open::pdf_command;
+use crate::session::{Session, online, runtime};
+use crate::terminal::{bar, showing, with_catalog_bar};
+
+pub(super) struct Outcome<'a> {
+    /// Each with the hash of what was sent, for the ledger.
+    pub stored: Vec<(&'a Upload<'a>, Digest)>,
+    /// Of the files that failed, and of an export's texts that did.
+    pub codes: Vec<Code>,
+}
+
+/// Returns once all that was stored has settled. Failures and `remarks` have been printed by then.
+pub(super) fn send_all<'a>(
+    session: &Session,
+    client: &Client,
+    uploads: &'a mut [Upload],
+    mut remarks: Remarks,
+) -> Result<Outcome<'a>> {
+    // Documents of one size share stripes, so in this order each stripe is written about once.
+    uploads.sort_by_key(|upload| upload.bytes);
+    let limits = client.limits();
+    let may_share =
+        |upload: &&Upload| (limits.slot_bytes + 1..=limits.enclosed_bytes()).contains(&(upload.bytes as usize));
+    // Fewer would get a row each anyway.
+    let client = if uploads.iter().filter(may_share).count() > 2 { client.importing() } else { client.clone() };
+
+    let window = window(session)?;
+    let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
+    let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
+    let (mut stored, mut codes, done) = (Vec::new(), Vec::new(), Cell::new(0));
+    let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
+    let mut texts = Vec::new();
+    let send_all = async {
+        let mut outcomes = futures::stream::iter(&*uploads)
+            .map(async |upload| (upload, upload.send(&client, &pdfs, &window, &prospects).await))
+            .buffer_unordered(window.writes);
+        while let Some((upload, outcome)) = outcomes.next().await {
+            done.set(done.get() + upload.bytes);
+            match outcome {
+                Ok(Sent { snapshot, content, has_text, exported_text, cautions }) => {
+                    stored.push((upload, content));
+                    cautions.into_iter().for_each(|caution| remarks.note(&upload.path, caution));
+                    match (&upload.text, exported_text) {
+                        (Some((path, _)), Err(error)) => codes.push(progress.suspend(|| complain(path, &error))),
+                        _ if has_text => texts.push(upload),
+                        _ => {}
+                    }
+                    Stored::note(&receipts, snapshot);
+                }
+                Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
+                Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
+            }
+        }
+        drop(receipts);
+        Ok(())
+    };
+    let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
+    let show =
+        || progress.set_position(progress.position().max(done.get() + client.upload_progress().unwrap_or_default().0));
+    let runtime = runtime()?;
+    let sent = runtime.block_on(showing(show, async { tokio::try_join!(biased; send_all, settle) }));
+    drop(progress);
+    let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts, &mut remarks)));
+    remarks.print();
+    runtime.shutdown_timeout(CLOSING_LIMIT);
+    codes.extend(left_out?);
+    Ok(Outcome { stored, codes })
+}
+
+pub fn window(session: &Session) -> Result<Window> {
+    let profile = session.profile()?;
+    Ok(Window::new(profile.credential.open(&profile.library)?.retrievals_per_second))
+}
+
+pub fn listing(client: &Client) -> Result<Arc<Listing>> {
+    online(with_catalog_bar(client, client.refresh_listing()))??;
+    client.listing().context("the list of names was dropped")
+}
+
+/// Tells of the uploads whose texts were sent and not stored, which no receipt says. For an export's that is a failure.
+async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Remarks) -> Vec<Code> {
+    if with_texts.is_empty() {
+        return Vec::new();
+    }
+    let refreshed = client.refresh_listing().await.map_err(anyhow::Error::from);
+    let listing = refreshed.and_then(|_| client.listing().context("the list of names was dropped"));
+    let listing = listing.context("cannot tell whether its text was stored");
+    let taken =
+        bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();
+    let mut codes = Vec::new();
+    for upload in with_texts {
+        match (listing.as_ref().map(|listing| Caution::of_displaced_text(&upload.name, listing)), &upload.text) {
+            (Ok(None), _) => {}
+            (Ok(Some(caution)), None) => remarks.note(&upload.path, caution),
+            (Ok(Some(_)), Some((path, _))) => codes.push(complain(path, &taken)),
+            (Err(error), Some((path, _))) => codes.push(complain(path, error)),
+            (Err(error), None) => _ = complain(&upload.path, error),
+        }
+    }
+    codes
+}

@@ -1,0 +1,197 @@
+//! Making the names under a prefix match a folder.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use futures::StreamExt;
+use globset::{Glob, GlobBuilder, GlobSet};
+use lanternfold_client::vetting::is_litter;
+use lanternfold_client::{Client, Listed, Listing, Name};
+use lanternfold_node::require;
+use serde_json::json;
+use tokio::sync::watch;
+
+use super::ledger::Ledger;
+use super::outage::{Prospects, Stored, settle_last};
+use super::remarks::Remarks;
+use super::sending::{listing, send_all, window};
+use super::{Put, Upload, complain};
+use crate::browse::print;
+use crate::exit::{self, Code, Failure};
+use crate::session::{Session, online};
+
+/// So many deletions under a prefix are no sign of a wrong folder, however few documents it has.
+const FEW: usize = 10;
+/// A librarian looks only so far back in the log to see whether a name has been written.
+const DELETIONS_A_LISTING: usize = 10_000;
+
+#[derive(clap::Args)]
+pub struct Sync {
+    folder: PathBuf,
+    /// Put this before every name, and leave all other names alone. One that ends in a letter or digit gets a / added
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Also delete the documents whose files are gone, unless that is most of them
+    #[arg(long)]
+    delete: bool,
+    /// As --delete, however many they are
+    #[arg(long)]
+    delete_most: bool,
+    /// Neither upload nor delete what matches, such as '*.bak', drafts or '2019/**/*.eml'. It may be repeated
+    #[arg(long, value_name = "PATTERN", value_parser = pattern)]
+    exclude: Vec<Glob>,
+    /// Only say what would be done
+    #[arg(long)]
+    dry_run: bool,
+    /// Print the counts `added`, `replaced`, `deleted` and `unchanged` as one JSON object, and no names
+    #[arg(long)]
+    json: bool,
+}
+
+fn pattern(text: &str) -> Result<Glob, globset::Error> {
+    let text = Name::composed(text.trim_end_matches('/'));
+    let rooted =
+        if text.contains('/') { text.trim_start_matches("./").trim_start_matches('/') } else { &format!("**/{text}") };
+    GlobBuilder::new(rooted).literal_separator(true).case_insensitive(true).build()
+}
+
+/// Whether a path below the folder, or a folder that it is in, matches.
+pub(super) fn is_excluded(patterns: &GlobSet, path: &Path) -> bool {
+    !patterns.is_empty()
+        && Path::new(&*Name::composed(&path.to_string_lossy()))
+            .ancestors()
+            .any(|path| !path.as_os_str().is_empty() && patterns.is_match(path))
+}
+
+#[derive(Default)]
+struct Changes<'a> {
+    added: Vec<&'a str>,
+    replaced: Vec<&'a str>,
+    deleted: Vec<&'a str>,
+    unchanged: usize,
+}
+
+impl Sync {
+    pub fn run(self, session: &Session) -> Result<()> {
+        require!(self.folder.is_dir(), "{} is not a folder", self.folder.display());
+        let client = session.reader(false)?.provisional();
+        let refusal = Failure(Code::NotAuthorised, "writing takes a writer's profile".into());
+        anyhow::ensure!(client.can_write() || self.dry_run, refusal);
+        let mut prefix = Name::composed(&self.prefix).into_owned();
+        prefix.extend(prefix.ends_with(char::is_alphanumeric).then_some('/'));
+        let put =
+            Put { paths: vec![self.folder.clone()], prefix, excluded: GlobSet::new(&self.exclude)?, ..Put::default() };
+
+        let mut remarks = Remarks::default();
+        let (mut uploads, mut codes) = put.list(None, &mut remarks);
+        let before = listing(&client)?;
+        let gone = if self.delete || self.delete_most { self.gone(&put, &uploads, &before)? } else { Vec::new() };
+        let (mut ledger, files) = (Ledger::open(session, &client)?, uploads.len());
+        let total = files + codes.len() + gone.len();
+        uploads.retain(|upload| !ledger.is_unchanged(upload, &before));
+        let mut changes = Changes { unchanged: files - uploads.len(), ..Changes::default() };
+
+        if self.dry_run {
+            let names = uploads.iter().map(|upload| upload.name.as_str());
+            (changes.added, changes.replaced) = names.partition(|name| before.get(name).is_none());
+        } else {
+            let sent = send_all(session, &client, &mut uploads, remarks)?;
+            codes.extend(sent.codes);
+            let after = if sent.stored.is_empty() { before.clone() } else { listing(&client)? };
+            for name in sent.stored.iter().map(|(upload, _)| upload.name.as_str()) {
+                match [&before, &after].map(|listing| listing.get(name).map(|listed| listed.serial)) {
+                    [None, _] => changes.added.push(name),
+                    [old, new] if old == new => changes.unchanged += 1,
+                    _ => changes.replaced.push(name),
+                }
+            }
+            ledger.save(&sent.stored, &before, &after)?;
+        }
+        // What seems gone may be in a folder that could not be read, or may have moved to a name that was not stored.
+        if !codes.is_empty() && !gone.is_empty() {
+            eprintln!("lanternfold: nothing is deleted while any file fails; mend those, or --exclude them");
+        } else if self.dry_run {
+            changes.deleted = gone.iter().map(|listed| listed.name).collect();
+        } else {
+            let prospects = Prospects::default();
+            for some in gone.chunks(DELETIONS_A_LISTING) {
+                changes.deleted.extend(delete(session, &client, some, &prospects, &mut codes)?);
+            }
+        }
+        self.report(changes)?;
+        exit::summary(&codes, total)
+    }
+
+    /// The documents that have no file.
+    fn gone<'a>(&self, put: &'a Put, uploads: &[Upload], listing: &'a Listing) -> Result<Vec<Listed<'a>>> {
+        let files: HashSet<_> = uploads.iter().map(|upload| upload.name.as_str()).collect();
+        let (kept, gone): (Vec<_>, Vec<_>) =
+            listing.starting_with(&put.prefix).filter(|it| !it.is_text).partition(|it| {
+                let path = &it.name[put.prefix.len()..];
+                files.contains(it.name) || is_litter(path) || is_excluded(&put.excluded, path.as_ref())
+            });
+        let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * gone.len()).count() < 2 * gone.len();
+        let is_most = is_most_of_all || gone.len() > kept.len().max(FEW) || files.is_empty() && !gone.is_empty();
+        if is_most && !self.delete_most {
+            let why = format!(
+                "this would delete {} of {} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
+                gone.len(),
+                gone.len() + kept.len(),
+                self.folder.display()
+            );
+            require!(self.dry_run, "nothing was changed: {why}");
+            eprintln!("lanternfold: {why}");
+        }
+        Ok(gone)
+    }
+
+    fn report(&self, Changes { added, replaced, deleted, unchanged }: Changes) -> Result<()> {
+        let mut lists = [("added", added), ("replaced", replaced), ("deleted", deleted)];
+        let [added, replaced, deleted] = lists.each_ref().map(|(_, names)| names.len());
+        if self.json {
+            return print(
+                [json!({ "added": added, "replaced": replaced, "deleted": deleted, "unchanged": unchanged })].iter(),
+            );
+        }
+        lists.iter_mut().for_each(|(_, names)| names.sort_unstable());
+        print(lists.iter().flat_map(|(verb, names)| names.iter().map(move |name| format!("{verb}\t{name}"))))?;
+        let tried = if self.dry_run { "Nothing was done. It would be: " } else { "" };
+        eprintln!("{tried}{added} added, {replaced} replaced, {deleted} deleted, {unchanged} unchanged.");
+        Ok(())
+    }
+}
+
+/// Deletes those that nobody has written since they were listed, and returns their names.
+fn delete<'a>(
+    session: &Session,
+    client: &Client,
+    gone: &[Listed<'a>],
+    prospects: &Prospects,
+    codes: &mut Vec<Code>,
+) -> Result<Vec<&'a str>> {
+    let (now, at_once, mut deleted) = (listing(client)?, window(session)?.writes, Vec::new());
+    let (client, (receipts, to_settle)) = (client.having_seen(now.snapshot()), watch::channel(Stored::default()));
+    let untouched = gone.iter().filter(|old| now.get(old.name).is_some_and(|new| new.serial == old.serial));
+    let delete = async |text: &'a str| {
+        let name = Name::new(text)?;
+        anyhow::Ok(prospects.in_turn(async || prospects.check().map(|()| client.delete(name.clone()))?.await).await?)
+    };
+    let delete_all = async {
+        let outcomes = futures::stream::iter(untouched).map(async |listed| (listed.name, delete(listed.name).await));
+        let mut outcomes = outcomes.buffer_unordered(at_once);
+        while let Some((name, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(receipt) => {
+                    deleted.push(name);
+                    Stored::note(&receipts, receipt.snapshot);
+                }
+                Err(error) => codes.push(complain(name.as_ref(), &error)),
+            }
+        }
+        drop(receipts);
+    };
+    let settle = settle_last(to_settle, async |snapshot| client.settle(snapshot).await);
+    online(async { tokio::join!(delete_all, settle).1 })??;
+    Ok(deleted)
+}

@@ -1,0 +1,162 @@
+//! `lanternfold._native`, which `lanternfold/client.py` wraps. Requests and results cross as JSON, and documents as bytes.
+
+mod errors;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_client::search::NameSearch;
+use lanternfold_client::vetting::Vetted;
+use lanternfold_client::{About, Class, Details, FixedDelay, Listing, Name, Options, Profile, Retrieved};
+use lanternfold_intake::pdf::Sandbox;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use self::errors::{bad_input, raised, raised_as};
+
+#[pyclass(frozen)]
+struct Client {
+    client: lanternfold_client::Client,
+    sandbox: Sandbox,
+    names: Mutex<Option<Arc<NameSearch>>>,
+    runtime: Runtime,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(profile: PathBuf, state: Option<PathBuf>, direct: bool, sandbox: Vec<OsString>) -> PyResult<Self> {
+        let usual = Options::default();
+        let options = Options { state: state.or(usual.state.clone()), direct, ..usual };
+        let client = lanternfold_client::Client::open(&Profile::load(profile).map_err(bad_input)?, options);
+        Ok(Self {
+            client: client.map_err(raised)?,
+            sandbox: Sandbox::new(sandbox, std::thread::available_parallelism()?.get().min(8)),
+            names: Mutex::default(),
+            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
+        })
+    }
+
+    /// For each name its bytes, or the exception to raise.
+    fn get_all(&self, py: Python, names: Vec<String>, long: Option<usize>) -> PyResult<Vec<Py<PyAny>>> {
+        let names = names.iter().map(|text| name(text)).collect::<PyResult<Vec<_>>>()?;
+        let class = long.map_or(Some(Class::Plain), Class::long).ok_or_else(|| bad_input(Class::CHOICES))?;
+        let outcomes = self.wait(py, async { Ok(self.client.get_all(&names, class).await) })?;
+        let value = |outcome| match outcome {
+            Ok(Retrieved { bytes: Some(bytes), .. }) => PyBytes::new(py, &bytes).into_any().unbind(),
+            Ok(_) => raised_as("NotFound", "no such document").into_value(py).into_any(),
+            Err(error) => raised(error).into_value(py).into_any(),
+        };
+        Ok(outcomes.into_iter().map(value).collect())
+    }
+
+    fn names(&self, py: Python, prefix: &str) -> PyResult<Vec<String>> {
+        Ok(self.listing(py)?.starting_with(&Name::composed(prefix)).map(|listed| listed.name.into()).collect())
+    }
+
+    fn search(&self, py: Python, request: &str) -> PyResult<String> {
+        let (request, listing) = (parse(request)?, self.listing(py)?);
+        Ok(py.detach(|| {
+            let mut names = self.names.lock();
+            let index = match names.take() {
+                Some(old) if old.is_of(&listing) => old,
+                Some(old) => old.updated(listing).into(),
+                None => NameSearch::new(listing).into(),
+            };
+            *names = Some(index.clone());
+            drop(names);
+            // The caller's next request would show when this ended, and so how long its words took to find.
+            let delay = FixedDelay::for_search_by_name(index.documents());
+            let page = json!(index.search(&request)).to_string();
+            std::thread::sleep(delay.rest());
+            page
+        }))
+    }
+
+    fn search_text(&self, py: Python, request: &str, citing: Option<&str>) -> PyResult<String> {
+        let about = citing.map(name).transpose()?.map_or(About::Words, About::Citing);
+        let request = parse(request)?;
+        // So that it sees an index that was stored a moment ago.
+        self.wait(py, self.client.refresh())?;
+        Ok(json!(self.wait(py, self.client.search_text(about, request))?).to_string())
+    }
+
+    fn put(&self, py: Python, text: &str, document: &[u8], given: &str, earlier: &str) -> PyResult<String> {
+        let (name, details, earlier) = (name(text)?, details(given)?, parse(earlier)?);
+        self.wait(py, async {
+            let document = Bytes::copy_from_slice(document);
+            let vetted = lanternfold_intake::details::vet(&name, &document, &self.sandbox).await;
+            let Vetted { heading, caution } = vetted.map_err(lanternfold_client::Error::Unread)?;
+            let text = self.sandbox.text(document.clone());
+            let stored = self.client.put_with(name, document, details, heading, earlier, text).await?;
+            let mut receipt = json!(stored.receipt);
+            receipt["cautions"] = caution.into_iter().chain(stored.lacks_text).map(|it| it.to_string()).collect();
+            Ok(receipt.to_string())
+        })
+    }
+
+    fn describe(&self, py: Python, text: &str, given: &str) -> PyResult<String> {
+        Ok(json!(self.wait(py, self.client.describe(name(text)?, details(given)?))?).to_string())
+    }
+
+    fn delete(&self, py: Python, text: &str) -> PyResult<String> {
+        Ok(json!(self.wait(py, self.client.delete(name(text)?))?).to_string())
+    }
+
+    fn close(&self, py: Python) {
+        py.detach(|| self.client.steps().disconnect());
+    }
+}
+
+impl Client {
+    /// Lets Python's other threads run meanwhile, and ends at Ctrl-C.
+    fn wait<T: Send>(
+        &self,
+        py: Python,
+        work: impl Future<Output = Result<T, lanternfold_client::Error>> + Send,
+    ) -> PyResult<T> {
+        let mut work = Box::pin(work);
+        loop {
+            let moment = async { tokio::time::timeout(Duration::from_millis(100), &mut work).await };
+            match py.detach(|| self.runtime.block_on(moment)) {
+                Ok(outcome) => return outcome.map_err(raised),
+                Err(_) => py.check_signals()?,
+            }
+        }
+    }
+
+    fn listing(&self, py: Python) -> PyResult<Arc<Listing>> {
+        let listing = self.wait(py, async { self.client.refresh_listing().await.map(|_| self.client.listing()) })?;
+        listing.ok_or_else(|| raised_as("Refused", "the catalog is being replaced"))
+    }
+}
+
+fn name(text: &str) -> PyResult<Name> {
+    Name::new(text).map_err(bad_input)
+}
+
+fn details(json: &str) -> PyResult<Details> {
+    Details::new(&parse(json)?).map_err(bad_input)
+}
+
+fn parse<T: serde::de::DeserializeOwned>(json: &str) -> PyResult<T> {
+    // In two steps, so that no message speaks of a line and a column of JSON that the caller never wrote.
+    serde_json::from_str(json).and_then(serde_json::from_value).map_err(bad_input)
+}
+
+#[pyfunction]
+fn run_sandboxed_job() -> std::io::Result<()> {
+    lanternfold_intake::pdf::run_job()
+}
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{Client, run_sandboxed_job};
+}

@@ -1,0 +1,103 @@
+"""The installed package, against a library of real servers in the working folder."""
+
+import contextlib
+import os
+import re
+import socket
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import lanternfold
+from lanternfold import BadInput, Client, Details, LongDocument, NotAuthorised, NotFound
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = os.environ["LANTERNFOLD"]
+
+
+def free_ports() -> int:
+    """As the other suites do, this marks each block of 16 ports by holding the UDP port of its first number."""
+    for first in range(10_000, 30_000, 96):
+        with contextlib.ExitStack() as marks, contextlib.suppress(OSError):
+            for port in range(first, first + 96):
+                if port % 16 == 0:
+                    marks.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+                socket.create_server(("127.0.0.1", port)).close()
+            unittest.addModuleCleanup(marks.pop_all().close)
+            return first
+    raise OSError("there are not enough free ports")
+
+
+def setUpModule() -> None:
+    command = [PROGRAM, "up", "--dir", "library", "--port", str(free_ports()), "--long-documents", "--no-indexer"]
+    up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    unittest.addModuleCleanup(up.communicate)
+    unittest.addModuleCleanup(up.terminate)
+    assert up.stdout and up.stdout.readline().startswith("ready")
+
+
+class Package(unittest.TestCase):
+    def setUp(self) -> None:
+        self.reader = self.enterContext(Client("library/reader.toml", state=Path("reader")))
+        self.writer = self.enterContext(Client("library/writer.toml"))
+
+    def test_what_is_put_comes_back_until_it_is_deleted(self) -> None:
+        document = os.urandom(50_000)
+        self.assertFalse(self.writer.put("a/Pen\u0303a", document).existed)
+        self.assertEqual(self.reader.names("a/"), ["a/Peña"])
+        with ThreadPoolExecutor() as threads:
+            self.assertEqual(list(threads.map(self.reader.get, ["a/Peña"] * 2)), [document] * 2)
+        found, missing = self.reader.get_all(["a/Peña", "absent"])
+        self.assertEqual((found, type(missing)), (document, NotFound))
+        self.writer.delete("a/Peña")
+        self.assertRaises(NotFound, self.reader.get, "a/Peña")
+        self.assertRaises(NotFound, self.writer.delete, "a/Peña")
+
+    def test_a_long_document_takes_a_long_retrieval(self) -> None:
+        document = os.urandom(300_000)
+        (caution,) = self.writer.put("long", document).cautions
+        self.assertIn("not shown or searched", caution)
+        self.assertRaises(LongDocument, self.reader.get, "long")
+        self.assertEqual(self.reader.get("long", long=4), document)
+
+    def test_a_brief_is_found_by_its_details_its_text_and_what_it_cites(self) -> None:
+        self.writer.put("brief.docx", (ROOT / "crates/formats/samples/brief.docx").read_bytes())
+        self.writer.put("lafler.txt", b"A plea calls for counsel.")
+        self.assertEqual(self.reader.search("cooper").total, 0)
+        self.writer.describe("lafler.txt", Details(title="Lafler v. Cooper", citations=["566 U.S. 156"], date="2012"))
+        self.assertEqual([hit.name for hit in self.reader.search("cooper", year=2012).documents], ["lafler.txt"])
+        (hit,) = self.reader.search("10-210").documents
+        self.assertEqual((hit.name, hit.title, "title" in hit.guessed), ("brief.docx", "Peña v. Tilden", True))
+
+        subprocess.run([PROGRAM, "--profile", "library/admin.toml", "index"], check=True, stdout=subprocess.DEVNULL)
+        with Client("library/reader.toml", "later") as reader:
+            for page in reader.search_text('"constructive eviction"'), reader.cited_by("lafler.txt"):
+                self.assertEqual([hit.name for hit in page.documents], ["brief.docx"])
+
+    def test_mistakes_are_exceptions_that_say_what_is_wrong(self) -> None:
+        self.assertRaisesRegex(BadInput, "absent.toml", Client, "absent.toml")
+        self.assertRaisesRegex(BadInput, "empty", self.reader.get, "")
+        self.assertRaisesRegex(BadInput, "slots", self.reader.get, "a", long=5)
+        self.assertRaisesRegex(BadInput, "years", self.reader.search, "a", year="soon")
+        self.assertRaisesRegex(BadInput, "title", self.writer.put, "a", b"a", Details(title="a" * 401))
+        self.assertRaises(NotAuthorised, self.reader.put, "a", b"a")
+        if (child := os.fork()) == 0:
+            try:
+                self.reader.get("a")
+            finally:
+                os._exit(sys.exc_info()[0] is not BadInput)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.reader.close()
+        self.assertRaisesRegex(BadInput, "closed", self.reader.get, "a")
+
+    def test_the_example_of_the_readme_runs_and_the_package_has_type_hints(self) -> None:
+        (example,) = re.findall(r"```python\n(.*?)```", (ROOT / "python/README.md").read_text(), re.DOTALL)
+        printed = subprocess.check_output([sys.executable, "-c", example], cwd="library", text=True)
+        self.assertEqual(printed, "moreau.txt Moreau v. Tilden\nThe judgment is reversed.\n")
+        self.assertTrue(Path(lanternfold.__file__).with_name("py.typed").exists())
+
+
+if __name__ == "__main__":
+    unittest.main()
