@@ -55,12 +55,15 @@ pub struct Document {
     /// Its title, citations and so on.
     #[serde(flatten)]
     pub described: Described,
-    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    /// The digests of the stripes that it was seated in. While those stay, so does the document.
     pub stripes: Vec<Digest>,
     /// The snapshot that was exported.
     pub snapshot: u64,
     /// Always true. It tells `put` that the index had a hash, so that losing that file turns no check off.
     pub hashed: bool,
+    /// Whether it was long. In an older export, that shows only in its having several stripes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub long: bool,
     /// Whether the library has a text of it that could not be saved. An import then makes one anew.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub text_missing: bool,

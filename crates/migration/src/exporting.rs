@@ -17,11 +17,12 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
     progress.set_length(library.count() as u64);
     library.documents(|old::Document { name, bytes, details, is_text }, stripes| {
         let (saved, described) = (writer.save_document(&name, is_text, &bytes, None)?, described(details)?);
-        let stripes = stripes.into_iter().map(Digest).collect();
+        let stripes = Vec::from_iter(stripes.into_iter().map(Digest));
         documents.lock().push(Document {
             name,
             saved,
             described,
+            long: stripes.len() > 1,
             stripes,
             snapshot,
             hashed: true,

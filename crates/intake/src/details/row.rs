@@ -73,7 +73,8 @@ impl Row {
     pub(super) fn read(entry: &Entry, list: &Path, habits: DateHabits) -> Result<Self, EntryError> {
         let guessed = entry.get("guessed").filter(|_| entry.contains_key("stripes")).and_then(Value::as_array);
         let guessed = guessed.map(|names| names.iter().filter_map(text_of).collect());
-        let is_long = entry.get("stripes").and_then(Value::as_array).is_some_and(|of_parts| of_parts.len() > 1);
+        let has_parts = entry.get("stripes").and_then(Value::as_array).is_some_and(|of_parts| of_parts.len() > 1);
+        let is_long = has_parts || entry.contains_key("stripes") && entry.get("long") == Some(&Value::Bool(true));
         let is_text_settled = is_long && entry.contains_key("snapshot") && !entry.contains_key("text_missing");
 
         let cells = cells(entry);

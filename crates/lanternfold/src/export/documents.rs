@@ -19,7 +19,7 @@ pub struct Documents<'a> {
 }
 
 struct Read {
-    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    /// The digests of the stripes that it was seated in. While those stay, so does the document.
     stripes: Vec<Digest>,
     /// `None` if its writer stored what does not expand.
     saved: Option<Saved>,
@@ -102,7 +102,7 @@ impl<'a> Documents<'a> {
     pub fn lines(&self, catalog: &Catalog) -> Vec<Document> {
         let (listing, snapshot) = (catalog.listing(), catalog.snapshot());
         let is_saved = |name: &str| self.read.get(name).is_some_and(|read| read.saved.is_some());
-        let line = |Listed { name, details, .. }: Listed| {
+        let line = |Listed { name, details, parts, .. }: Listed| {
             let Read { stripes, saved } = self.read.get(name)?;
             let text = Name::stored(name).ok().and_then(|name| listing.get(name.of_text()?.as_str()));
             Some(Document {
@@ -112,6 +112,7 @@ impl<'a> Documents<'a> {
                 stripes: stripes.clone(),
                 snapshot,
                 hashed: true,
+                long: parts > 1,
                 text_missing: text.is_some_and(|text| text.is_text && !is_saved(text.name)),
             })
         };

@@ -158,7 +158,7 @@ fn a_text_that_was_purged_is_not_made_anew_but_one_that_the_export_lost_is() {
     assert_eq!(user.run(&["ls"]).lines(), ["a.pdf"]);
 
     // As if it had been short where it came from, or its text had been unreadable.
-    for (key, value) in [("stripes", json!(["one"])), ("text_missing", json!(true))] {
+    for (key, value) in [("long", json!(false)), ("text_missing", json!(true))] {
         let mut line: Value = serde_json::from_slice(&user.read("backup/index.jsonl")).unwrap();
         line.as_object_mut().unwrap().remove("hashed");
         line[key] = value;

@@ -64,17 +64,15 @@ fn the_text_of_a_lost_pdf_is_named_and_can_be_restored() {
     let mut user = User::new();
     user.up(&["--documents", "0", "--long-documents", "--port", &free_ports()]);
     let admin = user.library("admin.toml");
-    fill_seats(&user, 22);
     user.write("ruling.pdf", pdf("Dismissed.", 2 * SLOT_BYTES));
-    let fillers = String::from_iter((0..22).map(|seat| format!("lost\tfiller-{seat:02}\n")));
-    let named = fillers + "lost\truling.pdf\nolder\truling.pdf.txt\n";
+    let named = "lost\truling.pdf\nolder\truling.pdf.txt\n";
     user.run(&["put", "ruling.pdf"]).succeeds();
     let text = user.run(&["get", "ruling.pdf.txt"]).bytes().to_vec();
     let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").map(|node| node.data).collect();
     user.stop(Signal::TERM);
-    // The text lies in a far narrower stripe.
+    // The PDF's wide row.
     for file in servers[..17].iter().flat_map(|data| fs::read_dir(data).unwrap()).map(Result::unwrap) {
-        if file.file_name().to_string_lossy().starts_with("piece-") && file.metadata().unwrap().len() > 200_000 {
+        if file.file_name().to_string_lossy().starts_with("volume-") && file.metadata().unwrap().len() > 200_000 {
             fs::remove_file(file.path()).unwrap();
         }
     }
