@@ -218,7 +218,7 @@ class Load:
         line["start"] = now()
         line |= device.do(op, name, body, slots) | {"end": now()}
         if op == "put" and "snapshot" in line and name.startswith("new-"):
-            line.update(disks=self.library.holders(name, line["snapshot"]), counted=now())
+            line.update(disks=self.library.holders(line["snapshot"]), counted=now())
         return note(**line)
 
     def get(self, device, name, slots=1):

@@ -1,7 +1,6 @@
 """A library in which every node is a process of its own, and the faults of single nodes."""
 import contextlib
 import http.client
-import itertools
 import json
 import random
 import shutil
@@ -175,46 +174,17 @@ class Library:
             node.image = shutil.copytree(node.data, image)
             self.mend([node])
 
-    def holders(self, name, snapshot):
-        """The servers whose disks have every piece of that name in that commit, by the formats in docs/protocol.md."""
+    def holders(self, snapshot):
+        """The servers whose disks have every piece of that commit. A piece's file is named by a root in the manifest."""
         best, tried = [], set()
+        pieces = {n.index: {file.name for file in n.data.glob("piece-" + "[0-9a-f]" * 64)} for n in self.servers}
+        known = set().union(*pieces.values())
         for file in (file for node in random.sample(self.servers, 12) for file in node.data.glob("manifest-*")):
             if file.name in tried or not (number := file.name.split("-")[1]).isdigit() or int(number) != snapshot:
                 continue
-            with contextlib.suppress(OSError, IndexError):
-                slots, roots = read_manifest(file.read_bytes())
+            with contextlib.suppress(OSError):
+                manifest = file.read_bytes().hex()
                 tried.add(file.name)
-                wanted = [roots[slot // 24] for part, slot in slots.items() if part.split("\x01")[0] == name]
-                have = [n.index for n in self.servers if all((n.data / f"piece-{each.hex()}").exists() for each in wanted)]
-                best = max(best, have * bool(wanted), key=len)
+                wanted = {name for name in known if name[-64:] in manifest}
+                best = max(best, [index for index, own in pieces.items() if wanted and wanted <= own], key=len)
         return best
-
-
-def read_manifest(data):
-    at = 1
-
-    def take(count):
-        nonlocal at
-        at += count
-        return data[at - count:at]
-
-    def uint():
-        value = 0
-        for shift in itertools.count(0, 7):
-            value |= ((byte := take(1)[0]) & 127) << shift
-            if byte < 128:
-                return value
-
-    take(32), uint(), take(32), [uint() for _ in range(4)], take(32), [uint() for _ in range(5)]
-    slots, roots = {}, {}
-    for _ in range(uint()):
-        name = take(uint()).decode()
-        if uint():
-            slots[name], _, _, _ = uint(), uint(), uint(), uint()
-    [take(uint()) for _ in range(uint())], [uint() for _ in range(uint())]
-    for _ in range(uint()):
-        stripe = uint()
-        if uint():
-            uint(), take(32)
-            roots[stripe] = take(32)
-    return slots, roots
