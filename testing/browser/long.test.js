@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, lists, open, sees, settled, texts } from "./support/browser.js";
@@ -46,6 +47,23 @@ test("a long PDF that is uploaded in the page is stored with its text", async ()
   await (await page.$("#files")).uploadFile(file);
   await sees(page, "#writes li", "Added");
   assert.match((await library.command("get", "ibarra.pdf.txt")).toString(), /Ibarra v\. Holt[^]*We reverse[^]*\f[^]*Page 3/);
+});
+
+test("a file of 30 MB shows how far it has been sent, and is stored exactly", async () => {
+  const [page, file, bytes] = [await enter(library.page("writer")), join(library.dir, "exhibit.bin"), randomBytes(30e6)];
+  writeFileSync(file, bytes);
+  await click(page, "Add or delete");
+  await page.evaluate(() => {
+    const [writes, shown] = [document.getElementById("writes"), (window.shown = [])];
+    const note = () => shown.push(writes.querySelector("progress")?.position ?? -1);
+    new MutationObserver(note).observe(writes, { subtree: true, attributes: true });
+  });
+  await (await page.$("#files")).uploadFile(file);
+  await sees(page, "#writes li", "Added");
+  assert.ok((await page.evaluate(() => window.shown)).some((part) => part > 0 && part < 1));
+  assert.deepEqual(await texts(page, "#writes progress"), []);
+  await library.command("get", "exhibit.bin", "--long=256", "-o", `${file}.back`);
+  assert.ok(readFileSync(`${file}.back`).equals(bytes));
 });
 
 test("long files go one at a time, and one that is stored without its text says so", async () => {

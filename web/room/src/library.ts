@@ -101,6 +101,7 @@ export class Library {
     const onProgress = (progress: Progress) => {
       if (progress.of === "listing") this.#note({ download: progress });
       if (progress.of === "download") this.onDownload(progress);
+      if (progress.of === "upload") this.onUpload(progress);
     };
     this.#reader = await openReader({ config, session, onProgress, quietMs: QUIET_MS }, programs);
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
@@ -134,6 +135,8 @@ export class Library {
 
   /** Told how many bytes of the long retrievals under way have come. */
   onDownload: (progress: Progress) => void = () => {};
+  /** The same for long uploads. */
+  onUpload: (progress: Progress) => void = () => {};
 
   /** It sends nothing. */
   classes() {

@@ -1,6 +1,6 @@
 /** The changes of this visit: a few are on their way at a time, and each has a row that says where it stands. */
 
-import { ReaderError } from "@lanternfold/reader";
+import { type Progress, ReaderError } from "@lanternfold/reader";
 import {
   type Child,
   type Tone,
@@ -21,6 +21,7 @@ import { type Change, type Outcome, failed, listedAt, send } from "./sending.ts"
 import { freeName, wordsFor } from "./verdicts.ts";
 
 const AT_ONCE = 4;
+const ACKNOWLEDGING = "Waiting for the servers to acknowledge…";
 
 /** It `wasInDoubt` if an earlier try may have been stored. */
 type Entry = Change & { row: HTMLElement; wasInDoubt?: boolean };
@@ -46,6 +47,7 @@ export class Batch {
   constructor(library: Library, viewer: Promise<Viewer>) {
     this.#library = library;
     this.#viewer = viewer;
+    library.onUpload = (progress) => this.#showUpload(progress);
     onClick("retry-all", () => [...this.#retries.values()].forEach((retry) => retry()));
   }
 
@@ -93,7 +95,7 @@ export class Batch {
   async #write(entry: Entry) {
     const { name, file, details } = entry;
     this.#sending.add(entry);
-    this.#report(entry, undefined, "Waiting for the servers to acknowledge…");
+    this.#report(entry, undefined, ACKNOWLEDGING);
     // A correction sends all the details that the form showed.
     const seen = () => (details ? entry.seen : entry.seen && Math.max(entry.seen, this.#madeAt.get(name) ?? 0));
     const sending = Promise.resolve(this.#lastByName.get(name))
@@ -117,6 +119,17 @@ export class Batch {
     if (this.#unfinished > 0) return;
     // The header should not go on saying that all is well.
     void (this.#retries.size > 0 ? this.#library.check() : this.#library.refresh());
+  }
+
+  /** A long file is the only one on its way. Only the bar changes, so that a screen reader is not kept talking. */
+  #showUpload({ done, total }: Progress) {
+    const [entry] = this.#sending;
+    if (!entry?.file || entry.file.size < total) return;
+    if (done === total) return this.#report(entry, undefined, ACKNOWLEDGING);
+    if (!entry.row.querySelector("progress")) {
+      this.#report(entry, undefined, "Sending…", make("progress", { "aria-label": `Sending ${entry.name}` }));
+    }
+    Object.assign(entry.row.querySelector("progress")!, { max: total, value: done });
   }
 
   get #unfinished() {
