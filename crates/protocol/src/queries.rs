@@ -130,6 +130,14 @@ impl Span {
         }
     }
 
+    /// The length of one share's queries, and that of the aim.
+    pub fn lengths(self, scheme: &Scheme, stripes: usize) -> [usize; 2] {
+        [Scheme::query_bytes, Scheme::aim_bytes].map(|one| match self {
+            Self::Range(range) => range.bundles(scheme).iter().map(|&(count, rows)| count * one(scheme, rows)).sum(),
+            _ => self.slots() * one(scheme, stripes),
+        })
+    }
+
     /// Adds the aim to each of one share's queries.
     pub fn finish(
         self,

@@ -37,11 +37,6 @@ impl Range {
         [scheme.slot(shared as usize, seat as usize)].into_iter().chain(own).collect()
     }
 
-    /// The length of their aim.
-    pub fn aim_bytes(self, scheme: &Scheme) -> usize {
-        self.bundles(scheme).iter().map(|&(count, rows)| count * scheme.aim_bytes(rows)).sum()
-    }
-
     /// Adds the aim to one share's queries.
     pub fn finish(
         self,

@@ -71,6 +71,15 @@ impl Parked {
         Ok(self.0.lock().remove(&(account.id(), id)).ok_or(Refusal::Missing)?.sealed)
     }
 
+    /// Makes a set that came in parts one for ranges.
+    pub fn aim(&self, account: &Arc<Account>, id: ParkingId, aim: &[u8]) -> Result<(), Refusal> {
+        let mut sets = self.0.lock();
+        let set = sets.get_mut(&(account.id(), id)).ok_or(Refusal::Missing)?;
+        set.memory.push(account.reserve(aim.len())?);
+        set.aim = Bytes::copy_from_slice(aim);
+        Ok(())
+    }
+
     /// A set for ranges, and its aim. It stays until all of them have been asked for, in whatever order.
     pub fn reuse(&self, account: &Account, id: ParkingId, ranges: usize) -> Result<(Vec<Bytes>, Bytes), Refusal> {
         let mut sets = self.0.lock();

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use lanternfold_field::multiply_add;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Lacking, Shelve};
+use lanternfold_protocol::queries::Axes;
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::timing::QUEUE_WAIT;
 use lanternfold_protocol::trust::Digest;
@@ -32,13 +33,14 @@ impl Server {
         account: &Arc<Account>,
         head: Head,
         range: Range,
+        axes: Axes,
         prepared: &Query,
         aim: &[u8],
     ) -> Result<Vec<u8>, Refusal> {
         if !self.members().roster.long_documents {
             return Err(Refusal::Behind);
         }
-        let scheme = self.scheme;
+        let scheme = axes.scheme(&self.scheme);
         let needed = self.soon(|inventory| inventory.stripes_of_range(&scheme, head.id, range)).await??;
         // In this order nobody has more than a few in the line.
         let turn = async { (account.take_turn().await, self.range_scans.acquire().await) };
@@ -69,21 +71,25 @@ impl Server {
         let piece = match offload(move || parse_piece(&file?, &root, share)).await {
             Some(piece) => piece,
             // This has it mended, or finds it on its way to the disk.
-            None => self.read_volume(root).await.ok_or(Refusal::Behind)?,
+            None => self.read_volume(root).await.ok_or(Refusal::Rebuilding)?,
         };
         self.inventory.lock().leases.cache.insert(root, piece.data.clone(), piece.data.len());
         Ok(piece.data)
     }
 
     /// Stores our piece of a chunk.
-    pub(crate) async fn shelve(&self, Shelve { upload, piece }: Shelve) -> Result<(), Refusal> {
+    pub(crate) async fn shelve(
+        &self,
+        librarian: &Account,
+        Shelve { upload, writer, piece }: Shelve,
+    ) -> Result<(), Refusal> {
         let (root, share) = (piece.label.root(), self.share);
         let piece = offload(move || piece.is(&root, share).then_some(piece)).await.ok_or(Refusal::Malformed)?;
         {
             let mut inventory = self.inventory.lock();
             // A start refuses a folder that has volumes and no head.
             inventory.head.ok_or(Refusal::Behind)?;
-            inventory.leases.note_shelved(upload, root)?;
+            inventory.leases.note_shelved(upload, (librarian.id(), writer), root)?;
             // Our caller may leave while it is being written.
             inventory.volumes.note_doubtful(root);
         }

@@ -6,17 +6,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use lanternfold_client::{Client, Options};
+use lanternfold_client::{Class, Client, Options};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Ask, Request};
-use lanternfold_protocol::queries::Axes;
+use lanternfold_protocol::queries::{Axes, Span};
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
+use crate::readers::tapped;
 use crate::shape::Shape;
+use crate::wide_rows::{name, put};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -38,8 +40,15 @@ fn move_the_outage(load: &Load, emptied: usize) {
     }
 }
 
-/// The same, and nobody gives them a piece. Whole servers turn queries of one axis away if they `are_full`.
+/// The same, and nobody gives them a piece.
 async fn move_the_outage_for_good(load: &Load, are_full: bool) {
+    withhold_pieces(load, are_full);
+    move_the_outage(load, 6);
+    sleep(5 * SECOND).await;
+}
+
+/// Whole servers also turn queries of one axis away if they `are_full`.
+fn withhold_pieces(load: &Load, are_full: bool) {
     for server in load.library.servers() {
         server.misbehave(move |honest, request| match request {
             Request::GetPiece(_) => pending().boxed(),
@@ -47,8 +56,6 @@ async fn move_the_outage_for_good(load: &Load, are_full: bool) {
             request => honest.handle(request),
         });
     }
-    move_the_outage(load, 6);
-    sleep(5 * SECOND).await;
 }
 
 /// Returns how long retrievals were refused.
@@ -111,6 +118,58 @@ fn new_devices_read_from_28_whole_servers_with_relays_that_have_restarted_and_no
             assert!(refusal.to_string().contains("34 are needed") && began.elapsed() < 5 * SECOND, "{refusal}");
         }
     });
+}
+
+#[test]
+fn long_documents_are_read_from_28_whole_servers_or_31() {
+    // With few short documents the plain part waits for their pieces, and with many it is turned away.
+    for (emptied, stripes) in [(3, 1), (6, 300)] {
+        holds_once(Shape { long_documents: true, ..with_relays(stripes) }, async |load| {
+            let writer = load.person(Role::Writer).client;
+            let (narrow, wide) = (put(&writer, "narrow", 3).await, put(&writer, "wide", 100).await);
+            withhold_pieces(load, false);
+            move_the_outage(load, emptied);
+            sleep(5 * SECOND).await;
+            for reader in [false, true].map(|direct| reader(load, direct)) {
+                let reads = [
+                    ("narrow", Class::Four, Some(&narrow)),
+                    ("wide", Class::TwoFiftySix, Some(&wide)),
+                    ("absent", Class::Sixteen, None),
+                ];
+                for (text, class, document) in reads {
+                    assert!(reader.get_as(&name(text), class).await.unwrap().bytes.as_ref() == document);
+                }
+            }
+        });
+    }
+}
+
+/// Servers get their seats back apart from their wide rows, and those one piece at a time.
+#[test]
+fn the_parts_of_a_long_retrieval_may_differ_in_their_axes() {
+    let lacks: [fn(Span) -> bool; 2] =
+        [|span| span == Span::Documents, |span| matches!(span, Span::Range(range) if range.number > 9)];
+    for lacks in lacks {
+        holds_once(Shape { long_documents: true, ..with_relays(1) }, async |load| {
+            let (document, servers) =
+                (put(&load.person(Role::Writer).client, "read", 14).await, load.library.servers());
+            servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+            for server in &servers[6..9] {
+                server.misbehave(move |honest, request| match request {
+                    Request::Ask(ask) if lacks(ask.span) => ready(Err(Refusal::Rebuilding)).boxed(),
+                    request => honest.handle(request),
+                });
+            }
+            sleep(5 * SECOND).await;
+            for direct in [false, true] {
+                let reader = tapped(load, direct, move |_, request, reply| {
+                    assert!(direct || !matches!(request, Request::Ask(_)), "a relay will do");
+                    reply
+                });
+                assert!(reader.get_as(&name("read"), Class::Sixteen).await.unwrap().bytes.as_ref() == Some(&document));
+            }
+        });
+    }
 }
 
 /// The set takes longer to send than a reader usually waits, and than a snapshot lasts.

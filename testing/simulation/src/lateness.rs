@@ -37,7 +37,7 @@ pub struct Line {
     bytes_a_second: AtomicU64,
     wire: tokio::sync::Mutex<()>,
     received: AtomicU64,
-    requests: Mutex<Vec<Request>>,
+    pub requests: Mutex<Vec<Request>>,
     /// Whether the first relay keeps back the end of each fold.
     is_cheated: AtomicBool,
     /// Which replies the first relay replaces by filler, at how many bytes a second, and for how long. The line stays free.

@@ -83,6 +83,16 @@ fn a_long_read_completes_at_two_megabits_while_writes_go_on() {
     }
 }
 
+#[test]
+fn without_a_relay_a_slow_line_carries_each_range_once() {
+    holds_once(full_slots(0), async |load| {
+        let document = put(&load.person(Role::Writer).client, "read", 16).await;
+        let (reader, line) = reader_on_a_line(load, 2000);
+        assert!(reader.get_as(&name("read"), Class::Sixteen).await.unwrap().bytes == Some(document));
+        assert_eq!(line.requests.lock().iter().filter_map(range_of).count(), 16 * load.library.servers().len());
+    });
+}
+
 /// Bug 244. The device needs 2 s for each set of queries, and makes one at a time.
 #[test]
 fn three_long_reads_and_a_plain_one_end_within_30_s_on_a_starved_device_while_writes_go_on() {

@@ -263,6 +263,27 @@ fn a_write_can_name_no_chunks_but_its_own_and_no_other_bytes_than_theirs() {
 }
 
 #[test]
+fn a_writer_who_finishes_no_upload_fills_only_their_own_share_of_the_shelf() {
+    holds_once(shape(), async |load| {
+        for librarian in load.library.machines_of(&load.library.roster().librarians) {
+            librarian.misbehave(async |honest, request| match request {
+                Request::Write(write) if write.name == name("left") => Err(Refusal::Invalid("no".into())),
+                request => honest.handle(request).await,
+            });
+        }
+        let [writer, other] = [(); 2].map(|()| load.person(Role::Writer).client);
+        let (document, mut refusals) = (dice::bytes(Limits::MOST_SLOTS * writer.limits().slot_bytes), 0);
+        while refusals < 2 {
+            let error = writer.put(name("left"), document.clone()).await.unwrap_err();
+            refusals += usize::from(error.to_string().contains("unfinished"));
+        }
+        put(&other, "read", Limits::MOST_SLOTS).await;
+        sleep(HOLD_LIFETIME + 60 * SECOND).await;
+        put(&writer, "later", 60).await;
+    });
+}
+
+#[test]
 fn an_upload_that_was_left_unfinished_is_erased_and_its_write_then_holds_up_no_other() {
     holds_once(shape(), async |load| {
         let [writer, other] = [(); 2].map(|()| load.person(Role::Writer).client);

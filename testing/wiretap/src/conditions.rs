@@ -93,6 +93,7 @@ impl Condition {
             Self::RelaySpoilsOneSlot => pair.class() != Class::Plain || pair.is_of_words(),
             Self::RelayAimsAtBucketFiller => pair == Pair::FirstAndLastBucket,
             Self::RelayRepeatsARange => pair.class() == Class::Four,
+            Self::FewWhole => !pair.needs_long_documents() || pair == Pair::FourForSharedAndOwnRow,
             Self::HastyReader => pair.needs_long_documents() || pair.is_of_words(),
             Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,
             // The answer that is held back and the cue are for one query a visit.

@@ -90,13 +90,15 @@ impl View {
 
     fn aims(&self) -> impl Iterator<Item = &[u8]> {
         let bundles = self.queries().filter_map(|event| match event.request()? {
-            Request::Ask(ask) => Some((&ask.aim, ask.span)),
-            Request::Retrieve(retrieve) => Some((&retrieve.aim, retrieve.span)),
+            Request::Ask(ask) => Some((&ask.aim, ask.span, ask.axes)),
+            Request::Retrieve(retrieve) => Some((&retrieve.aim, retrieve.span, retrieve.axes)),
             _ => None,
         });
-        bundles.filter(|(aims, _)| !aims.is_empty()).flat_map(|(aims, span)| {
+        bundles.filter(|(aims, ..)| !aims.is_empty()).flat_map(|(aims, span, axes)| {
             let (first, each) = match span {
-                Span::Range(range) => range.bundles(&self.scheme).map(|(_, rows)| self.scheme.aim_bytes(rows)).into(),
+                Span::Range(range) => {
+                    range.bundles(&self.scheme).map(|(_, rows)| axes.scheme(&self.scheme).aim_bytes(rows)).into()
+                }
                 _ => (aims.len() / span.slots(), aims.len() / span.slots()),
             };
             [&aims[..first]].into_iter().chain(aims[first..].chunks(each))

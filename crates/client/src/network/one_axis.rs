@@ -38,7 +38,7 @@ impl NetworkHalf {
     ) -> Result<LargeSet, Refusal> {
         let (members, offers) = (self.members(), keys.offers.clone());
         let (scheme, made_for) = (members.roster.scheme.with_one_axis(), LargeSet::need(&members, stripes));
-        let [query, aim] = [scheme.query_bytes(made_for.1), scheme.aim_bytes(made_for.1)].map(|one| one * span.slots());
+        let [query, aim] = span.lengths(&scheme, made_for.1);
         if query + aim > Axes::MOST_BYTES {
             return Err(Refusal::FewWhole);
         }

@@ -13,6 +13,7 @@ use lanternfold_protocol::messages::{ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError, Failover};
@@ -28,8 +29,6 @@ use crate::handover::{Aim, Aimer, Finding, Order, Replies, Spooled};
 const RANGES_IN_A_STRETCH: usize = 64;
 /// Enough to keep a line busy. On a slow one more would only queue, and all be late together.
 const AT_ONCE: usize = 8;
-/// The servers' answers are 11 times a relay's fold.
-const AT_ONCE_WITHOUT_A_RELAY: usize = 2;
 
 struct Ranges<'a> {
     half: &'a NetworkHalf,
@@ -54,6 +53,8 @@ struct Set {
     /// What the relay keeps it as.
     id: ParkingId,
     has_left: bool,
+    /// What one of one axis takes of the device's [room](super::room).
+    _room: Option<OwnedSemaphorePermit>,
 }
 
 impl NetworkHalf {
@@ -88,30 +89,37 @@ impl NetworkHalf {
 impl Ranges<'_> {
     /// One try at a stretch, by one route.
     async fn attempt(&self, attempt: Attempt<'_>) -> Result<Set, AttemptError> {
+        match self.with_axes(&attempt, Axes::Usual).await {
+            Err(AttemptError::Refused(Refusal::FewWhole)) => Box::pin(self.with_axes(&attempt, Axes::One)).await,
+            outcome => outcome,
+        }
+    }
+
+    /// The `axes` are those of a fresh set, if none has served this route before.
+    async fn with_axes(&self, attempt: &Attempt<'_>, axes: Axes) -> Result<Set, AttemptError> {
         let scheme = self.half.members().roster.scheme;
-        let (sums, at_once) = match attempt.route {
-            Route::Relay(_) => (scheme.lanes, AT_ONCE),
-            Route::Direct => (2 * scheme.servers, AT_ONCE_WITHOUT_A_RELAY),
-        };
+        let is_relayed = attempt.route.relay().is_some();
+        let sums = if is_relayed { scheme.lanes } else { 2 * scheme.servers };
         attempt.expect(self.missing.lock().len() * sums * scheme.answer_bytes());
         let proven = self.proven.lock().take().filter(|set| set.route == attempt.route);
         let set = match proven {
             Some(set) => set,
-            None => self.aim(&attempt).await?,
+            None => self.aim(attempt, axes).await?,
         };
         attempt.note_pinned()?;
 
         let mut numbers = self.missing.lock().clone();
-        if let Some(number) = (!set.has_left).then(|| numbers.pop_first()).flatten() {
-            self.fetch(&attempt, &set, number).await?;
+        // The first brings the relay the set, which the others only name.
+        if let Some(number) = (is_relayed && !set.has_left).then(|| numbers.pop_first()).flatten() {
+            self.fetch(attempt, &set, number).await?;
         }
         let set = Set { has_left: true, ..set };
-        let fetch = |number| self.fetch(&attempt, &set, number);
-        stream::iter(numbers).map(fetch).buffer_unordered(at_once).try_collect::<()>().await?;
+        let fetch = |number| self.fetch(attempt, &set, number);
+        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
         Ok(set)
     }
 
-    async fn aim(&self, attempt: &Attempt<'_>) -> Result<Set, AttemptError> {
+    async fn aim(&self, attempt: &Attempt<'_>, axes: Axes) -> Result<Set, AttemptError> {
         let (half, Snapshot { head, index, keys, .. }) = (self.half, self.snapshot);
         // A pin shows that the route works, and brings the keys of servers that have restarted.
         let keys = match &attempt.route {
@@ -123,8 +131,11 @@ impl Ranges<'_> {
         };
         attempt.reach(Phase::Working);
         let (members, span) = (half.members(), Span::Range(self.first));
-        let (scheme, head) = (members.roster.scheme, *head);
-        let Prepared { sealed, secrets } = attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared;
+        let (scheme, head) = (axes.scheme(&members.roster.scheme), *head);
+        let (Prepared { sealed, secrets }, parked, _room) = match axes {
+            Axes::Usual => (attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared, None, None),
+            Axes::One => half.large_set(attempt, &keys, span, 0).await?.into_parts(),
+        };
         let order = Order {
             part: 0,
             head,
@@ -136,8 +147,9 @@ impl Ranges<'_> {
             secrets,
         };
         let Aim { number, bytes } = self.aimer.aim(order).await?;
-        let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };
-        Ok(Set { route: attempt.route.clone(), number, queries, id: rand::random(), has_left: false })
+        let queries = Aimed { head, sealed, aim: bytes, span, axes };
+        let id = parked.unwrap_or_else(rand::random);
+        Ok(Set { route: attempt.route.clone(), number, queries, id, has_left: false, _room })
     }
 
     async fn fetch(&self, attempt: &Attempt<'_>, set: &Set, number: u16) -> Result<(), Refusal> {
@@ -145,8 +157,11 @@ impl Ranges<'_> {
             return Ok(());
         }
         let (members, span) = (self.half.members(), Span::Range(Range { number, ..self.first }));
-        let (scheme, queries) = (members.roster.scheme, Aimed { span, ..set.queries.clone() });
-        let ways = (set.has_left.then_some(Queries::Kept(set.id)), Queries::ToKeep(set.id, queries.sealed.clone()));
+        let (scheme, queries) =
+            (set.queries.axes.scheme(&members.roster.scheme), Aimed { span, ..set.queries.clone() });
+        let parked = (queries.axes == Axes::One).then_some(Queries::Parked(set.id));
+        let short = set.has_left.then_some(Queries::Kept(set.id)).or(parked);
+        let ways = (short, Queries::ToKeep(set.id, queries.sealed.clone()));
         let answered = match self.half.send(&attempt.route, &members, queries, ways, attempt.time_left()).await {
             // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.
             Err(Refusal::Expired(_)) => {

@@ -7,7 +7,7 @@ use lanternfold_protocol::catalog::{ChunkId, Limits, Name, NameTag, Piece};
 use lanternfold_protocol::messages::{Call, GetUnshelved, Lacking, Shelve, StoreChunk};
 use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Account, Members, Peer, Refusal};
+use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ pub async fn store_chunk(members: &Members, account: &Arc<Account>, chunk: Store
     }
     let _place = account.take_write()?;
     let upload = (NameTag::of(&id.name), id.upload());
-    shelve(members, upload, account.offload(move || id.encode(&scheme, &bytes)).await).await
+    shelve(members, upload, account.id(), account.offload(move || id.encode(&scheme, &bytes)).await).await
 }
 
 /// Returns once a write quorum has its pieces of all these stripes. Each chunk may have reached another quorum.
@@ -47,7 +47,7 @@ pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> R
     // A commit is about to name them.
     let upload = (NameTag::of(&Name::new("-").expect("that is a name")), [0; 16]);
     for root in wanted {
-        shelve(members, upload, every_piece(members, root).await?).await?;
+        shelve(members, upload, AccountId::default(), every_piece(members, root).await?).await?;
     }
     // Those that lacked a piece may be the last to store it.
     let again = |server, share| {
@@ -57,9 +57,14 @@ pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> R
     to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, again).await
 }
 
-async fn shelve(members: &Members, upload: (NameTag, [u8; 16]), pieces: Vec<Piece>) -> Result<(), Refusal> {
+async fn shelve(
+    members: &Members,
+    upload: (NameTag, [u8; 16]),
+    AccountId(writer): AccountId,
+    pieces: Vec<Piece>,
+) -> Result<(), Refusal> {
     let shelve = |server: Arc<Peer>, share: usize| {
-        let shelve = Shelve { upload, piece: pieces[share].clone() };
+        let shelve = Shelve { upload, writer, piece: pieces[share].clone() };
         async move { call(&server, shelve).await }
     };
     to_a_quorum(members, STAGING_CALL_LIMIT, STRAGGLER_LIMIT, shelve).await

@@ -4,7 +4,7 @@
 //! *leased* to the snapshots that had it, for as long as a slow line takes to get past its last range. Nobody asks for a
 //! lease or renews one, so every server has it, and no reader can make it longer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, 
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::timing::{HOLD_LIFETIME, lease};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Recent, Refusal};
+use lanternfold_protocol::{AccountId, Recent, Refusal};
 use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 
@@ -20,10 +20,16 @@ use crate::inventory::Inventory;
 use crate::volumes::Volumes;
 
 const CACHE_BYTES: usize = 512 << 20;
-/// With more pieces than this to fetch, a query would wait in vain.
-const MOST_AWAITED: usize = 64;
 /// Pieces of uploads that no commit has named: a gibibyte of disk, for 95 of the longest documents.
 const MOST_SHELVED: usize = 4096;
+/// Those from one writer through one librarian: 11 of the longest documents.
+const MOST_SHELVED_BY_ONE: usize = MOST_SHELVED / 8;
+
+/// A librarian's account here, and the number of a writer's account there.
+type Writer = (AccountId, u64);
+
+/// The pieces of an upload that is under way, and when the last came.
+type Shelf = (BTreeMap<Digest, Writer>, Instant);
 
 pub struct Leases {
     rows: BTreeMap<RowId, (Arc<WideRow>, usize)>,
@@ -31,8 +37,7 @@ pub struct Leases {
     dropped: BTreeMap<RowId, Dropped>,
     /// The rows of earlier snapshots are not known.
     oldest: u64,
-    /// The pieces of each upload that is under way, and when the last came.
-    shelved: BTreeMap<(NameTag, [u8; 16]), (BTreeSet<Digest>, Instant)>,
+    shelved: BTreeMap<(NameTag, [u8; 16]), Shelf>,
     /// Pieces that were read lately, and checked.
     pub cache: Recent<Digest, Bytes>,
 }
@@ -83,7 +88,7 @@ impl Leases {
         let has_dropped_a_missing_one = volumes.missing() < missing;
         for (id, row) in commit.new_rows() {
             row.roots.iter().for_each(|&root| volumes.need(root));
-            self.shelved.values_mut().for_each(|(roots, _)| roots.retain(|root| !row.roots.contains(root)));
+            self.shelved.values_mut().for_each(|(roots, _)| roots.retain(|root, _| !row.roots.contains(root)));
             self.rows.insert(id, (row.clone(), row.slots()));
         }
         // Any of them may hold what is purged.
@@ -95,12 +100,15 @@ impl Leases {
         has_dropped_a_missing_one
     }
 
-    pub fn note_shelved(&mut self, upload: (NameTag, [u8; 16]), root: Digest) -> Result<(), Refusal> {
-        if self.shelved.values().map(|(roots, _)| roots.len()).sum::<usize>() >= MOST_SHELVED {
+    pub fn note_shelved(&mut self, upload: (NameTag, [u8; 16]), by: Writer, root: Digest) -> Result<(), Refusal> {
+        let others = || self.shelved.values().flat_map(|(roots, _)| roots).filter(|(other, _)| **other != root);
+        if others().count() >= MOST_SHELVED
+            || others().filter(|(_, whose)| **whose == by).count() >= MOST_SHELVED_BY_ONE
+        {
             return Err(Refusal::Unavailable("too many long uploads are unfinished; try again in ten minutes".into()));
         }
-        let (roots, last) = self.shelved.entry(upload).or_insert((BTreeSet::new(), Instant::now()));
-        roots.insert(root);
+        let (roots, last) = self.shelved.entry(upload).or_insert((BTreeMap::new(), Instant::now()));
+        roots.insert(root, by);
         *last = Instant::now();
         Ok(())
     }
@@ -114,7 +122,7 @@ impl Leases {
         self.dropped.iter_mut().for_each(|(id, it)| it.is_leased &= it.at.elapsed() < lease(self.rows[id].1));
         self.shelved.retain(|_, (_, last)| last.elapsed() < HOLD_LIFETIME);
         let leased = self.dropped.iter().filter(|(_, it)| it.is_leased).flat_map(|(id, _)| &self.rows[id].0.roots);
-        leased.chain(self.shelved.values().flat_map(|(roots, _)| roots)).copied()
+        leased.chain(self.shelved.values().flat_map(|(roots, _)| roots.keys())).copied()
     }
 
     /// `None` if the lease on any of them has run out.
@@ -138,7 +146,7 @@ impl Leases {
 }
 
 impl Inventory {
-    /// The stripes of a range at this snapshot, or why there never will be any here. `None` means not yet.
+    /// The stripes of a range at this snapshot, or why they are not here. `None` until the snapshot is.
     pub fn stripes_of_range(
         &self,
         scheme: &Scheme,
@@ -152,7 +160,7 @@ impl Inventory {
         match needed.filter(|needed| needed.iter().all(|stripe| self.volumes.needs(&stripe.root))) {
             None => Some(Err(Refusal::Expired(Box::new(self.head?)))),
             Some(needed) if needed.iter().all(|stripe| self.volumes.has(&stripe.root)) => Some(Ok(needed)),
-            Some(_) => (self.volumes.missing() > MOST_AWAITED).then_some(Err(Refusal::Behind)),
+            Some(_) => Some(Err(Refusal::Rebuilding)),
         }
     }
 }
