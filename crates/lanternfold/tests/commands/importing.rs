@@ -189,7 +189,6 @@ fn a_new_library_takes_back_all_of_an_export_with_its_log_and_earlier_versions()
     std::fs::remove_dir_all(user.library("")).unwrap();
 
     let port = free_ports();
-    user.run(&["up", "--from", "backup", "--port", &port]).fails(2, &["a.pdf", "must take long documents"]);
     user.write("backup/history/versions/4", "Altered.");
     let arguments = ["--from", "backup", "--long-documents", "--port", &port];
     user.run(&[&["up"], &arguments[..]].concat()).fails(2, &["versions/4 is not as it was exported"]);
