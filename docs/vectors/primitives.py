@@ -12,33 +12,33 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 
-def uint(*numbers):
+def uint(*numbers: int) -> bytes:
     return b"".join(bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uint(n >> 7) for n in numbers)
 
 
-def string(data):
+def string(data: bytes) -> bytes:
     data = data.encode() if isinstance(data, str) else data
     return uint(len(data)) + data
 
 
-def listed(items):
+def listed(items) -> bytes:
     items = list(items)
     return uint(len(items)) + b"".join(items)
 
 
-def option(item):
+def option(item: bytes | None) -> bytes:
     return b"\0" if item is None else b"\1" + item
 
 
-def le32(*numbers):
+def le32(*numbers: int) -> bytes:
     return struct.pack(f"<{len(numbers)}I", *numbers)
 
 
-def sha256(data):
+def sha256(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
-def chosen(label, length):
+def chosen(label: str, length: int) -> bytes:
     """Stands in for randomness, so that the vectors come out the same every time."""
     return hashlib.shake_128(label.encode()).digest(length)
 
@@ -78,7 +78,7 @@ def seal(ephemeral, recipient, info, plain):
     return sender + AESGCM(key).encrypt(nonce, plain, b"")
 
 
-def keystream(mask, width, nonce, length):
+def keystream(mask: bytes, width: int, nonce: bytes, length: int) -> bytes:
     key = hmac.digest(mask, le32(width) + nonce, "sha256")[:16]
     return Cipher(algorithms.AES(key), modes.CTR((2).to_bytes(16, "big"))).encryptor().update(bytes(length))
 

@@ -17,13 +17,13 @@ def product(factors):
     return reduce(lambda a, b: MUL[a][b], factors, 1)
 
 
-def xor(*rows):
+def xor(*rows: bytes) -> bytes:
     """The sum of rows of bytes. A short row counts as padded with zeros."""
     total = reduce(lambda total, row: total ^ int.from_bytes(row, "little"), rows, 0)
     return total.to_bytes(max(map(len, rows)), "little")
 
 
-def combine(weights, rows):
+def combine(weights, rows) -> bytes:
     return xor(*(row.translate(MUL[weight]) for weight, row in zip(weights, rows, strict=True)))
 
 
@@ -48,15 +48,15 @@ def solve(matrix, rows):
     return [row[size:] for row in both]
 
 
-def ceiling(number, divisor):
+def ceiling(number: int, divisor: int) -> int:
     return -(-number // divisor)
 
 
-def round_up(number, step):
+def round_up(number: int, step: int) -> int:
     return ceiling(number, step) * step
 
 
-def cut(data, size):
+def cut(data, size: int) -> list:
     return [data[at : at + size] for at in range(0, len(data), size)]
 
 

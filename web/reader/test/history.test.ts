@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { FolderStore } from "../src/node/folder.ts";
 import { loadProfile } from "../src/node/index.ts";
-import { assertFound, noise, SLOT } from "./support/documents.ts";
+import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
 const library = await Library.start([]);
