@@ -61,6 +61,15 @@ impl Subject {
         if let Self::Document { edit: Edit::Put(put), .. } = self { put.long() } else { None }
     }
 
+    /// What it adds to the stripes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Document { edit: Edit::Put(put), .. } => put.occupants().map(|one| one.entry.stored as usize).sum(),
+            Self::Index(IndexWrite::Store { blocks, .. }) => blocks.iter().map(|block| block.len()).sum(),
+            _ => 0,
+        }
+    }
+
     pub fn seen(&self) -> Option<u64> {
         if let Self::Document { seen, .. } = self { *seen } else { None }
     }

@@ -14,7 +14,7 @@ const LARGEST_ACCOUNT_MIB: usize = 2048;
 /// What all callers together may have a node keep for them between calls: the prepared queries of 16,000 devices.
 const ALL_KEPT_MIB: usize = 1024;
 /// The writes that a librarian takes from one writer at a time. They are enough to keep the commits full.
-pub const WRITES_UNDER_WAY: usize = 256;
+pub const WRITES_UNDER_WAY: usize = 1024;
 /// What a writer may have set aside at least: enough long documents to fill a row, and their texts.
 pub const WRITERS_MIB: usize = 128;
 /// Enough for one writer to upload faster than a librarian commits.

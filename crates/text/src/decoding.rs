@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::Encoding;
 
 use crate::garbled;
 
@@ -17,13 +18,27 @@ pub struct Decoded<'a> {
 /// Reads a file as a browser would: as UTF-8, UTF-16 with its mark, or a code page such as Windows-1252.
 /// `None` if it has more control characters than a text would.
 pub fn decode(file: &[u8]) -> Option<Decoded<'_>> {
-    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-    detector.feed(file, true);
-    // Where the bytes leave it open, a file is taken to come from an American office.
-    let (text, encoding, has_errors) = detector.guess(Some(b"us"), Utf8Detection::Allow).decode(file);
+    let declared = Encoding::for_bom(file).map(|(encoding, _)| encoding);
+    // Guessing takes 20 ms for a slot's worth, so it is kept for what could be a text in a code page.
+    let encoding = match declared {
+        Some(encoding) => encoding,
+        None if str::from_utf8(file).is_ok() => encoding_rs::UTF_8,
+        // No byte becomes more than three.
+        None if !has_few_controls(file, 3 * file.len()) => return None,
+        None => {
+            let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+            detector.feed(file, true);
+            // Where the bytes leave it open, a file is taken to come from an American office.
+            detector.guess(Some(b"us"), Utf8Detection::Allow)
+        }
+    };
+    let (text, encoding, has_errors) = encoding.decode(file);
     let assumed = (has_errors || encoding.output_encoding() != encoding_rs::UTF_8).then(|| encoding.name());
-    let controls = text.bytes().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count();
-    (controls * 100 <= text.len()).then_some(Decoded { text, assumed })
+    has_few_controls(text.as_bytes(), text.len()).then_some(Decoded { text, assumed })
+}
+
+fn has_few_controls(bytes: &[u8], length: usize) -> bool {
+    bytes.iter().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).nth(length / 100).is_none()
 }
 
 impl Decoded<'_> {

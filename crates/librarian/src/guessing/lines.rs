@@ -65,9 +65,9 @@ fn without_tags(page: &str) -> String {
 fn columns(row: &str) -> Vec<(usize, String)> {
     let between =
         pattern!(r"\s*(?:(?:^|\s)(?:[)}\]:§|│┐┘*]|\)\()+(?:\s+|$)|\s{3}\s*|\t\s*|-+ ?o+[0O]o+ ?-+|[_*=─-]{4,}[xX]?)");
-    // A PDF's text may have only a space between its columns.
+    // A PDF's text may have only a space between its columns. With `\b`, any line beyond ASCII would need the slowest matcher.
     let run_together = pattern!(
-        r"^(.*?,|(?i:vs?\.?|.*\bcourt)|.* \d{4}\.) ((?i:(?:(?:case|record|docket|appeal|index|civil action|lc) )?nos?\.) ?\S*\d\S{3}.*|",
+        r"^(.*?,|(?i:vs?\.?|(?:.*\W)?court)|.* \d{4}\.) ((?i:(?:(?:case|record|docket|appeal|index|civil action|lc) )?nos?\.) ?\S*\d\S{3}.*|",
         r"[A-Z]{1,2}\d{5,6}|(?:[A-Z]-)?\d\d-\d{3,5}(?:-[a-z]{2})?|UNPUBLISHED|FOR PUBLICATION|OPINION\b.*)$",
     );
     let (mut columns, mut start) = (Vec::<(usize, String)>::new(), 0);
@@ -101,7 +101,7 @@ fn is_versus(column: &str) -> bool {
 
 /// Those of the lines that the heading can be among.
 pub fn head(lines: &[Line]) -> &[Line] {
-    let prose = lines.iter().enumerate().filter(|(_, line)| is_prose(&line.text));
+    let prose = lines.iter().take(MOST_LINES).enumerate().filter(|(_, line)| is_prose(&line.text));
     let end = prose.map(|(at, _)| at).nth(MOST_PROSE_LINES).unwrap_or(lines.len());
     &lines[..end.min(MOST_LINES)]
 }
@@ -112,7 +112,7 @@ pub fn is_prose(line: &str) -> bool {
     let plain = words.filter(|word| word.len() > 1 && word.starts_with(char::is_lowercase));
     let is_of_caption =
         |word| is_among(SMALL_WORDS, word) || is_among("et al vs", word) || pattern!(ROLE).is_match(word);
-    plain.filter(|word| !is_of_caption(word)).count() >= 3
+    plain.filter(|word| !is_of_caption(word)).nth(2).is_some()
 }
 
 /// `SUPREME COURT OF OHIO` as `Supreme Court of Ohio`. Words that are not in capitals stay as they are.

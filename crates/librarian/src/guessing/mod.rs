@@ -28,7 +28,8 @@ pub fn details(Heading { pdf_title, text }: &Heading, unix_seconds: u64) -> Deta
 /// What the first pages say, and whether they are headed by a court and a caption.
 fn of_pages(text: &str, this_year: u16) -> (Fields, bool) {
     let lines = lines::of(text);
-    let (head, versus) = (lines::head(&lines), parties::versus(lines::head(&lines)));
+    let head = lines::head(&lines);
+    let versus = parties::versus(head);
     let court = courts::own(head, versus);
     let has_court = head.iter().any(|line| courts::is_forum(&line.text));
     let fields = Fields {
