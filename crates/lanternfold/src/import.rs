@@ -17,8 +17,10 @@ use lanternfold_client::{Client, EarlierDetails, Error};
 use lanternfold_intake::details;
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_intake::records::{Layout, Quoting};
+use lanternfold_protocol::timing::CLOSING_LIMIT;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Credential, Digest};
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 
 use self::notes::{Done, Notes};
@@ -28,7 +30,7 @@ use crate::open::pdf_command;
 use crate::put::PDFS_AT_ONCE;
 use crate::put::outage::{Prospects, Stored, settle_last};
 use crate::put::window::Window;
-use crate::session::{Session, online};
+use crate::session::Session;
 use crate::terminal::{bar, showing, with_catalog_bar};
 
 /// Without a terminal, a line of progress is written for every so many documents.
@@ -87,10 +89,15 @@ impl Import {
         let job = encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix));
         let mut notes = Notes::open(&session.state()?, Digest::of(&job))?;
         let tally = RefCell::<Tally>::default();
-        let outcome = online(async {
+        // Or each of a thousand documents would get a thread to be compressed on, and a compressor's memory.
+        let threads = lanternfold_node::cores().min(PDFS_AT_ONCE) + 2;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(2).max_blocking_threads(threads).enable_all().build()?;
+        let outcome = runtime.block_on(async {
             let done = with_catalog_bar(&sender.client, notes.done(&sender.client)).await?;
             self.send_all(&sender, done, &mut notes, &tally).await
-        })?;
+        });
+        runtime.shutdown_timeout(CLOSING_LIMIT);
         let Tally { stored, skipped, failures, .. } = tally.into_inner();
         if outcome.is_err() {
             if stored > 0 {

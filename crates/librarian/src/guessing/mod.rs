@@ -9,10 +9,13 @@ mod label;
 mod lines;
 mod numbers;
 mod parties;
+mod patterns;
 #[cfg(test)]
 mod tests;
 
 use lanternfold_protocol::catalog::{Details, Fields, Heading};
+
+use self::patterns::pattern;
 
 /// Whatever the heading plainly says. One that says nothing gives no details.
 pub fn details(Heading { pdf_title, text }: &Heading, unix_seconds: u64) -> Details {
@@ -87,13 +90,3 @@ fn within_limits(Fields { title, citations, docket, court, date }: Fields) -> Fi
         date,
     }
 }
-
-/// A regular expression that is compiled at its first use, from parts that are put end to end.
-macro_rules! pattern {
-    ($($part:expr),+ $(,)?) => {{
-        static PATTERN: std::sync::LazyLock<regex::Regex> =
-            std::sync::LazyLock::new(|| regex::Regex::new(&[$($part),+].concat()).expect("the pattern is valid"));
-        &*PATTERN
-    }};
-}
-use pattern;
