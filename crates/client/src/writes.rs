@@ -136,7 +136,7 @@ impl Client {
     /// Step 1 of a write.
     pub(crate) async fn pack(&self, document: Bytes) -> Result<Upload, Error> {
         let limits = self.limits();
-        Ok(offload(move || Packed::new(limits, document)).await.map_err(Mistake::Unfit)?.into())
+        Ok(offload(move || Packed::for_the_way(limits, document)).await.map_err(Mistake::Unfit)?.into())
     }
 
     /// Sends ahead what is too long for one write, and then makes that write.

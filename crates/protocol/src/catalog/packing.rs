@@ -148,6 +148,15 @@ impl Limits {
 }
 
 impl Packed {
+    /// For a writer. The librarian compresses [afresh](Upload::afresh), so the quickest level will do wherever the document
+    /// fits a slot anyway.
+    pub fn for_the_way(limits: Limits, document: Bytes) -> Result<Self, Unfit> {
+        if document.len() > limits.slot_bytes {
+            return Self::new(limits, document);
+        }
+        Ok(Self::of_stored(limits, document.len(), compress_at(1, &document).unwrap_or(document)))
+    }
+
     /// Compresses the document if that makes it shorter. Takes up to 7 ms for each slot.
     pub fn new(limits: Limits, document: Bytes) -> Result<Self, Unfit> {
         limits.admit(document.len() as u64)?;
@@ -264,8 +273,11 @@ pub(super) fn expand(frame: &[u8], length: usize) -> Option<Vec<u8>> {
 
 /// `None` if it would be no shorter. The quickest level finds that out first, at a small part of the cost.
 fn compress(document: &[u8]) -> Option<Bytes> {
-    let at_level = |level| zstd::bulk::compress(document, level).ok().filter(|shorter| shorter.len() < document.len());
-    at_level(1).and_then(|_| at_level(LEVEL)).map(Bytes::from)
+    compress_at(1, document).and_then(|_| compress_at(LEVEL, document))
+}
+
+fn compress_at(level: i32, document: &[u8]) -> Option<Bytes> {
+    zstd::bulk::compress(document, level).ok().filter(|shorter| shorter.len() < document.len()).map(Bytes::from)
 }
 
 #[cfg(test)]
