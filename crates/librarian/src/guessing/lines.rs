@@ -65,9 +65,9 @@ fn without_tags(page: &str) -> String {
 fn columns(row: &str) -> Vec<(usize, String)> {
     let between =
         pattern!(r"\s*(?:(?:^|\s)(?:[)}\]:§|│┐┘*]|\)\()+(?:\s+|$)|\s{3}\s*|\t\s*|-+ ?o+[0O]o+ ?-+|[_*=─-]{4,}[xX]?)");
-    // A PDF's text may have only a space between its columns. With `\b`, any line beyond ASCII would need the slowest matcher.
+    // A PDF's text may have only a space between its columns.
     let run_together = pattern!(
-        r"^(.*?,|(?i:vs?\.?|(?:.*\W)?court)|.* \d{4}\.) ((?i:(?:(?:case|record|docket|appeal|index|civil action|lc) )?nos?\.) ?\S*\d\S{3}.*|",
+        r"^(.*?,|(?i:vs?\.?|.*\bcourt)|.* \d{4}\.) ((?i:(?:(?:case|record|docket|appeal|index|civil action|lc) )?nos?\.) ?\S*\d\S{3}.*|",
         r"[A-Z]{1,2}\d{5,6}|(?:[A-Z]-)?\d\d-\d{3,5}(?:-[a-z]{2})?|UNPUBLISHED|FOR PUBLICATION|OPINION\b.*)$",
     );
     let (mut columns, mut start) = (Vec::<(usize, String)>::new(), 0);

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 
 /// What most lines beyond ASCII have, and no word does.
 const PUNCTUATION: [char; 7] = ['§', '¶', '“', '”', '‘', '’', '—'];
@@ -27,6 +27,10 @@ pub struct Pattern {
 impl Pattern {
     pub fn new(source: &str) -> Self {
         Self { regex: Regex::new(source).expect("the pattern is valid"), for_ascii_words: OnceLock::new() }
+    }
+
+    pub fn captures<'a>(&self, line: &'a str) -> Option<Captures<'a>> {
+        self.is_match(line).then(|| self.regex.captures(line))?
     }
 
     pub fn is_match(&self, line: &str) -> bool {
