@@ -65,7 +65,7 @@ impl Losses {
                 losses.remembered.insert(number);
             } else {
                 losses.stripes.insert(number);
-                losses.names.extend(seating.names_in(number).map(|name| (name.clone(), None)));
+                losses.names.extend(seating.names_in(number).map(|name| (name, None)));
             }
         }
 
@@ -90,7 +90,7 @@ impl Losses {
             .mended
             .keys()
             .flat_map(|&number| seating.names_in(number))
-            .for_each(|name| _ = losses.names.remove(name));
+            .for_each(|name| _ = losses.names.remove(&name));
 
         let unknown = |refusal| Refusal::Unavailable(format!("cannot read the library's history: {refusal}"));
         let past =

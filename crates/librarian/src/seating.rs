@@ -4,6 +4,7 @@
 //! little padding. A plan follows from the catalog and the writes alone.
 
 mod losses;
+mod roll;
 mod space;
 mod tidying;
 mod versions;
@@ -19,6 +20,7 @@ use lanternfold_protocol::catalog::{
 use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_scheme::{Scheme, Slot};
 
+use self::roll::Roll;
 use self::space::{Sketch, Space};
 use crate::wide::{Long, Supply, WidePlan};
 
@@ -27,10 +29,8 @@ pub struct Seating {
     pub scheme: Scheme,
     pub catalog: Catalog,
     /// For each stripe, who is in it.
-    names: Vec<BTreeMap<Name, Place>>,
+    names: Vec<Roll>,
     space: Space,
-    /// What the readers' index holds of each name.
-    keys: BTreeSet<u64>,
 }
 
 /// What an entry says of a document's room in its stripe.
@@ -154,15 +154,15 @@ impl Put {
 
 impl Seating {
     pub fn new(scheme: Scheme, catalog: Catalog) -> Self {
-        let mut names = vec![BTreeMap::new(); catalog.stripes().len()];
+        let mut names = vec![Roll::default(); catalog.stripes().len()];
         for (name, entry) in catalog.iter() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            if let Some(seats) = names.get_mut(stripe) {
-                seats.insert(name, Place { seat: seat as u32, stored: entry.stored });
+            if let Some(roll) = names.get_mut(stripe) {
+                roll.push(&name, Place { seat: seat as u32, stored: entry.stored });
             }
         }
-        let keys = catalog.iter().map(|(name, _)| name.key().short()).collect();
-        let mut seating = Self { scheme, catalog, names, space: Space::new(scheme), keys };
+        names.iter_mut().for_each(Roll::shrink);
+        let mut seating = Self { scheme, catalog, names, space: Space::new(scheme) };
         seating.measure(0..seating.names.len());
         seating
     }
@@ -171,7 +171,7 @@ impl Seating {
     fn measure(&mut self, stripes: impl Iterator<Item = usize>) {
         self.space.resize(self.names.len());
         for stripe in stripes.filter(|&stripe| stripe < self.names.len()) {
-            let seated = self.names[stripe].iter().map(|(name, place)| (place.seat as usize, place.bulk(name)));
+            let seated = self.names[stripe].places().map(|(name, place)| (place.seat as usize, place.bulk(&name)));
             self.space.set(stripe, width_of(&self.scheme, &self.catalog, stripe), seated);
         }
     }
@@ -182,35 +182,37 @@ impl Seating {
         let names = manifest.names(self.catalog.keyring())?;
         let vacated: Vec<_> = names.iter().filter_map(|name| Some((name, self.seat_of(name)?))).collect();
         self.catalog.apply(manifest)?;
-        let mut changed = BTreeSet::from_iter(manifest.stripes.iter().map(|&(stripe, _)| stripe as usize));
-        for (name, (stripe, _)) in vacated {
-            self.names[stripe].remove(name);
-            changed.insert(stripe);
-        }
-        self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
-        for name in &names {
-            let Some(entry) = self.catalog.get(name) else {
-                self.keys.remove(&name.key().short());
-                continue;
-            };
+        // For each stripe, who leaves it and then who comes.
+        let mut changes =
+            BTreeMap::from_iter(manifest.stripes.iter().map(|&(stripe, _)| (stripe as usize, Vec::new())));
+        vacated.into_iter().for_each(|(name, (stripe, _))| changes.entry(stripe).or_default().push((name, None)));
+        for (name, entry) in names.iter().filter_map(|name| Some((name, self.catalog.get(name)?))) {
             let (stripe, seat) = self.scheme.stripe_and_seat(entry.slot);
-            if let Some(seats) = self.names.get_mut(stripe) {
-                seats.insert(name.clone(), Place { seat: seat as u32, stored: entry.stored });
-                changed.insert(stripe);
-            }
-            self.keys.insert(name.key().short());
+            changes.entry(stripe).or_default().push((name, Some(Place { seat: seat as u32, stored: entry.stored })));
         }
-        self.measure(changed.into_iter());
+        self.names.resize(manifest.stripe_count as usize, Roll::default());
+        for (&stripe, changes) in changes.range(..self.names.len()) {
+            let mut places = BTreeMap::from_iter(self.names[stripe].places());
+            for &(name, place) in changes {
+                _ = if let Some(place) = place { places.insert(name.clone(), place) } else { places.remove(name) };
+            }
+            self.names[stripe] = Roll::pack(&places);
+        }
+        self.measure(changes.into_keys());
         Ok(())
     }
 
     fn seat_of(&self, name: &Name) -> Option<(usize, usize)> {
         let (stripe, seat) = self.scheme.stripe_and_seat(self.catalog.get(name)?.slot);
-        self.names.get(stripe)?.contains_key(name).then_some((stripe, seat))
+        self.names.get(stripe)?.has(name).then_some((stripe, seat))
     }
 
     pub fn documents(&self) -> usize {
-        self.keys.len()
+        self.catalog.names()
+    }
+
+    fn has_key(&self, key: u64) -> bool {
+        self.catalog.directory().get(key).is_some()
     }
 
     pub fn room_bytes(&self) -> usize {
@@ -231,11 +233,12 @@ impl Seating {
     }
 
     fn row(&self, stripe: usize) -> Row {
-        let occupant = |(name, place): (&Name, &Place)| {
+        let occupant = |(name, place): (Name, Place)| {
+            let name = &name;
             let entry = self.catalog.get(name).expect("a seated name is in the catalog");
             (name.clone(), (place.seat as usize, Occupant { name: name.clone(), entry, document: None }))
         };
-        self.names.get(stripe).into_iter().flatten().map(occupant).collect()
+        self.names.get(stripe).into_iter().flat_map(Roll::places).map(occupant).collect()
     }
 }
 
@@ -263,7 +266,7 @@ impl<'a> SeatingPlan<'a> {
     /// Whether the library has neither this name nor one that readers could not tell from it.
     pub fn is_new(&self, name: &Name) -> bool {
         let key = name.key().short();
-        !self.seating.keys.contains(&key) && !self.keys.contains_key(&key)
+        !self.seating.has_key(key) && !self.keys.contains_key(&key)
     }
 
     /// `name` must be [new](Self::is_new).
@@ -345,7 +348,7 @@ impl SeatingPlan<'_> {
         let mut own = BTreeSet::new();
         put.occupants().any(|Occupant { name, .. }| {
             let key = name.key().short();
-            self.seating.keys.contains(&key) && self.seating.catalog.get(name).is_none()
+            self.seating.has_key(key) && self.seating.catalog.get(name).is_none()
                 || self.keys.get(&key).is_some_and(|other| other != name)
                 || !own.insert(key)
         })

@@ -7,13 +7,13 @@ use lanternfold_protocol::catalog::{Name, Seated, Seats, Version};
 use super::{Seating, SeatingPlan};
 
 impl Seating {
-    pub fn names_in(&self, stripe: usize) -> impl Iterator<Item = &Name> {
-        self.names[stripe].keys()
+    pub fn names_in(&self, stripe: usize) -> impl Iterator<Item = Name> {
+        self.names[stripe].places().map(|(name, _)| name)
     }
 
     /// Whether every name of a stripe is in these seats, and in its own.
     pub fn is_in(&self, stripe: usize, seats: &Seats) -> bool {
-        self.names[stripe].iter().all(|(name, place)| seats.get(place.seat as usize, name.key()).is_some())
+        self.names[stripe].places().all(|(name, place)| seats.get(place.seat as usize, name.key()).is_some())
     }
 }
 

@@ -74,7 +74,7 @@ impl Model {
     }
 
     fn check(&self) {
-        let Seating { scheme, catalog, names, space, keys } = &self.seating;
+        let Seating { scheme, catalog, names, space } = &self.seating;
         let keyring = keyring();
         let lodger = |name, seat| Opened::new(&keyring, LIMITS, name, seat).unwrap().lodger();
         let expected = self
@@ -95,9 +95,12 @@ impl Model {
             assert_eq!(self.stored[&stripe].get(seat, name.key()).unwrap().bytes, bytes);
             assert_eq!(entry.stored as usize, bytes.len());
         }
-        assert!(names.last().is_none_or(|last| !last.is_empty()), "queries span no stripes beyond the last used");
+        assert!(
+            names.last().is_none_or(|last| last.places().next().is_some()),
+            "queries span no stripes beyond the last used"
+        );
         let successor = Seating::new(*scheme, catalog.clone());
-        assert_eq!((names, keys), (&successor.names, &successor.keys), "a librarian that takes over sees the same");
+        assert_eq!(names, &successor.names, "a librarian that takes over sees the same");
         assert_eq!(space, &successor.space, "and so would plan the same");
     }
 

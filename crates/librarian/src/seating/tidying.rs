@@ -21,7 +21,7 @@ struct Step<'a> {
     sketch: Sketch<'a>,
     from: usize,
     /// Each name's new stripe and seat.
-    moves: Vec<(&'a Name, (usize, usize))>,
+    moves: Vec<(Name, (usize, usize))>,
     /// The columns that the stripe has now.
     width: usize,
     /// The columns that the library has fewer afterwards.
@@ -34,7 +34,7 @@ impl<'a> SeatingPlan<'a> {
         let Some(Step { sketch, from, moves, .. }) = self.narrowing().or_else(|| self.emptying()) else { return false };
         self.rewrite(from);
         for (name, place) in moves {
-            let (_, occupant) = self.row(from).remove(name).expect("the step was worked out for this stripe");
+            let (_, occupant) = self.row(from).remove(&name).expect("the step was worked out for this stripe");
             self.put_at(place, occupant);
         }
         self.sketch = sketch;
@@ -74,8 +74,10 @@ impl<'a> SeatingPlan<'a> {
     fn step(&self, from: usize, width: usize) -> Option<Step<'a>> {
         let (seating, mut sketch) = (self.seating, self.sketch.clone());
         let (scheme, room) = (&seating.scheme, seating.scheme.room(width));
-        let mut seats = vec![Vec::<(Bulk, &Name)>::new(); scheme.seats];
-        seating.names[from].iter().for_each(|(name, place)| seats[place.seat as usize].push((place.bulk(name), name)));
+        let mut seats = vec![Vec::<(Bulk, Name)>::new(); scheme.seats];
+        seating.names[from]
+            .places()
+            .for_each(|(name, place)| seats[place.seat as usize].push((place.bulk(&name), name)));
 
         let (filling, mut leaving) = (sketch.filling(from), Vec::new());
         for (seat, mut documents) in seats.into_iter().enumerate() {
@@ -97,8 +99,8 @@ impl<'a> SeatingPlan<'a> {
         for (bulk, name) in leaving {
             let can_stay = sketch.filling(from).emptiest().1 + bulk.bytes <= room;
             let stripe = if can_stay { from } else { sketch.stripe_in_use_for(bulk)? };
+            listed_bytes += seating.catalog.listed_bytes_of(&name);
             moves.push((name, (stripe, sketch.seat_in(stripe, bulk))));
-            listed_bytes += seating.catalog.listed_bytes_of(name);
         }
         let columns = |of: &Sketch| sketch.changed.keys().map(|&stripe| of.width(stripe)).sum::<usize>();
         let (gain, width) = (columns(&self.sketch).checked_sub(columns(&sketch))?, self.sketch.width(from));
