@@ -1,5 +1,5 @@
-//! Keeping the library within its nodes' memory. Each server holds its whole shard there, and servers and librarians the
-//! catalog, so without a limit one writer could end them all together, and again at every start.
+//! Keeping the library within its nodes' memory. Each server holds its whole shard there, with a tag for each name, and a
+//! librarian the catalog. So without a limit one writer could end them all together, and again at every start.
 
 use std::collections::BTreeMap;
 
@@ -13,16 +13,16 @@ use crate::text_index::IndexWrite;
 
 /// What a server needs apart from its shard, by docs/capacity.md. Half of it is for the catalog.
 const OTHER_NEEDS_BYTES: u64 = 1 << 30;
-/// While a node builds a checkpoint.
-const COPIES_OF_THE_CATALOG: u64 = 4;
+/// What a server holds for each name, while it builds a checkpoint.
+const TAG_BYTES: u64 = 48;
+/// A librarian has the names once in order, and once by their stripes.
+const COPIES_OF_THE_CATALOG: u64 = 2;
 
 /// How large a shard and the catalog are, and how large they may become.
 pub struct Room {
     /// The shard and a quarter more, and what the catalog takes beyond its part of the other needs.
     of_servers: Use,
-    /// Whether there is any of the latter.
-    catalog_takes_from_shard: bool,
-    /// The catalog, which may take half of the memory.
+    /// The catalog, which may take three quarters of the memory.
     of_librarian: Use,
 }
 
@@ -45,12 +45,11 @@ impl Room {
         let (shard_bytes, catalog_bytes) =
             (widths * scheme.lanes as u64, COPIES_OF_THE_CATALOG * catalog.listed_bytes());
         let other_needs = OTHER_NEEDS_BYTES.min(memory / 2);
-        let excess = catalog_bytes.saturating_sub(other_needs / 2);
+        let excess = (TAG_BYTES * catalog.directory().names()).saturating_sub(other_needs / 2);
         // A library that is sized by the guide is never refused.
         Self {
             of_servers: Use { bytes: shard_bytes / 4 * 5 + excess, most_bytes: memory - other_needs },
-            catalog_takes_from_shard: excess > 0,
-            of_librarian: Use { bytes: catalog_bytes, most_bytes: own_memory / 2 },
+            of_librarian: Use { bytes: catalog_bytes, most_bytes: own_memory / 4 * 3 },
         }
     }
 
@@ -58,7 +57,7 @@ impl Room {
     pub fn check(&self, subject: &Subject) -> Result<(), Refusal> {
         let (eighths, fills_servers) = match subject {
             Subject::Document { edit: Edit::Put(_), .. } => (8, true),
-            Subject::Document { edit: Edit::Describe(_), .. } => (8, self.catalog_takes_from_shard),
+            Subject::Document { edit: Edit::Describe(_), .. } => (8, false),
             Subject::Index(IndexWrite::Store { .. }) => (9, true),
             _ => return Ok(()),
         };

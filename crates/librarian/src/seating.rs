@@ -208,7 +208,7 @@ impl Seating {
     }
 
     pub fn documents(&self) -> usize {
-        self.catalog.names()
+        self.catalog.directory().names() as usize
     }
 
     fn has_key(&self, key: u64) -> bool {

@@ -108,11 +108,11 @@ fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_
     }
 }
 
-/// Every server and librarian holds the catalog in its memory too.
+/// Every server holds a tag and a slot for each name in its memory too, which are at least 12 bytes.
 #[test]
 fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
     const MEMORY_KIB: u64 = 4;
-    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+    holds_once(Shape { librarians: 1, documents: 0, ..Shape::small() }, async |load| {
         for node in load.library.nodes() {
             node.misbehave(|honest, request| async move {
                 let is_status = matches!(request, Request::GetStatus(_));
@@ -123,7 +123,7 @@ fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
         }
         sleep(Duration::from_secs(3)).await;
         let writer = load.person(Role::Writer).client;
-        for number in 0..=MEMORY_KIB {
+        for number in 0..MEMORY_KIB * 1024 / 12 {
             if let Err(error) = writer.put(Name::new(&format!("{number:01024}")).unwrap(), Vec::new()).await {
                 return assert!(error.to_string().contains("memory"), "{error}");
             }
@@ -135,7 +135,7 @@ fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
 /// Details can be added without an upload.
 #[test]
 fn a_writer_cannot_outgrow_a_librarians_memory_and_deleting_makes_room() {
-    const MEMORY_KIB: u64 = 16;
+    const MEMORY_KIB: u64 = 8;
     holds_once(Shape { librarians: 1, documents: 0, ..Shape::small() }, async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
         let name = |number: usize| Name::new(&format!("filler-{number}")).unwrap();

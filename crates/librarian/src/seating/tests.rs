@@ -199,10 +199,14 @@ fn a_text_neither_replaces_nor_takes_along_a_document_that_somebody_uploaded_und
 fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
     let mut model = Model::new();
     model.commit(&[(1, Some(100))], false);
-    let [old, new, other] = ["1", "2", "3"].map(|name| Name::new(name).unwrap());
+    let [old, new, other, rival] = ["1", "2", "3", "4"].map(|name| Name::new(name).unwrap());
     let put = |name| put(name, &upload(1, 10));
     // A true collision takes billions of hashes to find.
-    model.seating.keys.insert(new.key().short());
+    let mut plan = model.seating.plan();
+    plan.write(&rival, Some(put(&rival)), 1);
+    let mut commit = lanternfold_protocol::catalog::Commit::clone(&manifest_of(plan));
+    commit.moves[0].key = put(&new).document.key().short();
+    model.seating.apply(&Manifest::new(commit)).unwrap();
     let mut plan = model.seating.plan();
     assert_eq!([&old, &new, &other].map(|name| plan.clashes(&put(name))), [false, true, false]);
     plan.keys.insert(other.key().short(), old.clone());

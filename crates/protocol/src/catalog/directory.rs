@@ -96,6 +96,11 @@ impl Directory {
         directory
     }
 
+    /// How many names it has, those of blocks too.
+    pub fn names(&self) -> u64 {
+        self.names
+    }
+
     /// See [`Sizing::large_from`].
     pub fn is_large(&self) -> bool {
         self.is_large
