@@ -69,7 +69,7 @@ fn changes_of_details_make_no_commit_larger_than_replacements_can() {
 fn a_document_that_does_not_expand_is_refused_and_never_meets_a_reader() {
     holds(Shape::small(), async |load| {
         let (length, is_compressed, stored) = (90u32, true, Bytes::from_static(b"no frame"));
-        let packed: Packed = decode(&encode(&(length, is_compressed, stored, [None::<()>; 2]))).unwrap();
+        let packed: Packed = decode(&encode(&(length, is_compressed, stored, [None::<()>; 3]))).unwrap();
         let writer = load.person(Role::Writer).client;
         let written = Testing(&writer).change(WriteId([1; 16]), load.name(0), Change::Put(packed.into())).await;
         assert!(written.unwrap_err().to_string().contains("does not agree with its declared length"));

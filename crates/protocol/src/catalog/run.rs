@@ -23,6 +23,8 @@ const RUN_HEADER_BYTES: usize = 45;
 const SEGMENT_HEADER_BYTES: usize = 6;
 /// Every length is padded to a multiple of this, or of a 64th of itself.
 const LEAST_PADDING: usize = 128;
+/// Fewer would hardly get below their padding.
+const FEWEST_COMPRESSED_ROWS: usize = 16;
 
 /// Where sealed bytes lie until they are opened: in memory, or in a scratch file.
 pub trait Spool: Send + Sync {
@@ -104,9 +106,10 @@ impl Run {
     }
 }
 
-/// One collection's part of a manifest's run. It is not compressed, so that every librarian's build makes the same bytes.
+/// One collection's part of a manifest's run. Every server is sent all of it, so an import's is compressed. Two librarians
+/// come to the same bytes by that, as they do for the documents.
 pub(super) fn seal_logged(keyring: &Keyring, number: u64, table: &Table) -> Result<Vec<u8>, NoKey> {
-    seal(keyring, number, table.collection, &table.to_sections().concat(), false)
+    seal(keyring, number, table.collection, &table.to_sections().concat(), table.len() >= FEWEST_COMPRESSED_ROWS)
 }
 
 /// A run for a checkpoint's listing and slots, and how many rows it has.
