@@ -129,7 +129,7 @@ def hash_of(manifest):
 
 
 def hash_of_name(name):
-    whole = sha256(name.encode())
+    whole = tag(name)
     if not name.startswith("\2"):
         return whole
     first = int.from_bytes(sha256(name[:-8].encode() + b"0" * 8)[:8], "little") | 1

@@ -23,7 +23,8 @@ KEY = first_generation()
 
 
 def tag(name: str) -> bytes:
-    return sha256(name.encode())
+    """A block's name is no secret."""
+    return sha256(name.encode()) if name < " " else derive(derive(SECRET, "naming", EVERYBODY), "tag", name.encode())
 
 
 def sealed(purpose: str, context: bytes, plain: bytes, salt: bytes = b"") -> bytes:

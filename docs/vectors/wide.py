@@ -7,6 +7,7 @@ from typing import Any
 
 from primitives import blake3, chosen, keystream, le32, listed, option, sha256, string, uint
 from scheme import ceiling, combine, cut, round_up, xor
+from sealing import tag
 
 
 @dataclass
@@ -17,7 +18,7 @@ class Lodger:
     seat: bytes = b""
 
     def key(self) -> int:
-        return int.from_bytes(sha256(self.name.encode())[:8], "little") | 1
+        return int.from_bytes(tag(self.name)[:8], "little") | 1
 
     def digest(self) -> bytes:
         return sha256(b"".join(map(blake3, self.ranges)))

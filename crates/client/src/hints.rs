@@ -33,6 +33,7 @@ impl Client {
     /// Peers see the call, and neither the names nor their number. They also see whether a retrieval has a hint, so
     /// locate all of a search's results, always, and nothing else. It returns as [`Self::get`] does.
     pub async fn locate(&self, names: &[Name]) -> Result<Vec<Option<Hint>>, Error> {
+        let names = &Vec::from_iter(names.iter().map(|name| self.scope.apply(&self.keyring(), name)));
         let located = self.fetch_and_open(vec![Wanted::results(names)?], Delivery::open_results).await.remove(0)?;
         Ok(names.iter().zip(located).map(|(name, it)| it.map(|located| Hint { name: name.clone(), located })).collect())
     }

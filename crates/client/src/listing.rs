@@ -50,7 +50,21 @@ impl Client {
     ///
     /// It is also `None` if that does not open, and [`Self::listing_of`] then says why.
     pub fn listing(&self) -> Option<Arc<Listing>> {
-        self.listing_of(CollectionId::EVERYBODY).ok()?
+        self.listing_of(self.scope()).ok()?
+    }
+
+    /// What a search covers: that listing [among](Listing::among) everybody's.
+    pub fn searched_listing(&self) -> Result<Option<Arc<Listing>>, Error> {
+        loop {
+            let (own, everybodys) = (self.listing_of(self.scope())?, self.listing_of(CollectionId::EVERYBODY)?);
+            match own.zip(everybodys) {
+                Some((own, everybodys)) if own.id() != everybodys.id() => {}
+                Some((own, everybodys)) if !Arc::ptr_eq(&own, &everybodys) => {
+                    return Ok(Some(own.among(&everybodys).into()));
+                }
+                both => return Ok(both.map(|(own, _)| own)),
+            }
+        }
     }
 
     /// The same for any collection. How long it takes shows that collection's size.
@@ -58,6 +72,7 @@ impl Client {
         let mirror = &self.network.listing;
         let (is_loaded, mut opened) = (mirror.load().now_or_never(), self.opened.lock());
         let Some(sealed) = is_loaded.and(mirror.view()) else { return Ok(None) };
+        self.keyring().sealer(collection)?;
         let listing = opened.entry(collection).or_default();
         if listing.id() != sealed.id() {
             *listing = listing.follow(&sealed, &self.keyring(), collection).map_err(Refusal::from)?.into();

@@ -103,7 +103,7 @@ impl Log {
             log.ends.push(before.after(count, page));
             log.ends_as_read.push(log.end().after(count, page));
             let logged = |(number, mut write): (u64, LogEntry)| {
-                let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(&write.name));
+                let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(keyring, &write.name, false));
                 let is_given_up = write.action == Action::Delete && write.by.holder.ends_with(LogEntry::GIVEN_UP);
                 if is_given_up {
                     write.by.holder.truncate(write.by.holder.len() - LogEntry::GIVEN_UP.len());

@@ -63,7 +63,7 @@ impl Admin<'_> {
         for (name, entry) in catalog.iter() {
             let stripe = catalog.stripes().get(scheme.stripe_and_seat(entry.slot).0).and_then(Option::as_ref);
             if stripe.is_some_and(|stripe| roots.contains(&stripe.root))
-                || entry.is_long() && long.contains(&name.key().short())
+                || entry.is_long() && long.contains(&catalog.keyring().tag(&name).short())
             {
                 match GenerationId::of_block(name.as_str()) {
                     Some(_) => losses.has_blocks = true,

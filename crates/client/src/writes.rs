@@ -115,6 +115,7 @@ impl Client {
     /// Step 2 of a write: the network half sends it to a librarian.
     pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
+        let name = self.scoped(name).await?;
         let waiting = match &change {
             Change::Put(upload) if upload.has_company => Some(upload.document.stored().len()),
             _ => None,
@@ -142,7 +143,7 @@ impl Client {
     /// Sends ahead what is too long for one write, and then makes that write.
     pub(crate) async fn store(&self, id: WriteId, name: Name, mut upload: Upload) -> Result<Receipt, Error> {
         self.require(Role::Writer, "writing")?;
-        let limits = self.limits();
+        let (limits, name) = (self.limits(), self.scoped(name).await?);
         if upload.document.length() as usize > limits.enclosed_bytes() {
             upload.document = offload(move || upload.document.encrypted(limits)).await;
             let (name, stored) = (name.clone(), upload.document.stored().clone());

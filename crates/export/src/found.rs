@@ -124,7 +124,10 @@ impl Founding<'_> {
         let (sealed, details) = (self.seal(name, &document.saved, is_text, 0)?, document.described.details()?);
         let (slots, Sealed { seat: bytes, length, long }) = (sealed.slots(), sealed);
         let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots, is_text };
-        Ok((Occupant { seated: Seated { name: name.key(), bytes }, name: name.clone(), entry, details }, long))
+        Ok((
+            Occupant { seated: Seated { name: self.keyring.tag(name), bytes }, name: name.clone(), entry, details },
+            long,
+        ))
     }
 
     fn seal(&self, name: &Name, saved: &Saved, is_text: bool, entry: u64) -> Result<Sealed> {
@@ -170,9 +173,9 @@ impl Founding<'_> {
         };
         let volumes: Vec<_> = versions.par_iter().enumerate().map(code).collect::<Result<_>>()?;
         for (coded, run) in volumes.into_iter().zip(versions) {
-            let kept = |Version { entry, name, was_text, .. }: &Version| {
-                let tag = if *was_text { NameTag::of_text } else { NameTag::of };
-                KeptVersion { entry: *entry, tag: tag(self.names.get(name)) }
+            let kept = |Version { entry, name, was_text, .. }: &Version| KeptVersion {
+                entry: *entry,
+                tag: NameTag::of(self.keyring, self.names.get(name), *was_text),
             };
             archive.age_ms = run[0].since_ms;
             append(&mut archive, Shelf::Versions, coded, run.iter().map(kept).collect());

@@ -86,7 +86,8 @@ impl Import {
             window: Window::new(retrievals_per_second),
             prospects: Prospects::default(),
         };
-        let job = encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix));
+        let job =
+            encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix, &session.collection));
         let mut notes = Notes::open(&session.state()?, Digest::of(&job))?;
         let tally = RefCell::<Tally>::default();
         // Or each of a thousand documents would get a thread to be compressed on, and a compressor's memory.

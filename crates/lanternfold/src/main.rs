@@ -111,6 +111,16 @@ enum Command {
     RecoverRegister(recover::RecoverRegister),
 }
 
+impl Command {
+    fn takes_a_collection(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            Get(_) | Put(_) | Sync(_) | Import(_) | Rm(_) | Ls(_) | Search(_) | Log(_) | Restore(_) | Purge(_)
+        )
+    }
+}
+
 fn main() -> ExitCode {
     let Cli { session, command } = Cli::parse();
     lanternfold_node::allow_many_connections();
@@ -118,6 +128,9 @@ fn main() -> ExitCode {
         // What a node acknowledges rests on how Linux syncs files.
         Command::Up(_) | Command::Serve(_) | Command::Migrate(_) if !cfg!(target_os = "linux") => {
             Err(lanternfold_node::bad_input!("a library's nodes run only on Linux").into())
+        }
+        _ if session.collection.is_some() && !command.takes_a_collection() => {
+            Err(lanternfold_node::bad_input!("this command takes no --collection").into())
         }
         Command::Up(up) => up.run(),
         Command::Get(get) => get.run(&session),

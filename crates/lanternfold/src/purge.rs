@@ -36,9 +36,9 @@ impl Purge {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         online(async {
-            let tags = NameTag::purged_with(&name);
+            let name = client.scoped(name).await?;
             // Only for the message: a purge must not wait on anything that can fail.
-            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
+            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name.clone()));
             let receipt = receipt?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
             let why = "its words may still be in the index of the text; purge again when this is mended";
@@ -54,6 +54,7 @@ impl Purge {
             report_on_servers(&client, erased).await?;
             report_on_relays(&client, erased).await?;
 
+            let tags = NameTag::purged_with(&client.keyring(), &name);
             let was_never_there = before.is_ok_and(|(snapshot, archive)| {
                 let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
                 snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| tags.contains(&version.tag))

@@ -16,6 +16,9 @@ pub struct Session {
     /// Where to keep the catalog and the newest snapshot seen [default: in your data folder]
     #[arg(long, global = true, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// The collection to read or write in. A search covers everybody's too [default: everybody's]
+    #[arg(long, global = true, value_name = "NAME")]
+    pub collection: Option<String>,
 }
 
 impl Session {
@@ -37,7 +40,9 @@ impl Session {
     pub fn reader(&self, direct: bool) -> Result<Client> {
         let profile = self.profile()?;
         let state = self.state()?;
-        Ok(Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?)
+        let client =
+            Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?;
+        Ok(self.collection.as_deref().map(|title| client.collection(title)).unwrap_or(client))
     }
 }
 

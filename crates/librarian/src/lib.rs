@@ -247,7 +247,7 @@ impl Service for Librarian {
             Request::Write(mut write) => Write::reply(self.write(account, write.by.take(), write.into()).await),
             Request::WriteIndex(write) => WriteIndex::reply(self.write(account, None, AnyWrite::Index(write)).await),
             Request::StoreChunk(chunk) => {
-                StoreChunk::reply(wide::store_chunk(&self.membership.members(), account, chunk).await)
+                StoreChunk::reply(wide::store_chunk(&self.membership.members(), &self.keyring(), account, chunk).await)
             }
             Request::GetClearance(_) => GetClearance::reply(self.clear().await),
             Request::GetKeys(wanted) => GetKeys::reply(self.hand_out_keys(wanted)),

@@ -87,6 +87,7 @@ pub type Row = BTreeMap<Name, (usize, Occupant)>;
 #[derive(Clone)]
 pub struct Occupant {
     name: Name,
+    key: NameKey,
     /// Its entry before this commit, if it is not new.
     pub entry: Entry,
     /// The document, if it is new.
@@ -101,9 +102,10 @@ impl Place {
 
 impl Occupant {
     /// One that has no seat yet.
-    fn new(name: Name, bytes: Bytes, length: u32, is_text: bool) -> Self {
+    fn new(keyring: &Keyring, name: Name, bytes: Bytes, length: u32, is_text: bool) -> Self {
         let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots: 1, is_text };
-        Self { document: Some(Seated { name: name.key(), bytes }), name, entry }
+        let key = keyring.tag(&name);
+        Self { document: Some(Seated { name: key, bytes }), name, key, entry }
     }
 
     /// The same for a document that may be long.
@@ -112,7 +114,7 @@ impl Occupant {
     }
 
     pub fn key(&self) -> NameKey {
-        self.name.key()
+        self.key
     }
 
     fn bulk(&self) -> Bulk {
@@ -126,7 +128,7 @@ impl Put {
         let seal = |name: Name, packed: Packed, is_text| {
             let limits = Limits { slot_bytes: scheme.slot_bytes };
             let Sealed { seat, length, long } = RecordSealer::new(keyring, &name)?.seal(limits, &id.0, packed);
-            Ok::<_, Refusal>((Occupant::new(name, seat, length, is_text), long))
+            Ok::<_, Refusal>((Occupant::new(keyring, name, seat, length, is_text), long))
         };
         let chunks = upload.document.shelved().zip(upload.document.stub());
         let inconsistent = || Refusal::Invalid(Unfit::Inconsistent.to_string());
@@ -207,6 +209,10 @@ impl Seating {
         self.names.get(stripe)?.has(name).then_some((stripe, seat))
     }
 
+    fn key_of(&self, name: &Name) -> NameKey {
+        self.catalog.keyring().tag(name)
+    }
+
     pub fn documents(&self) -> usize {
         self.catalog.directory().names() as usize
     }
@@ -236,7 +242,10 @@ impl Seating {
         let occupant = |(name, place): (Name, Place)| {
             let name = &name;
             let entry = self.catalog.get(name).expect("a seated name is in the catalog");
-            (name.clone(), (place.seat as usize, Occupant { name: name.clone(), entry, document: None }))
+            (
+                name.clone(),
+                (place.seat as usize, Occupant { name: name.clone(), key: self.key_of(name), entry, document: None }),
+            )
         };
         self.names.get(stripe).into_iter().flat_map(Roll::places).map(occupant).collect()
     }
@@ -265,13 +274,13 @@ impl<'a> SeatingPlan<'a> {
 
     /// Whether the library has neither this name nor one that readers could not tell from it.
     pub fn is_new(&self, name: &Name) -> bool {
-        let key = name.key().short();
+        let key = self.seating.key_of(name).short();
         !self.seating.has_key(key) && !self.keys.contains_key(&key)
     }
 
     /// `name` must be [new](Self::is_new).
     pub fn put_block(&mut self, name: Name, block: Bytes) {
-        self.seat(Occupant::new(name, block, 0, false));
+        self.seat(Occupant::new(self.catalog().keyring(), name, block, 0, false));
     }
 }
 
@@ -347,7 +356,7 @@ impl SeatingPlan<'_> {
     pub fn clashes(&self, put: &Put) -> bool {
         let mut own = BTreeSet::new();
         put.occupants().any(|Occupant { name, .. }| {
-            let key = name.key().short();
+            let key = self.seating.key_of(name).short();
             self.seating.has_key(key) && self.seating.catalog.get(name).is_none()
                 || self.keys.get(&key).is_some_and(|other| other != name)
                 || !own.insert(key)
@@ -385,7 +394,9 @@ impl SeatingPlan<'_> {
     pub fn to_commit(&self) -> Result<Commit, Unopened> {
         let outcome = |name: &Name, entry| match entry {
             None => Outcome::Deleted,
-            Some(entry) if self.keys.contains_key(&name.key().short()) => Outcome::Put(entry, self.details_of(name)),
+            Some(entry) if self.keys.contains_key(&self.seating.key_of(name).short()) => {
+                Outcome::Put(entry, self.details_of(name))
+            }
             Some(entry) => Outcome::Kept(entry, self.details_of(name)),
         };
         let outcomes = self.names.iter().map(|(name, &entry)| (name.clone(), outcome(name, entry)));
@@ -394,7 +405,7 @@ impl SeatingPlan<'_> {
 
     /// As the plan so far leaves them.
     fn details_of(&self, name: &Name) -> Details {
-        let is_as_it_was = self.entry(name).is_some() && !self.keys.contains_key(&name.key().short());
+        let is_as_it_was = self.entry(name).is_some() && !self.keys.contains_key(&self.seating.key_of(name).short());
         let old = self.seating.catalog.listed(name).filter(|_| is_as_it_was);
         self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
     }

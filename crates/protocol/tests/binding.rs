@@ -33,7 +33,8 @@ impl Library {
 
     fn seated(&self, slot: Slot) -> Vec<Seated> {
         let own = self.documents.iter().filter(|(_, (other, _))| *other == slot);
-        own.map(|(&at, (_, bytes))| Seated { name: name(at).key(), bytes: bytes.clone().into() }).collect()
+        own.map(|(&at, (_, bytes))| Seated { name: NameKey::of(name(at).as_str()), bytes: bytes.clone().into() })
+            .collect()
     }
 
     /// A stripe, and the lanes of its seats.
@@ -68,7 +69,8 @@ impl Library {
         }
         let changed = || (0..NAMES).filter(|at| self.documents.get(at) != before.documents.get(at));
         let slot = |library: &Self, at| Some(library.documents.get(&at)?.0);
-        let moved = |at| Move { key: name(at).key().short(), from: slot(&before, at), to: slot(self, at) };
+        let moved =
+            |at| Move { key: NameKey::of(name(at).as_str()).short(), from: slot(&before, at), to: slot(self, at) };
         let version = |library: &Self, number| library.stripe(number).map(|(stripe, _)| stripe);
         let stripes = (0..NAMES).filter(|&number| version(self, number) != version(&before, number));
         let manifest = Manifest::new(Commit {
@@ -122,7 +124,7 @@ fn library_of(writes: &[(usize, Option<usize>)]) -> (Library, Index) {
 }
 
 fn location(index: &Index, at: usize) -> Location {
-    index.find(&scheme(), &name(at).key(), index.id()).unwrap().unwrap().location
+    index.find(&scheme(), &NameKey::of(name(at).as_str()), index.id()).unwrap().unwrap().location
 }
 
 proptest! {
@@ -140,7 +142,7 @@ proptest! {
         for then in history.iter().chain([&library]) {
             let stored = Index::parse(&[index.at(then.id).unwrap().unwrap().to_bytes().into()]).unwrap();
             for at in 0..NAMES {
-                let Found { location, stripes } = index.find(&scheme(), &name(at).key(), then.id).unwrap().unwrap();
+                let Found { location, stripes } = index.find(&scheme(), &NameKey::of(name(at).as_str()), then.id).unwrap().unwrap();
                 prop_assert!(location == self::location(&stored, at));
                 prop_assert_eq!(stripes, then.stripe_count());
                 let expected = then.documents.get(&at).map(|(_, bytes)| bytes.clone());
@@ -157,7 +159,7 @@ proptest! {
         let mut seats = lay_out(&documents, &Seats::default());
         for writes in commits {
             for (seat, at, bytes) in writes {
-                let (seat, name) = (&mut documents[seat], name(at).key());
+                let (seat, name) = (&mut documents[seat], NameKey::of(name(at).as_str()));
                 seat.retain(|one| one.name != name);
                 let bytes = bytes.filter(|bytes| fill(seat) + bytes.len() <= FULL);
                 seat.extend(bytes.map(|bytes| Seated { name, bytes: bytes.into() }));
@@ -169,7 +171,7 @@ proptest! {
 
 #[test]
 fn a_write_changes_only_the_columns_of_its_document_and_of_the_paths() {
-    let document = |at| Seated { name: name(at).key(), bytes: vec![7; 100].into() };
+    let document = |at| Seated { name: NameKey::of(name(at).as_str()), bytes: vec![7; 100].into() };
     let mut documents = vec![Vec::from_iter((0..20).map(document)); scheme().seats];
     let mut seats = lay_out(&documents, &Seats::default());
     // One leaves a gap, the next fills it, and the last finds none.
@@ -224,7 +226,7 @@ fn neither_a_neighbour_nor_an_earlier_version_nor_an_empty_seat_passes_for_a_doc
 #[test]
 fn an_index_tells_a_snapshot_that_it_lacks_from_one_of_another_history() {
     let (library, index) = library_of(&[(0, Some(10))]);
-    let find = |id| index.find(&scheme(), &name(0).key(), id).map(|found| found.is_some());
+    let find = |id| index.find(&scheme(), &NameKey::of(name(0).as_str()), id).map(|found| found.is_some());
     assert_eq!(find(SnapshotId { number: 2, ..library.id }), Ok(false));
     assert_eq!(find(SnapshotId { number: 1, ..SnapshotId::default() }), Err(Fork(1)));
 }
@@ -240,7 +242,10 @@ fn a_stripe_reads_back_only_as_it_was_laid_out() {
         )
     };
     let documents = read_back(&seats).unwrap();
-    assert_eq!([0, 1, 2].map(|at| Some(documents.get(0, name(at).key())?.bytes.len())), [Some(10), Some(0), None]);
+    assert_eq!(
+        [0, 1, 2].map(|at| Some(documents.get(0, NameKey::of(name(at).as_str()))?.bytes.len())),
+        [Some(10), Some(0), None]
+    );
     let (mut damaged, mut left_over) = (seats.clone(), seats.clone());
     damaged[0][scheme().binding_bytes()] ^= 1;
     left_over[4].clone_from(&seats[0]);

@@ -76,7 +76,7 @@ fn commits() -> impl Strategy<Value = (BTreeMap<Name, Outcome>, Commit)> {
             stripe_count,
             writes,
             archive: ArchiveChanges {
-                purged: vec![NameTag::of(&name("a")); usize::from(die == 0)],
+                purged: vec![NameTag::of_key(NameKey::of("a"), false); usize::from(die == 0)],
                 ..Default::default()
             },
             ..Commit::default()
@@ -361,7 +361,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         roster: 7,
         stripe_count: 1,
         named: named.clone(),
-        moves: vec![Move { key: name("a").key().short(), from: Some(Slot(9)), to: Some(Slot(2)) }],
+        moves: vec![Move { key: NameKey::of("a").short(), from: Some(Slot(9)), to: Some(Slot(2)) }],
         documents: 1,
         longest_plain: 1,
         stripes: vec![(0, Some(stripe(0x55)))],
@@ -370,11 +370,11 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         archive: ArchiveChanges {
             age_ms: 9,
             page: Some((1, Digest([0xee; 32]))),
-            purged: vec![NameTag::of(&name("a"))],
+            purged: vec![NameTag::of_key(NameKey::of("a"), false)],
             splices: vec![Splice {
                 shelf: Shelf::Versions, at: 0, replaces: 0,
                 with: Some(Coded { bytes: 8, root: Digest([0x55; 32]) }),
-                added: vec![KeptVersion { entry: 1, tag: NameTag::of(&name("a")) }],
+                added: vec![KeptVersion { entry: 1, tag: NameTag::of_key(NameKey::of("a"), false) }],
             }],
         },
         ..Commit::default()

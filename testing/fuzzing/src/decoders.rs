@@ -114,7 +114,10 @@ pub fn file(input: &[u8]) {
         Summary::parse(&sections).is_ok(),
     ));
     if let Ok(index) = Index::parse(&sections) {
-        black_box((index.find(&Default::default(), &DOCUMENTS.name(1).key(), index.id()).is_ok(), index.to_bytes()));
+        black_box((
+            index.find(&Default::default(), &Keyring::default().tag(&DOCUMENTS.name(1)), index.id()).is_ok(),
+            index.to_bytes(),
+        ));
     }
     // As what a thief of the keys has sealed in a manifest.
     let keyring = Keyring::from_seed([0; 32], &[]);

@@ -111,8 +111,6 @@ fn nothing_that_was_planted_shows_on_any_disk_or_in_any_message() {
         for (kind, secret) in &secrets.0 {
             evidence.places_of(secret).into_iter().for_each(|place| _ = shown.entry(*kind).or_default().insert(place));
         }
-        // Tags are not keyed yet.
-        shown.remove("a name's hash");
         assert!(shown.is_empty(), "{shown:#?}");
 
         let records = evidence.records(&scheme);
@@ -131,7 +129,7 @@ fn the_search_finds_what_is_only_compressed_and_coded() {
             let letters = dice::bytes(bytes).into_iter().map(|byte| b'A' + byte % 58);
             zstd::encode_all(&Vec::from_iter(letters.chain(secrets.word("").into_bytes()))[..], 9).unwrap()
         };
-        let seated = Seated { name: load.name(0).key(), bytes: frame(1000).into() };
+        let seated = Seated { name: load.library.keyring().tag(&load.name(0)), bytes: frame(1000).into() };
         let seats = Seats::lay_out(&scheme, 256, &[vec![seated]], &Seats::default());
         let coded: [Vec<Piece>; 3] = [
             seats.encode(&scheme, attempt, 0).1,

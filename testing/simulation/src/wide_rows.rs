@@ -155,8 +155,9 @@ fn a_dropped_row_leaves_the_disks_after_its_lease_and_a_purged_one_at_once() {
         join_all(["a", "b", "c"].map(|text| put(&writer, text, 4))).await;
         put(&writer, "d", 4).await;
         let shared = catalog(load).await.wide().iter().find(|(_, row)| row.is_shared()).unwrap().1.clone();
-        let leaver =
-            ["a", "b", "c"].into_iter().find(|it| shared.lodgers.iter().any(|one| one.key == name(it).key().short()));
+        let leaver = ["a", "b", "c"]
+            .into_iter()
+            .find(|it| shared.lodgers.iter().any(|one| one.key == load.library.keyring().tag(&name(it)).short()));
         let dropped = Vec::from_iter(shared.roots.iter().copied().map(File::Volume));
         writer.delete(name(leaver.unwrap())).await.unwrap();
         sleep(lease(4) - 5 * SECOND).await;

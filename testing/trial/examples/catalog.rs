@@ -62,7 +62,7 @@ fn main() -> anyhow::Result<()> {
     timed("passing over it", || sealed.pages(&keyring, Default::default()).count());
     timed("merging it", || NewRun::merge(Default::default(), &sealed, &keyring))?;
     let index: Index = timed("reading the index", || checkpoint.open())?;
-    let keys = [generated.name(0), Name::new("missing")?].map(|name| name.key());
+    let keys = [generated.name(0), Name::new("missing")?].map(|name| keyring.tag(&name));
     let find = |turn: usize| _ = std::hint::black_box(index.find(&scheme, &keys[turn % 2], index.id()));
     timed("finding 1,000 names", || (0..1000).for_each(find));
     Ok(())

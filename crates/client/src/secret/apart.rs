@@ -16,6 +16,7 @@ use super::assembly::{Outcome, assemble};
 use super::opener::{MaskedSum, Opener, PlainFold};
 use super::query::Wanted;
 use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Purpose, Replies};
+use crate::scope::Scope;
 use crate::{Error, Hint};
 
 /// What lasts from one retrieval to the next.
@@ -43,7 +44,7 @@ pub struct Retrieval {
     ranges: Vec<(Vec<Vec<usize>>, Slot)>,
 }
 
-/// What a retrieval is to bring. It has been hashed, in a time that depends on the name's length.
+/// What a retrieval is to bring.
 pub struct Wish {
     own: Wanted,
     /// For a document: whether to bring its text instead if it is long.
@@ -79,6 +80,11 @@ impl Wish {
     /// As [`Client::locate`](crate::Client::locate).
     pub fn results(names: &[Name]) -> Result<Self, Error> {
         Ok(Self { own: Wanted::results(names)?, or_text: None })
+    }
+
+    /// Puts its documents into the collections with these titles, in order. `None` is everybody's.
+    pub fn within(self, titles: &[Option<String>]) -> Self {
+        Self { own: self.own.within(titles.iter().map(|title| Scope::new(title.as_deref()))), ..self }
     }
 
     /// These blocks of the index of the text.

@@ -23,7 +23,7 @@ impl Fixture {
     fn new(snapshots: u64) -> Self {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 1..=snapshots {
-            let key = Name::new(&number.to_string()).unwrap().key().short();
+            let key = crate::NameKey::of(&number.to_string()).short();
             let moves = vec![Move { key, from: None, to: Some(Slot(number as u32)) }];
             let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
             manifests.push(Arc::new(Manifest::new(Commit { number, parent, moves, ..Commit::default() })));

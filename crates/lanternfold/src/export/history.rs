@@ -142,7 +142,7 @@ impl<'a> History<'a> {
             described: Described::from(&version.details),
             text: text.map(|text| self.writer.save_version(entry, true, &text, None)).transpose()?,
             is_text: version.is_text,
-            was_text: tag != NameTag::of(&version.name),
+            was_text: tag != NameTag::of(&keyring, &version.name, false),
             since_ms: volume.last_ms,
             volume: root(volume),
         };

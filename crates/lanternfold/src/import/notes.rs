@@ -55,7 +55,7 @@ impl Notes {
         notes.dedup_by_key(|note| note.listed);
         let mut are_there = vec![false; notes.len()];
         let (listing, keyring) = (client.spool_listing().await?, client.keyring());
-        for page in listing.pages(&keyring, Default::default()) {
+        for page in listing.pages(&keyring, client.scope()) {
             for listed in page?.iter() {
                 let Note { listed, .. } = Note::new(listed.name, listed.bytes as u64, &[]);
                 notes.binary_search_by_key(&listed, |note| note.listed).into_iter().for_each(|at| are_there[at] = true);

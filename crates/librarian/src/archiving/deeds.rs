@@ -98,7 +98,7 @@ impl Deeds {
         let entry = self.next_entry();
         self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
         if action == Action::Purge {
-            let tags = NameTag::purged_with(name);
+            let tags = NameTag::purged_with(plan.catalog().keyring(), name);
             self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
             self.purged.extend(tags);
         } else {

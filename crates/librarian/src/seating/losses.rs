@@ -13,7 +13,7 @@ impl Seating {
 
     /// Whether every name of a stripe is in these seats, and in its own.
     pub fn is_in(&self, stripe: usize, seats: &Seats) -> bool {
-        self.names[stripe].places().all(|(name, place)| seats.get(place.seat as usize, name.key()).is_some())
+        self.names[stripe].places().all(|(name, place)| seats.get(place.seat as usize, self.key_of(&name)).is_some())
     }
 }
 
@@ -34,7 +34,7 @@ impl SeatingPlan<'_> {
         let Some((stripe, _)) = self.seat_of(name) else { return false };
         let (_, occupant) = self.row(stripe).get_mut(name).expect("it lies in that stripe");
         let fits = occupant.entry.length == *length && seat.len() <= occupant.entry.stored as usize;
-        occupant.document = fits.then(|| Seated { name: name.key(), bytes: seat.clone() });
+        occupant.document = fits.then(|| Seated { name: occupant.key, bytes: seat.clone() });
         fits
     }
 

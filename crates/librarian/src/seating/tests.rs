@@ -92,7 +92,7 @@ impl Model {
         for (name, bytes) in &self.documents {
             let entry = catalog.get(name).unwrap();
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            assert_eq!(self.stored[&stripe].get(seat, name.key()).unwrap().bytes, bytes);
+            assert_eq!(self.stored[&stripe].get(seat, keyring.tag(name)).unwrap().bytes, bytes);
             assert_eq!(entry.stored as usize, bytes.len());
         }
         assert!(
@@ -209,7 +209,7 @@ fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
     model.seating.apply(&Manifest::new(commit)).unwrap();
     let mut plan = model.seating.plan();
     assert_eq!([&old, &new, &other].map(|name| plan.clashes(&put(name))), [false, true, false]);
-    plan.keys.insert(other.key().short(), old.clone());
+    plan.keys.insert(keyring().tag(&other).short(), old.clone());
     assert!(plan.clashes(&put(&other)), "with a name in the same commit");
 }
 

@@ -38,7 +38,7 @@ impl SeatingPlan<'_> {
     fn occupant(&self, name: Name) -> Option<Occupant> {
         let (entry, (stripe, _)) = (self.entry(&name)?, self.seat_of(&name)?);
         let planned = self.rows.get(&stripe).map(|row| row[&name].1.clone());
-        Some(planned.unwrap_or(Occupant { name, entry, document: None }))
+        Some(planned.unwrap_or(Occupant { key: self.seating.key_of(&name), name, entry, document: None }))
     }
 }
 
@@ -50,7 +50,7 @@ impl Put {
         let occupant = |name: Name, length, is_text, seat: Bytes| {
             let opened = Opened::new(keyring, limits, &name, &seat).ok().filter(|_| seat.len() <= room)?;
             let seat = RecordSealer::new(keyring, &name).ok()?.afresh(&seat, &opened);
-            Some((Occupant::new(name, seat, length, is_text).with_lodger(opened.lodger()), opened.lodger()))
+            Some((Occupant::new(keyring, name, seat, length, is_text).with_lodger(opened.lodger()), opened.lodger()))
         };
         let (document, lodger) = occupant(name.clone(), length, is_text, seat)?;
         let long = lodger.map(|lodger| Long { lodger, supply: Supply::Held, has_company: false }.into());
@@ -111,7 +111,7 @@ impl Put {
 
     /// The tag that its version is purged by.
     pub fn tag(&self) -> NameTag {
-        if self.document.entry.is_text { NameTag::of_text(self.name()) } else { NameTag::of(self.name()) }
+        NameTag::of_key(self.document.key, self.document.entry.is_text)
     }
 
     /// The text of a long PDF belongs to that PDF, and any other document to itself.

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{ChunkId, Limits, Name, NameTag, Piece};
+use lanternfold_protocol::catalog::{ChunkId, Limits, NameTag, Piece};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::{Call, GetUnshelved, Lacking, Shelve, StoreChunk};
 use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::Digest;
@@ -15,13 +16,18 @@ use crate::commit::every_piece;
 use crate::delivery::to_a_quorum;
 
 /// Returns once a write quorum has the chunk's pieces on disk.
-pub async fn store_chunk(members: &Members, account: &Arc<Account>, chunk: StoreChunk) -> Result<(), Refusal> {
+pub async fn store_chunk(
+    members: &Members,
+    keyring: &Keyring,
+    account: &Arc<Account>,
+    chunk: StoreChunk,
+) -> Result<(), Refusal> {
     let (scheme, StoreChunk { id, bytes }) = (members.roster.scheme, chunk);
     if bytes.len() > ChunkId::chunk_bytes(&scheme) || usize::from(id.number) * scheme.seats >= Limits::MOST_SLOTS {
         return Err(Refusal::Invalid("no document has such a chunk".into()));
     }
     let _place = account.take_write()?;
-    let upload = (NameTag::of(&id.name), id.upload());
+    let upload = (NameTag::of(keyring, &id.name, false), id.upload());
     shelve(members, upload, account.id(), account.offload(move || id.encode(&scheme, &bytes)).await).await
 }
 
@@ -45,7 +51,7 @@ pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> R
         return Err(refusal);
     }
     // A commit is about to name them.
-    let upload = (NameTag::of(&Name::new("-").expect("that is a name")), [0; 16]);
+    let upload = (NameTag::default(), [0; 16]);
     for root in wanted {
         shelve(members, upload, AccountId::default(), every_piece(members, root).await?).await?;
     }

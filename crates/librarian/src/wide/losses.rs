@@ -40,7 +40,9 @@ impl LostRow {
             let saved = past.long_documents(members, &row.lodgers).await?;
             let gone = row.lodgers.iter().filter(|lodger| row.kept_by.is_none() && !saved.contains_key(lodger));
             let gone = Vec::from_iter(gone.map(|lodger| lodger.key));
-            let names = catalog.iter().filter(|(name, entry)| entry.is_long() && gone.contains(&name.key().short()));
+            let names = catalog
+                .iter()
+                .filter(|(name, entry)| entry.is_long() && gone.contains(&catalog.keyring().tag(name).short()));
             let names = names.map(|(name, _)| name).collect();
             let saved = saved.into_iter().map(|(lodger, stored)| (lodger, stored.into())).collect();
             lost.push(Self { id, row: row.clone(), saved, names });

@@ -103,7 +103,7 @@ impl<'a> WidePlan<'a> {
 
     /// The name's long document leaves it, and stays as long as the version of this entry does.
     pub fn displace(&mut self, name: &Name, entry: u64) {
-        let key = name.key().short();
+        let key = self.catalog.keyring().tag(name).short();
         if let Some((_, standing)) = self.standings.iter_mut().find(|it| it.0.key == key && *it.1 == Standing::Live) {
             *standing = Standing::Kept(entry);
             return;

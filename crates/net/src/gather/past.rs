@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, Lodger, Manifest, Name, NameTag, Part, Piece, SealedCatalog, Seats, SnapshotId, Stripe,
-    Version,
+    Catalog, Coded, Item, Lodger, Manifest, Name, NameKey, NameTag, Part, Piece, SealedCatalog, Seats, SnapshotId,
+    Stripe, Version,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
@@ -48,6 +48,7 @@ pub struct Salvaged {
 struct Place {
     /// Without its bytes.
     found: Salvaged,
+    key: NameKey,
     stripe: Stripe,
     seat: usize,
     /// Where its text lay at that time.
@@ -96,7 +97,7 @@ impl Past {
         // A stub says nothing that the catalog does not.
         for name in names.iter().filter(|name| newest.get(name).is_some_and(|entry| entry.is_long())) {
             if let Some((lodger, Place { mut found, .. })) =
-                newest.wide().standing(name).zip(Place::of(scheme, &newest, name))
+                newest.wide().standing(newest.keyring().tag(name)).zip(Place::of(scheme, &newest, name))
             {
                 found.version.seat = lodger.seat();
                 salvaged.insert(name.clone(), Ok(found));
@@ -193,15 +194,15 @@ impl Place {
         let details = catalog.listed(name).map(|listed| listed.details.owned()).unwrap_or_default();
         let text = name.of_text().filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text));
         let text = text.and_then(|text| Self::of(scheme, catalog, &text)).map(Box::new);
+        let key = catalog.keyring().tag(name);
         let (name, length, is_text) = (name.clone(), entry.length, entry.is_text);
         let version = Version { name, details, length, is_text, seat: Bytes::new(), text: None };
-        Some(Self { found: Salvaged { version, is_current: true }, stripe, seat, text })
+        Some(Self { found: Salvaged { version, is_current: true }, key, stripe, seat, text })
     }
 
     /// The tag that it is purged by.
     fn tag(&self) -> NameTag {
-        let Version { name, is_text, .. } = &self.found.version;
-        if *is_text { NameTag::of_text(name) } else { NameTag::of(name) }
+        NameTag::of_key(self.key, self.found.version.is_text)
     }
 
     async fn read_with_text(
@@ -229,9 +230,8 @@ impl Place {
             };
             unread.insert(seats);
         }
-        let key = self.found.version.name.key();
         let seats = read[&stripe.root].as_ref().map_err(Refusal::clone)?.as_ref();
-        let Some(seated) = seats.and_then(|seats| seats.get(*seat, key)) else { return Ok(None) };
+        let Some(seated) = seats.and_then(|seats| seats.get(*seat, self.key)) else { return Ok(None) };
         self.found.version.seat = Bytes::copy_from_slice(&seated.bytes);
         Ok(Some(self.found))
     }

@@ -9,6 +9,7 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Name, NameKey};
+use crate::keyring::Keyring;
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -81,8 +82,8 @@ pub struct KeptVersion {
     pub tag: NameTag,
 }
 
-/// The first 16 bytes of a name's SHA-256: too many for anyone to find a name that is purged with another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The first 16 bytes of a name's keyed hash: too many for anyone to find a name that is purged with another's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameTag([u8; 16]);
 
 /// What one commit does to the archive, in the order of the fields.
@@ -254,22 +255,20 @@ impl ArchiveChanges {
 }
 
 impl NameTag {
-    /// The tag of this name.
-    pub fn of(name: &Name) -> Self {
-        Self::of_key(name.key())
-    }
-
-    /// The tag of a long PDF's text that has this name. A document that somebody uploaded under it has the other.
-    pub fn of_text(name: &Name) -> Self {
-        Self::of_key(NameKey::of(&format!("\0{}", name.as_str())))
+    /// The tag of this name. A long PDF's text has another than a document that somebody uploaded under its name.
+    pub fn of(keyring: &Keyring, name: &Name, is_text: bool) -> Self {
+        Self::of_key(keyring.tag(name), is_text)
     }
 
     /// The tags of all that a purge of this name erases: the document, its text, and itself if it is a text.
-    pub fn purged_with(name: &Name) -> Vec<Self> {
-        [Self::of(name), Self::of_text(name)].into_iter().chain(name.of_text().as_ref().map(Self::of_text)).collect()
+    pub fn purged_with(keyring: &Keyring, name: &Name) -> Vec<Self> {
+        let text = name.of_text().map(|text| Self::of(keyring, &text, true));
+        [false, true].into_iter().map(|is_text| Self::of(keyring, name, is_text)).chain(text).collect()
     }
 
-    fn of_key(key: NameKey) -> Self {
-        Self(*key.0.0.first_chunk().expect("a digest has 32 bytes"))
+    /// As [`Self::of`], for a name that has been hashed.
+    pub fn of_key(key: NameKey, is_text: bool) -> Self {
+        let digest = if is_text { Digest::of(&key.0.0) } else { key.0 };
+        Self(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }

@@ -73,7 +73,10 @@ impl Index {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
         let text_index = catalog.text_index().clone().into();
         let is_kept = |(name, _): &(Name, _)| !catalog.is_large() || GenerationId::of_block(name.as_str()).is_some();
-        let keys = catalog.iter().take_while(is_kept).map(|(name, entry)| (entry.slot.0, name.key().short()));
+        let keys = catalog
+            .iter()
+            .take_while(is_kept)
+            .map(|(name, entry)| (entry.slot.0, catalog.keyring().tag(&name).short()));
         let keys = keys.filter(|&(slot, _)| may_exist(slot, catalog.stripes().len())).collect();
         let (mut wide, guide) = (WideIndex::of(catalog.wide()), catalog.directory().guide());
         if catalog.is_large() {

@@ -8,7 +8,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::table::Row;
-use crate::catalog::{Details, Part, SealedListing, SnapshotId, Table};
+use crate::catalog::{Details, Name, Part, SealedListing, SnapshotId, Table};
 use crate::keyring::{CollectionId, Keyring, Unopened};
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -31,6 +31,8 @@ pub struct Listing {
 /// One document of a listing.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Listed<'a> {
+    /// The collection that it lies in.
+    pub collection: CollectionId,
     /// The name that it is retrieved by.
     pub name: &'a str,
     /// Its length before compression.
@@ -54,6 +56,13 @@ enum Posted {
     New(Arc<Table>),
 }
 
+impl Listed<'_> {
+    /// Its name, within its collection.
+    pub fn to_name(&self) -> Name {
+        Name::reserved(self.name.into()).within(self.collection)
+    }
+}
+
 impl Listing {
     /// Opens one collection.
     pub fn open(sealed: &SealedListing, keyring: &Keyring, collection: CollectionId) -> Result<Self, Unopened> {
@@ -73,6 +82,29 @@ impl Listing {
             run.tables(keyring, collection).try_for_each(|table| table.map(|table| listing.take_in(&table)))?;
         }
         Ok(Self { id: sealed.id(), ..listing })
+    }
+
+    /// Its documents among those of another collection, for a search of both. Of two with one name it has its own.
+    pub fn among(&self, other: &Self) -> Self {
+        let (mut own, mut pages) = (self.rows("").peekable(), Vec::new());
+        let cut = |rows: &[Row], pages: &mut Vec<_>| {
+            let runs =
+                rows.chunk_by(|one, next| one.collection == next.collection).flat_map(|run| run.chunks(PAGE_ROWS));
+            pages.extend(runs.map(|rows| Arc::new(Table::of(rows[0].collection, rows))));
+        };
+        for page in &other.pages {
+            let before = Vec::from_iter(own.peeking_take_while(|row| row.name <= page.name(page.len() - 1)));
+            if before.is_empty() {
+                pages.push(page.clone());
+            } else {
+                let both = page.rows(0..page.len()).merge_join_by(before, |other, own| other.name.cmp(own.name));
+                cut(&Vec::from_iter(both.map(|both| both.reduce(|_, own| own))), &mut pages);
+            }
+        }
+        cut(&Vec::from_iter(own), &mut pages);
+        let mut both = Self { id: self.id, ..Self::default() };
+        both.replace(0..0, pages);
+        both
     }
 
     /// The snapshot that it lists.

@@ -26,7 +26,8 @@ pub struct Name {
 /// In its [stored](Name::to_stored) form, this and the collection's number come before a name that is not everybody's.
 const COLLECTION_MARK: char = '\x03';
 
-/// The SHA-256 of a name, which stands for it in work that must take the same time for every name. It is as secret.
+/// A name's [tag](crate::keyring::Keyring::tag), which stands for it before servers, and in work that must take the same
+/// time for every name. The one that a reader asks for is as secret as the name.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct NameKey(pub(crate) Digest);
 
@@ -112,11 +113,6 @@ impl Name {
     /// The long PDF whose text would have this name.
     pub fn of_pdf(&self) -> Option<Self> {
         Some(Self::new(self.text.strip_suffix(".txt")?).ok()?.within(self.collection))
-    }
-
-    /// The hash by which the index knows it.
-    pub fn key(&self) -> NameKey {
-        NameKey::of(&self.to_stored())
     }
 }
 

@@ -61,7 +61,7 @@ pub(super) struct LongKey {
 impl RecordSealer {
     /// Under the newest generation.
     pub fn new(keyring: &Keyring, name: &Name) -> Result<Self, NoKey> {
-        Ok(Self { sealer: keyring.sealer(name.collection())?, name: name.key() })
+        Ok(Self { sealer: keyring.sealer(name.collection())?, name: keyring.tag(name) })
     }
 
     /// The result follows from the arguments alone. With another `salt`, the same short document looks like any other.
@@ -125,7 +125,7 @@ impl Packed {
 impl Opened {
     /// Opens the body of a verified record.
     pub fn new(keyring: &Keyring, limits: Limits, name: &Name, seat: &[u8]) -> Result<Self, Unopened> {
-        Self::by_key(keyring, limits, (name.collection(), name.key()), seat)
+        Self::by_key(keyring, limits, (name.collection(), keyring.tag(name)), seat)
     }
 
     /// The same for a name that has been hashed.

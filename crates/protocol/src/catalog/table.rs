@@ -49,6 +49,7 @@ pub struct Table {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Row<'a> {
+    pub collection: CollectionId,
     pub name: &'a str,
     pub entry: Entry,
     pub details: Details<&'a str>,
@@ -57,9 +58,9 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    pub fn deletion(name: &'a str) -> Self {
+    pub fn deletion(name: &'a crate::catalog::Name) -> Self {
         let entry = Entry { slot: Slot(0), stored: 0, length: 0, slots: 0, is_text: false };
-        Self { name, entry, details: Details(""), serial: 0 }
+        Self { collection: name.collection(), name: name.as_str(), entry, details: Details(""), serial: 0 }
     }
 
     pub fn is_deletion(&self) -> bool {
@@ -68,9 +69,16 @@ impl<'a> Row<'a> {
 
     /// `None` for a block or a deletion.
     pub fn listed(self) -> Option<Listed<'a>> {
-        let Self { name, entry, details, serial } = self;
-        let listed =
-            Listed { name, bytes: entry.length, parts: entry.slots.into(), is_text: entry.is_text, details, serial };
+        let Self { collection, name, entry, details, serial } = self;
+        let listed = Listed {
+            collection,
+            name,
+            bytes: entry.length,
+            parts: entry.slots.into(),
+            is_text: entry.is_text,
+            details,
+            serial,
+        };
         (name >= FIRST_NAME && !self.is_deletion()).then_some(listed)
     }
 
@@ -124,7 +132,7 @@ impl Table {
     }
 
     /// Its name must come after all that are there.
-    pub(super) fn push(&mut self, Row { name, entry, details, serial }: Row) {
+    pub(super) fn push(&mut self, Row { name, entry, details, serial, .. }: Row) {
         self.ends.push([name, details.0].map(|text| {
             self.text.push_str(text);
             self.text.len() as u32
@@ -158,7 +166,13 @@ impl Table {
         let stored = self.stored.get(at).copied().unwrap_or(0);
         let entry =
             Entry { slot, stored, length: length & !IS_TEXT, slots: self.extents[at], is_text: length & IS_TEXT != 0 };
-        Row { name: self.name(at), entry, details: Details(&self.text[middle..end]), serial: self.serials[at] }
+        Row {
+            collection: self.collection,
+            name: self.name(at),
+            entry,
+            details: Details(&self.text[middle..end]),
+            serial: self.serials[at],
+        }
     }
 
     /// The position of the first name that is not before `name`.

@@ -85,7 +85,7 @@ impl Catalog {
 
     /// The same with its directory and its index, once it has all else that it begins with.
     pub fn with_directory(mut self, sizing: Sizing) -> Self {
-        let slots = self.iter().map(|(name, entry)| (name.key().short(), entry.slot));
+        let slots = self.iter().map(|(name, entry)| (self.keyring.tag(&name).short(), entry.slot));
         self.public.directory = Directory::founding(sizing, slots, self.wide().iter());
         self.public.index = Index::of(&self);
         self
@@ -246,9 +246,9 @@ impl Catalog {
                         Some(row(name, *entry, details, next_serial(&mut table.last_serial, name)))
                     }
                 };
-                table.push(new.unwrap_or(Row::deletion(name.as_str())));
+                table.push(new.unwrap_or(Row::deletion(name)));
                 let [from, to] = [old, new].map(|row| row.map(|row| row.entry.slot));
-                commit.moves.push(Move { key: name.key().short(), from, to });
+                commit.moves.push(Move { key: self.keyring.tag(name).short(), from, to });
                 commit.documents = commit.documents + u64::from(to.is_some()) - u64::from(from.is_some());
             }
             let entries = table.rows(0..table.len()).map(|row| row.entry);
@@ -290,7 +290,7 @@ impl Manifest {
 }
 
 fn row<'a>(name: &'a Name, entry: Entry, details: &'a Details, serial: u64) -> Row<'a> {
-    Row { name: name.as_str(), entry, details: details.view(), serial }
+    Row { collection: name.collection(), name: name.as_str(), entry, details: details.view(), serial }
 }
 
 /// Only documents take one, since gaps between serials cost the index of the text room.

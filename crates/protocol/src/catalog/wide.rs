@@ -20,7 +20,7 @@ pub use self::class::Class;
 pub use self::coding::{Ranges, Stub};
 pub(crate) use self::finding::RowChanges;
 pub use self::finding::{Berth, WideIndex};
-use crate::catalog::{Commit, Entry, Limits, Name, NameKey};
+use crate::catalog::{Commit, Entry, Limits, NameKey};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -110,8 +110,8 @@ impl WideRows {
     }
 
     /// The long document that has this name now.
-    pub fn standing(&self, name: &Name) -> Option<Lodger> {
-        let (key, live) = (name.key().short(), self.rows.values().filter(|row| row.kept_by.is_none()));
+    pub fn standing(&self, name: NameKey) -> Option<Lodger> {
+        let (key, live) = (name.short(), self.rows.values().filter(|row| row.kept_by.is_none()));
         live.flat_map(|row| &row.lodgers).find(|lodger| lodger.key == key).copied()
     }
 

@@ -160,7 +160,8 @@ impl Keyring {
     /// The collection with this title, if it is held.
     pub fn find(&self, title: &str) -> Option<CollectionId> {
         let title = Name::composed(title);
-        self.collections().find(|(_, held)| *held == title).map(|(id, _)| id)
+        // It passes over them all, since a reader asks just before its aim leaves.
+        self.collections().fold(None, |found, (id, held)| if held == title { Some(id) } else { found })
     }
 
     /// The title of a collection that is held. Everybody's has none.
@@ -170,9 +171,20 @@ impl Keyring {
 
     /// What stands for a name wherever servers see it. In a collection that is not held, it is a tag that no document has.
     pub fn tag(&self, name: &Name) -> NameKey {
+        // Blocks are numbered, and their names are no secret.
+        if crate::catalog::GenerationId::of_block(name.as_str()).is_some() {
+            return NameKey::of(name.as_str());
+        }
         let none = Key::default();
         let naming = self.holdings.get(&name.collection()).map_or(&none, |holding| &holding.naming);
         NameKey(Digest(*naming.derive("tag", name.as_str().as_bytes()).as_bytes()))
+    }
+
+    /// The same for a reader, whose aim leaves next. It hashes as many bytes for every name.
+    pub fn tag_evenly(&self, name: &Name) -> NameKey {
+        let rest = [0; Name::MAX_BYTES].get(name.as_str().len()..).unwrap_or_default();
+        std::hint::black_box(blake3::hash(std::hint::black_box(rest)));
+        self.tag(name)
     }
 
     /// Seals for a collection under the newest generation.

@@ -109,7 +109,7 @@ impl Generated {
                 let (slots, Sealed { seat: bytes, length, .. }) = (sealed.slots(), sealed);
                 let (slot, stored) = (scheme.slot(number, seat), bytes.len() as u32);
                 entries.push((index, Entry { slot, stored, length, slots, is_text: false }));
-                documents[seat].push(Seated { name: self.name(index).key(), bytes });
+                documents[seat].push(Seated { name: keyring.tag(&self.name(index)), bytes });
             }
         }
         progress.inc(entries.len() as u64);
