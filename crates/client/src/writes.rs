@@ -141,16 +141,22 @@ impl Client {
     }
 
     /// Sends ahead what is too long for one write, and then makes that write.
-    pub(crate) async fn store(&self, id: WriteId, name: Name, mut upload: Upload) -> Result<Receipt, Error> {
+    pub(crate) async fn store(&self, id: WriteId, name: Name, upload: Upload) -> Result<Receipt, Error> {
         self.require(Role::Writer, "writing")?;
-        let (limits, name) = (self.limits(), self.scoped(name).await?);
+        let name = self.scoped(name).await?;
+        let mut upload = self.send_ahead(&name, upload).await?;
+        upload.has_company = self.is_importing && upload.document.is_long();
+        self.change_as(id, name, Change::Put(upload)).await
+    }
+
+    pub(crate) async fn send_ahead(&self, name: &Name, mut upload: Upload) -> Result<Upload, Error> {
+        let limits = self.limits();
         if upload.document.length() as usize > limits.enclosed_bytes() {
             upload.document = offload(move || upload.document.encrypted(limits)).await;
             let (name, stored) = (name.clone(), upload.document.stored().clone());
             let shelved = self.ask(|network| async move { network.send_chunks(name, stored).await }).await??;
             upload.document = upload.document.sent_ahead(shelved);
         }
-        upload.has_company = self.is_importing && upload.document.is_long();
-        self.change_as(id, name, Change::Put(upload)).await
+        Ok(upload)
     }
 }

@@ -212,7 +212,7 @@ fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
     online(client.steps().tidy())?;
     // How long a search takes would tell of its words.
     client.steps().disconnect();
-    match (refreshed, client.listing_of(Default::default())?) {
+    match (refreshed, client.listing_of(client.scope())?) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
             let why = format!("{error}; that was this device's catalog, of snapshot {}", catalog.snapshot());
             Ok((catalog, Err(Failure(Code::Refused, why).into())))

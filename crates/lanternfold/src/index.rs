@@ -64,12 +64,12 @@ impl Index {
     }
 }
 
-/// For `purge`: leaves the index with the words of the library's documents and no others.
-pub async fn drop_removed_words(session: &Session) -> Result<()> {
+/// For `purge` and `reseal`.
+pub async fn bring_to(goal: Goal, session: &Session) -> Result<()> {
     let (profile, spare) = (session.profile()?, tempfile::tempdir()?);
     // An indexer that follows the library from this machine holds the usual cache.
     let mut indexer = indexer(&profile, &session.state()?).or_else(|_| indexer(&profile, spare.path()))?;
-    match update(&mut indexer, Goal::Exact).await {
+    match update(&mut indexer, goal).await {
         // The index was made all the same.
         Err(error) if matches!(error.downcast_ref(), Some(Error::Unread(..))) => Ok(()),
         outcome => outcome.map(drop),

@@ -18,6 +18,7 @@ mod profile;
 mod purge;
 mod put;
 mod recover;
+mod reseal;
 mod serve;
 mod session;
 mod status;
@@ -80,6 +81,8 @@ enum Command {
     Restore(undo::Restore),
     /// Erase a document and all its earlier versions for good, with an admin's profile
     Purge(purge::Purge),
+    /// Seal a collection under its newest keys, which removed members lack, with an admin's profile
+    Reseal,
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
     /// Name the documents that too few disks hold, and with --yes go on without them, with an admin's profile
@@ -116,7 +119,7 @@ impl Command {
         use Command::*;
         matches!(
             self,
-            Get(_) | Put(_) | Sync(_) | Import(_) | Rm(_) | Ls(_) | Search(_) | Log(_) | Restore(_) | Purge(_)
+            Get(_) | Put(_) | Sync(_) | Import(_) | Rm(_) | Ls(_) | Search(_) | Log(_) | Restore(_) | Purge(_) | Reseal
         )
     }
 }
@@ -149,6 +152,7 @@ fn main() -> ExitCode {
         Command::Log(log) => log.run(&session),
         Command::Restore(restore) => restore.run(&session),
         Command::Purge(purge) => purge.run(&session),
+        Command::Reseal => reseal::run(&session),
         Command::Export(export) => export.run(&session),
         Command::GiveUp(give_up) => give_up.run(&session),
         Command::Index(index) => index.run(&session),

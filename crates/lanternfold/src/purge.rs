@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold_client::{Catalog, Client, Error, Name, TextIndex};
+use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{NameTag, WriteId};
 use lanternfold_protocol::timing::RETENTION;
@@ -47,7 +48,7 @@ impl Purge {
             // The very first index may have come in just before.
             let catalog = client.admin().catalog(Some(catalog)).await?;
             if catalog.text_index().exists() {
-                crate::index::drop_removed_words(session).await.context(why)?;
+                crate::index::bring_to(Goal::Exact, session).await.context(why)?;
                 eprintln!("Its words are out of the index of the text.");
             }
             let erased = until_erased(&client, catalog, receipt.snapshot).await?;

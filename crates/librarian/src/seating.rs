@@ -65,6 +65,7 @@ pub enum Edit {
     Describe(Details),
     Restore(Option<u64>),
     Purge,
+    Reseal,
 }
 
 /// What a put stores.

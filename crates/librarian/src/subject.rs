@@ -1,7 +1,7 @@
 //! What a write asks for. The librarian that takes a write and those that witness it come to the same by this one way.
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Change, Limits, Name, Person};
+use lanternfold_protocol::catalog::{Change, Details, EarlierDetails, Limits, Name, Person, Upload};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::{Witness, Write};
 use lanternfold_protocol::trust::{Digest, Roster};
@@ -35,6 +35,10 @@ impl Subject {
             AnyWrite::Index(write) => return IndexWrite::new(&roster.scheme, write.change).map(Self::Index),
         };
         let by = by.ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
+        let put = |upload: Upload| {
+            let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
+            Put::new(&roster.scheme, keyring, id, &name, upload).map(Edit::Put)
+        };
         let edit = match change {
             Change::Delete => Edit::Delete,
             Change::Describe(details) => Edit::Describe(details),
@@ -45,8 +49,12 @@ impl Subject {
                 if let Some(heading) = upload.heading.take() {
                     upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
                 }
-                let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-                Edit::Put(Put::new(&roster.scheme, keyring, id, &name, upload)?)
+                put(upload)?
+            }
+            Change::Reseal(least, _) if least > generation => return Err(Refusal::OtherLibrarian),
+            Change::Reseal(_, None) => Edit::Reseal,
+            Change::Reseal(_, Some(upload)) => {
+                put(Upload { details: Details::default(), earlier: EarlierDetails::Repeat, ..*upload })?
             }
         };
         Ok(Self::Document { by, name, edit, seen })

@@ -17,9 +17,9 @@ use crate::shape::Shape;
 use crate::tenant::{self, sign_and_publish};
 use crate::wide_rows::name;
 
-const A: CollectionId = CollectionId(1);
+pub const A: CollectionId = CollectionId(1);
 
-fn person(library: &Arc<Library>, role: Role) -> (Client, PublicKey) {
+pub fn person(library: &Arc<Library>, role: Role) -> (Client, PublicKey) {
     library.client_and_key(role, Options { follow: false, ..Options::default() })
 }
 
@@ -27,15 +27,15 @@ fn people(key: PublicKey) -> People {
     People { holders: vec![key.to_string()], ..People::default() }
 }
 
-async fn create(library: &Arc<Library>) {
+pub async fn create(library: &Arc<Library>) {
     sign_and_publish(library, |tenant| tenant.create_collections(&["A".into()])).await;
 }
 
-async fn add(library: &Arc<Library>, key: PublicKey, right: Right) {
+pub async fn add(library: &Arc<Library>, key: PublicKey, right: Right) {
     sign_and_publish(library, |tenant| tenant.add_members(&["A".into()], &people(key), right)).await;
 }
 
-async fn remove(library: &Arc<Library>, key: PublicKey) {
+pub async fn remove(library: &Arc<Library>, key: PublicKey) {
     sign_and_publish(library, |tenant| tenant.remove_members(&["A".into()], &people(key))).await;
 }
 

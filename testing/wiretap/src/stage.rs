@@ -130,7 +130,8 @@ impl Stage {
         let catalog = runtime.block_on(patiently(|| writer.admin().catalog(None)))?;
         let by_slot: BTreeMap<u32, Name> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
         let by_slot: Vec<&str> = by_slot.values().map(Name::as_str).collect();
-        let by_key = (0..DOCUMENTS).map(|index| generated.name(index)).minmax_by_key(|name| name.key().short());
+        let by_key =
+            (0..DOCUMENTS).map(|index| generated.name(index)).minmax_by_key(|name| catalog.keyring().tag(name).short());
         let (lowest, highest) = by_key.into_option().context("there are documents")?;
         let names = Names {
             lowest,

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use futures::executor::block_on;
-use lanternfold_protocol::catalog::{Commit, Move, Name, Part};
+use lanternfold_protocol::catalog::{Commit, Move, Part};
 use lanternfold_protocol::trust::{Node, SigningKey};
 use lanternfold_protocol::{Link, Membership, Network, simulate_on_this_thread};
 use lanternfold_scheme::Slot;

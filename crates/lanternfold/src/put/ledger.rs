@@ -53,7 +53,8 @@ pub fn stamp(path: &Path, file: &Metadata) -> Option<Digest> {
 impl Ledger {
     /// Call it after a refresh. Serials are used again once a library has gone back, and that begins an epoch.
     pub fn open(session: &Session, client: &Client) -> Result<Self> {
-        let serials = Digest::of(&encode(&(session.profile()?.library, &client.members().roster.epochs)));
+        let serials =
+            Digest::of(&encode(&(session.profile()?.library, &client.members().roster.epochs, &session.collection)));
         let path = session.state()?.join(format!("uploads-{serials}"));
         let by_serial = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
         Ok(Self { path, by_serial, has_news: false })

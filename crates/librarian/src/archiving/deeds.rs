@@ -70,6 +70,8 @@ impl Deeds {
             Edit::Describe(_) => (None, Action::Describe),
             Edit::Restore(None) => (None, Action::Restore(None)),
             Edit::Restore(Some(entry)) => (Some(self.version(plan, name, *entry)?), Action::Restore(Some(*entry))),
+            // The document stays what it was, so the archive has nothing to take in.
+            Edit::Reseal => return Ok(plan.has(name)),
             Edit::Purge => (None, Action::Purge),
         };
         if new.as_ref().is_some_and(|put| plan.clashes(put)) {

@@ -134,6 +134,10 @@ impl<'a> Draft<'a> {
                         return Ok(None);
                     }
                 }
+                if let Some(old) = matches!(edit, Edit::Reseal).then(|| plan.standing(name)).flatten() {
+                    sources.read(members, seating, self.stripe_cache, old.occupants().collect()).await?;
+                    plan.reseal(&self.keyring, old.to_version(|old| sources.document_of(old)));
+                }
                 deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen)
             }
             Subject::Index(write) => Ok(write.add_to(plan)),

@@ -28,7 +28,13 @@ impl Library {
             let name = Name::new(&number.to_string()).unwrap();
             plan.remove(&name);
             if let Some(stored) = stored {
-                plan.seat(Occupant::new(name, Bytes::from_static(&ZEROS[..stored]), 0, false));
+                plan.seat(Occupant::new(
+                    plan.catalog().keyring(),
+                    name,
+                    Bytes::from_static(&ZEROS[..stored]),
+                    0,
+                    false,
+                ));
             }
         }
         let tidied = writes.is_empty() && plan.tidy();

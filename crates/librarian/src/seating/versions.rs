@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{EarlierDetails, Limits, Name, NameTag, Opened, RecordSealer, Seated, Version};
-use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::keyring::{Generation, Keyring};
 use lanternfold_scheme::Scheme;
 
 use super::{Occupant, Put, SeatingPlan};
@@ -28,6 +28,17 @@ impl SeatingPlan<'_> {
         let has_more_details =
             put.earlier == EarlierDetails::KeepIfSame && put.details.over(&old.details) != put.details;
         (has_more_details || put.must_be_a_repeat() || put.earlier == EarlierDetails::LeaveIfSame).then_some(old)
+    }
+
+    /// Seals the [standing](Self::standing) version of a name under the newest generation. It keeps its seat and its serial.
+    pub fn reseal(&mut self, keyring: &Keyring, version: Version) {
+        let (Version { name, seat, .. }, limits) = (&version, Limits { slot_bytes: self.seating.scheme.slot_bytes });
+        if Generation::of(seat) < Some(keyring.generation())
+            && let (Ok(sealer), Ok(opened)) =
+                (RecordSealer::new(keyring, name), Opened::new(keyring, limits, name, seat))
+        {
+            self.refill(&Version { seat: sealer.afresh(seat, &opened), ..version });
+        }
     }
 
     /// Whether `put` is the text of a long PDF that is not there.

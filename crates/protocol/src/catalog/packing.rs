@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::LongKey;
 use crate::catalog::{Class, Details, EarlierDetails, Heading, Shelved, Stub};
+use crate::keyring::Generation;
 use crate::messages::Lacking;
 use crate::trust::{Digest, Role};
 
@@ -50,6 +51,9 @@ pub enum Change {
     /// Goes on without the stripes and volumes that have these first roots, or without the first few of them. The
     /// librarian finds out for itself that they are lost. It concerns no one name, and the write's is ignored.
     GiveUp(#[serde(deserialize_with = "crate::trust::encoding::at_most::<{ Lacking::MOST }, _, _>")] Vec<Digest>),
+    /// Seals whatever the name holds afresh, under this generation or a later one. A long document needs a new key, and
+    /// so must be uploaded again. That is refused unless it is the same document.
+    Reseal(Generation, Option<Box<Upload>>),
 }
 
 impl Change {
@@ -57,7 +61,7 @@ impl Change {
     pub fn role(&self) -> Role {
         match self {
             Self::Delete | Self::Put(_) | Self::Describe(_) => Role::Writer,
-            Self::Restore(_) | Self::Purge | Self::GiveUp(_) => Role::Admin,
+            Self::Restore(_) | Self::Purge | Self::GiveUp(_) | Self::Reseal(..) => Role::Admin,
         }
     }
 }
