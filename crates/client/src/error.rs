@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Damaged, SnapshotId, TextIndex, Unfit};
 use lanternfold_protocol::keyring::{NoKey, Unopened};
+use lanternfold_protocol::queries::LookUp;
 use lanternfold_protocol::trust::{Epoch, EpochCause, Role};
 
 /// No variant holds a name that was asked for, so errors are safe to log.
@@ -54,7 +55,7 @@ pub enum Mistake {
     Unfit(Unfit),
     #[error("a search fetches at most {} blocks", TextIndex::BLOCKS_IN_A_SEARCH)]
     TooManyBlocks,
-    #[error("at most {} names can be located at once", crate::Hint::MOST)]
+    #[error("at most {} names can be located at once", LookUp::Results.documents())]
     TooManyNames,
     #[error("an index has at most {} generations", TextIndex::MOST_GENERATIONS)]
     TooManyGenerations,

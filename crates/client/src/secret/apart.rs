@@ -163,7 +163,7 @@ impl Retrieval {
             let sums = opener.sums_in(fold).ok_or(Malformed)?.concat();
             keys.extend(sums.iter().map(|sum| sum.mask.key(sum.width, sum.nonce)));
         }
-        Ok((keys, self.openers.first().ok_or(Malformed)?.scheme.answer_bytes()))
+        Ok((keys, self.openers[self.replies.first().ok_or(Malformed)?.0].scheme.answer_bytes()))
     }
 
     /// Takes the masks off. `fill` writes the keystream of the key in that position.
@@ -189,7 +189,7 @@ impl Retrieval {
             let located = self.openers[set].open_results(&Replies::Fold(fold), &self.plain[0])?.into_iter();
             return Ok(Opened::Hints(located.map(|it| it.map(|(at, rest)| [encode(&at), encode(&rest)])).collect()));
         }
-        let (scheme, mut decoded) = (self.openers[0].scheme, std::mem::take(&mut self.spool));
+        let (scheme, mut decoded) = (self.openers[self.replies[0].0].scheme, std::mem::take(&mut self.spool));
         let mut ranges = Ranges::new(scheme);
         for (number, (shares, slot)) in self.ranges.iter().enumerate() {
             let lanes =
