@@ -1,10 +1,8 @@
 // Times the package in Chromium, and prints one line of JSON. bench/browser runs it at the far end of a slow link.
 //   node chromium.js ADDRESS RETRIEVALS
 
-import { readFileSync } from "node:fs";
-import { createRequire } from "node:module";
+import { launch, rendererMegabytes } from "./launch.js";
 
-const { chromium } = createRequire(new URL("../../../testing/browser/", import.meta.url))("playwright-core");
 const [address, retrievals] = process.argv.slice(2);
 
 /** Runs in the page. Times count from the start of the navigation. */
@@ -30,17 +28,7 @@ async function visit(retrievals) {
   return { ...times, gets };
 }
 
-/** The memory that the page's process has written to, in MB. It holds the workers too. */
-async function rendererMegabytes(browser) {
-  const { processInfo } = await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
-  const size = ({ id }) => readFileSync(`/proc/${id}/smaps_rollup`, "utf8").match(/^Anonymous: +(\d+)/m)[1] / 1000;
-  return Math.max(...processInfo.filter(({ type }) => type === "renderer").map(size));
-}
-
-// A profile on disk, since a private window keeps IndexedDB in memory.
-const context = await chromium.launchPersistentContext("", {
-  executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
-});
+const context = await launch();
 const results = {};
 for (const name of ["first", "later"]) {
   const page = await context.newPage();

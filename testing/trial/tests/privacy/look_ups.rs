@@ -23,7 +23,7 @@ fn neither_a_look_up_nor_a_stale_hint_tells_two_targets_apart() {
                 &report.comparisons
             {
                 // A look-up has two queries, and its retrieval one.
-                assert_eq!(attempts >= 6 * rounds, pair != StaleAndFreshHint, "{comparison}");
+                assert_eq!(attempts > 4 * rounds, pair != StaleAndFreshHint, "{comparison}");
                 let must_fail =
                     condition == RelayAimsAtBucketFiller || pair == SpoiledAndSound && route == Route::Relayed;
                 assert!(!must_fail || failures > rounds / 2, "{comparison}");
