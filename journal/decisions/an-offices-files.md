@@ -15,8 +15,9 @@ RTF and HTML were shown and indexed as markup, so `Monta\'f1ez` was not found by
 
 Only the last was built. Its parsers run where those of PDFs already did: in the sandbox, and in the page's module of fixed memory.
 
-The syntax is left to `zip`, `quick-xml`, `html5gum`, `rtf-grimoire` and `mail-parser`. All but the last yield tokens and build no tree, which matters in 256 MB. What the tokens mean is ours.
+The syntax is left to `rawzip`, `quick-xml`, `html5gum`, `rtf-grimoire` and `mail-parser`. All but the last yield tokens and build no tree, which matters in 256 MB. What the tokens mean is ours.
 `mail-parser` is at 0.11, since 1.1 needs a newer Rust.
+The usual `zip` was tried first. It compiled for the page, but made the viewer's module import JavaScript's bindings, so no document opened. The page's build now checks the imports.
 
 - **The kind is told by the bytes.** The indexer's cache goes by content, and a name is no part of it. A memo that begins `From:` must stay a text, or its `Re:` line would be dropped, so mail needs a header that only programs write.
 - **Notes go after the body.** OpenDocument and RTF have them in the middle of the sentence, where they would split a phrase.

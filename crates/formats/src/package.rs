@@ -1,9 +1,10 @@
 //! Word's and OpenDocument's files are both ZIP archives of XML.
 
-use std::io::{BufReader, Cursor, Read};
+use std::collections::HashMap;
+use std::io::{BufReader, Read};
 
 use quick_xml::events::{BytesStart, Event};
-use zip::ZipArchive;
+use rawzip::{CompressionMethod, ZipArchive, ZipArchiveEntryWayfinder, ZipSliceArchive};
 
 use crate::prose::Prose;
 use crate::{open_document, word};
@@ -11,7 +12,10 @@ use crate::{open_document, word};
 /// No more of one part is unpacked. Markup takes some ten times the room of its text.
 const MAX_PART_BYTES: u64 = 192 << 20;
 
-pub struct Package<'a>(ZipArchive<Cursor<&'a [u8]>>);
+pub struct Package<'a> {
+    archive: ZipSliceArchive<&'a [u8]>,
+    parts: HashMap<Vec<u8>, (ZipArchiveEntryWayfinder, CompressionMethod)>,
+}
 
 /// Names have no prefix, since a file may choose its own.
 pub enum Step<'a> {
@@ -30,19 +34,29 @@ pub enum Then {
 }
 
 pub fn read(file: &[u8], prose: &mut Prose) -> Option<()> {
-    let mut package = Package(ZipArchive::new(Cursor::new(file)).ok()?);
+    let archive = ZipArchive::from_slice(file).ok()?;
+    let parts = archive.entries().map_while(Result::ok);
+    let parts = parts.map(|part| (part.file_path().as_bytes().into(), (part.wayfinder(), part.compression_method())));
+    let mut package = Package { parts: parts.collect(), archive };
     let read = if package.has(open_document::CONTENT) { open_document::read } else { word::read };
     read(&mut package, prose)
 }
 
 impl Package<'_> {
     pub fn has(&self, part: &str) -> bool {
-        self.0.index_for_name(part).is_some()
+        self.parts.contains_key(part.as_bytes())
     }
 
     /// `None` if the part is missing, damaged or too long. No entity that the file defines is followed.
     pub fn walk(&mut self, part: &str, mut visit: impl FnMut(Step) -> Then) -> Option<()> {
-        let part = self.0.by_name(part).ok()?.take(MAX_PART_BYTES);
+        let &(place, method) = self.parts.get(part.as_bytes())?;
+        let entry = self.archive.get_entry(place).ok()?;
+        let unpacked: Box<dyn Read> = match method {
+            CompressionMethod::STORE => Box::new(entry.data()),
+            CompressionMethod::DEFLATE => Box::new(flate2::bufread::DeflateDecoder::new(entry.data())),
+            _ => return None,
+        };
+        let part = entry.verifying_reader(unpacked).take(MAX_PART_BYTES);
         let mut xml = quick_xml::Reader::from_reader(BufReader::new(part));
         xml.config_mut().expand_empty_elements = true;
         let (mut buffer, mut depth, mut skipped) = (Vec::new(), 0_usize, None);
