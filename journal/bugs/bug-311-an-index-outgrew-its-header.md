@@ -1,5 +1,7 @@
 # Bug 311: one writer could make the index of the text too large to be updated
 
+**The fix below has been removed with the limit:** a directory that outgrows the header [now goes into blocks](../decisions/search-without-a-listing.md), as it does in `larger_parts_are_made_anew_while_the_recent_one_goes_on`.
+
 **Fixed.** Found by reading. The header has a few bytes for each block, and may have 64 KiB. A few thousand files of different words would fill that. Every update then failed, and named no document:
 nobody's uploads could be found any more, and the words of purged documents stayed.
 

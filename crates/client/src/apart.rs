@@ -14,6 +14,7 @@ use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
 
 use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies, Spooled};
+use crate::search::Round;
 pub use crate::secret::apart::{Opened, PostedHint, Retrieval, SecretHalf, Wish};
 use crate::state::Mark;
 use crate::threads::Threads;
@@ -89,20 +90,21 @@ impl Apart {
         self.fetch_for(Purpose::Results, aim, drop).await
     }
 
-    /// Likewise for blocks of the index of the text that was `switched` to at that snapshot.
+    /// Likewise for a round of a search.
     pub async fn fetch_blocks(
         &self,
-        switched: u64,
+        round: Round,
         aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
     ) -> Result<Vec<u8>, Error> {
-        self.fetch_for(Purpose::Search { switched }, aim, drop).await
+        self.fetch_for(Purpose::Search(round), aim, drop).await
     }
 
     /// The index of the text. One that is out of date costs a search only a pin, so this sends nothing if it has any.
+    /// But a large library would still answer for the one before its newest.
     pub async fn text_index(&self) -> Result<Arc<TextIndex>, Error> {
         self.client.network.resume().await;
         let held = self.client.network.index.view().map(|index| index.text_index().clone());
-        match held.filter(|held| held.exists()) {
+        match held.filter(|held| held.exists() && !self.client.is_large()) {
             Some(held) => Ok(held),
             None => self.client.text_index().await,
         }

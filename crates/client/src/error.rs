@@ -115,7 +115,7 @@ pub enum Outage {
     #[error("the catalog is being replaced")]
     NoCatalog,
     #[error(transparent)]
-    TextIndex(lanternfold_text::UnknownFormat),
+    TextIndex(lanternfold_text::Unreadable),
     #[error("this client has been disconnected")]
     Disconnected,
 }

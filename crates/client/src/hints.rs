@@ -34,7 +34,11 @@ impl Client {
     /// locate all of a search's results, always, and nothing else. It returns as [`Self::get`] does.
     pub async fn locate(&self, names: &[Name]) -> Result<Vec<Option<Hint>>, Error> {
         let names = &Vec::from_iter(names.iter().map(|name| self.scope.apply(&self.keyring(), name)));
-        let located = self.fetch_and_open(vec![Wanted::results(names)?], Delivery::open_results).await.remove(0)?;
+        self.locate_hashed(names, Wanted::results(names)?).await
+    }
+
+    pub(crate) async fn locate_hashed(&self, names: &[Name], wanted: Wanted) -> Result<Vec<Option<Hint>>, Error> {
+        let located = self.fetch_and_open(vec![wanted], Delivery::open_results).await.remove(0)?;
         Ok(names.iter().zip(located).map(|(name, it)| it.map(|located| Hint { name: name.clone(), located })).collect())
     }
 
@@ -42,6 +46,13 @@ impl Client {
     /// [large](Self::is_large) library it needs no look-up, unless a great many documents have moved since the hint.
     pub async fn get_by(&self, hint: &Hint) -> Result<Retrieved, Error> {
         self.fetch_and_open(vec![Wanted::hinted(hint)], Delivery::open).await.remove(0)
+    }
+}
+
+/// The rest follows from these.
+impl PartialEq for Hint {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, self.located.0) == (&other.name, other.located.0)
     }
 }
 

@@ -29,18 +29,27 @@ impl Admin<'_> {
         fresh: WriteId,
         blocks: Vec<Bytes>,
     ) -> Result<Generation, Error> {
-        let nonce = u32::from_le_bytes(*fresh.0.first_chunk().expect("an id is longer than a nonce"));
-        let id = GenerationId { begun: snapshot, nonce };
+        let generation = Generation { id: GenerationId::of_write(snapshot, fresh), blocks: blocks.len() as u32 };
+        self.store_blocks(generation.id, fresh, 0, blocks).await.map(|()| generation)
+    }
+
+    /// Stores some of a generation's blocks, from number `from` on.
+    pub async fn store_blocks(
+        self,
+        id: GenerationId,
+        fresh: WriteId,
+        from: u32,
+        blocks: Vec<Bytes>,
+    ) -> Result<(), Error> {
         let write = |first: usize| {
             let blocks = blocks[first..].iter().take(WriteIndex::MOST_BLOCKS).cloned().collect();
             self.write_index(
                 fresh.derive(first as u64),
-                IndexChange::Store { generation: id, first: first as u32, blocks },
+                IndexChange::Store { generation: id, first: from + first as u32, blocks },
             )
         };
         let writes = futures::stream::iter((0..blocks.len()).step_by(WriteIndex::MOST_BLOCKS)).map(write);
-        writes.buffer_unordered(WRITES_AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
-        Ok(Generation { id, blocks: blocks.len() as u32 })
+        writes.buffer_unordered(WRITES_AT_ONCE).try_for_each(|_| async { Ok(()) }).await
     }
 
     /// Switches all readers from the index `old` to a new one, in a single commit. `generations` may include some of

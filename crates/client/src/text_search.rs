@@ -1,4 +1,4 @@
-//! Searching the documents' text: choose blocks, fetch them privately, and rank on the device.
+//! Searching the index: choose blocks, fetch them privately, and rank on the device.
 //!
 //! Choosing and ranking take times that depend on the words and on what writers have stored. So each hides in a pause
 //! whose end was set before it began, and what is sent depends on neither.
@@ -6,52 +6,33 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_protocol::catalog::{BlockNumber, Listed, Listing, Name, TextIndex};
-use lanternfold_text::{BLOCKS_PER_SEARCH, Header, Numbering, Question, SearchPlan};
+use lanternfold_protocol::catalog::{Listing, TextIndex};
+use lanternfold_protocol::keyring::CollectionId;
 
-use crate::search::{self, Page, SearchRequest, TextPage};
-use crate::{Client, Delivery, Error, FixedDelay, Outage, Wanted};
+use crate::search::{About, RANKING, SearchRequest, Subject, TextPage, TextSearch};
+use crate::{Blocks, Client, Delivery, Error, FixedDelay, Hint, Outage, Wanted};
 
-const _: () = assert!(BLOCKS_PER_SEARCH == TextIndex::BLOCKS_IN_A_SEARCH);
-
-/// Each is several times what one core needs for the worst words (journal/decisions/text-index.md).
-const CHOOSING: Duration = Duration::from_millis(3);
-const RANKING: Duration = Duration::from_millis(10);
+/// Several times what one core needs for the worst words (journal/decisions/text-index.md).
 const RANKING_A_DOCUMENT: Duration = Duration::from_nanos(400);
-/// An indexer switches at most once a minute, so more than this would not be chance.
+/// An index stays for many times as long as a search takes, so more than this would not be chance.
 const MOST_TRIES: usize = 3;
 
-/// What a search of the text looks for. The [`SearchRequest`] gives the filters and the page in either case.
-#[derive(Clone)]
-pub enum About {
-    /// The query's text: words, `"quoted phrases"` and citations.
-    Words,
-    /// The documents that cite this one.
-    Citing(Name),
-}
+/// What came back for a search, its last round still unread. Opening it sends nothing.
+pub struct TextDelivery(Fetched);
 
-/// What came back for a search, still unread. It holds no link to anyone.
-pub struct TextDelivery {
-    about: About,
-    query: SearchRequest,
-    listing: Arc<Listing>,
-    /// `None` if the library has no index.
-    fetched: Option<Fetched>,
-}
+type Listings = Vec<(CollectionId, Arc<Listing>)>;
 
-struct Fetched {
-    search: TextSearch,
-    delivery: Delivery,
-}
-
-/// The steps of a search that need no network. Nothing hides how long they take.
-pub struct TextSearch {
-    header: Arc<Header>,
-    plan: SearchPlan,
+enum Fetched {
+    /// At this snapshot the library has no index, or none of names.
+    Nothing(u64),
+    /// With how many documents all collections have, and what opens the listings that are searched.
+    Lists(TextSearch, Delivery, u32, Box<dyn FnOnce() -> Result<Listings, Error> + Send + Sync>),
+    /// With a snapshot, and where each record's document lies.
+    Records(TextSearch, u64, Result<Vec<Option<Hint>>, Error>),
 }
 
 impl Client {
-    /// Searches the text privately. Peers see that a search was made, and nothing of what it is about. It returns at a
+    /// Searches the index privately. Peers see that a search was made, and nothing of what it is about. It returns at a
     /// moment that was set before the ranking began. Each page of results takes a search of its own.
     pub async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error> {
         let delivery = self.fetch_text(about, query).await?;
@@ -64,37 +45,68 @@ impl Client {
     /// Steps 2 to 4 of a search, which are all that the network sees. They are taken again if the index is replaced meanwhile.
     pub(crate) async fn fetch_text(&self, about: About, query: SearchRequest) -> Result<TextDelivery, Error> {
         let mut tries = 1;
-        let fetched = loop {
-            match self.fetch_blocks(&about, &query).await {
+        loop {
+            match self.fetch_rounds(about.clone(), query.clone()).await {
                 Err(Error::Superseded) if tries < MOST_TRIES => tries += 1,
-                outcome => break outcome?,
+                outcome => return outcome.map(TextDelivery),
             }
-        };
-        Ok(TextDelivery { about, query, listing: self.current_listing().await?, fetched })
+        }
     }
 
-    async fn fetch_blocks(&self, about: &About, query: &SearchRequest) -> Result<Option<Fetched>, Error> {
-        // Step 2: learn the header of the index of the text, and the listing. Step 1 was the indexer's.
+    async fn fetch_rounds(&self, about: About, query: SearchRequest) -> Result<Fetched, Error> {
+        // Step 2: learn the header of the index, and the listing if that has no records. Step 1 was the indexer's.
         let index = self.text_index().await?;
-        let listing = self.current_listing().await?;
+        let nothing = Fetched::Nothing(self.steps().seen_snapshot().unwrap_or_default());
         if !index.exists() {
-            return Ok(None);
+            return Ok(nothing);
         }
-        let header = Arc::new(Header::parse(&index.header).map_err(Outage::TextIndex)?);
-
-        // Step 3: choose the blocks, in a pause of fixed length.
-        let delay = FixedDelay::of(CHOOSING);
-        let (about, text) = (about.clone(), query.text.clone());
-        let choose = move || {
-            let search = TextSearch::new(header, &question(&about, &text, &listing));
-            let wanted = Wanted::blocks(&index, &search.blocks());
-            (search, wanted)
+        let (is_by_name, collection) = (matches!(about, About::Names), self.scope());
+        let subject = Subject { about, citations: Vec::new(), collection, query };
+        let mut search = TextSearch::new(index, self.keyring(), self.directories.clone(), subject)?;
+        let listings = match search.has_records() {
+            true => Vec::new(),
+            false if is_by_name => return Ok(nothing),
+            // How long another collection's takes to open would show its size.
+            false => vec![(CollectionId::EVERYBODY, self.everybodys().current_listing().await?)],
         };
-        let (search, wanted) = self.threads.on_opening(choose, move || delay.end()).outcome().await?;
 
-        // Step 4: fetch them, by steps 3 to 8 of a retrieval.
-        let delivery = self.fetch(wanted?).await?;
-        Ok(Some(Fetched { search, delivery }))
+        let mut last = None;
+        while let Some((round, pause)) = search.next() {
+            // Step 3: read the round before, and choose the blocks, in a pause of fixed length.
+            let delay = last.as_ref().map_or(FixedDelay::of(pause), |last| FixedDelay::for_own_work(&[last], pause));
+            let listings = listings.clone();
+            let choose = move || {
+                search.learn_citations(&listings);
+                let numbers = search.step(opened(last));
+                (Wanted::round(search.index(), round, &numbers), search)
+            };
+            let wanted;
+            (wanted, search) = self.threads.on_opening(choose, move || delay.end()).outcome().await?;
+
+            // Step 4: fetch them, by steps 3 to 8 of a retrieval.
+            last = Some(self.fetch(wanted?).await?);
+        }
+        let last = last.expect("a search has a round");
+        if !search.has_records() {
+            let client = self.clone();
+            let all = move || {
+                let chosen = client.listing_of(collection)?.filter(|_| collection != CollectionId::EVERYBODY);
+                Ok(listings.into_iter().chain(chosen.map(|listing| (collection, listing))).collect())
+            };
+            // The index has about so many bytes for each.
+            let documents = self.network.index.view().map_or(0, |index| index.stored_bytes() / 10);
+            return Ok(Fetched::Lists(search, last, documents as u32, Box::new(all)));
+        }
+
+        let delay = FixedDelay::for_own_work(&[&last], RANKING);
+        let read = move || {
+            let names = search.take_records(last.open_blocks());
+            (Wanted::results(&names), names, search)
+        };
+        let (wanted, names, search) = self.threads.on_opening(read, move || delay.end()).outcome().await?;
+        // The index may not know yet that one of them has been deleted.
+        let hints = self.locate_hashed(&names, wanted?).await;
+        Ok(Fetched::Records(search, self.steps().seen_snapshot().unwrap_or_default(), hints))
     }
 
     /// A reader that follows the library has it already.
@@ -114,72 +126,38 @@ impl Client {
     }
 }
 
-fn question(about: &About, text: &str, listing: &Listing) -> Question {
-    match about {
-        About::Words => Question::typed(text),
-        About::Citing(name) => {
-            let citations = listing.get(name.as_str()).into_iter().flat_map(|listed| listed.details.citations());
-            Question::citing(name.as_str(), citations)
-        }
-    }
+fn opened(delivery: Option<Delivery>) -> Result<Blocks, Error> {
+    delivery.map_or(Ok(Vec::new()), |delivery| delivery.open_blocks())
 }
 
 impl TextDelivery {
+    /// Whether the library had an index for such a search. That is public.
+    pub fn has_index(&self) -> bool {
+        !matches!(self.0, Fetched::Nothing(_))
+    }
+
     /// A pause, beginning now, that is long enough for [`Self::open`].
     pub fn delay(&self) -> FixedDelay {
-        let ranking = RANKING + RANKING_A_DOCUMENT * self.listing.most_documents() as u32;
-        FixedDelay::for_own_work(&self.fetched.iter().map(|fetched| &fetched.delivery).collect::<Vec<_>>(), ranking)
+        let Fetched::Lists(_, delivery, documents, _) = &self.0 else { return FixedDelay::of(RANKING) };
+        FixedDelay::for_own_work(&[delivery], RANKING + RANKING_A_DOCUMENT * *documents)
     }
 
     /// Decodes, verifies and ranks on this thread. Nothing hides how long that takes.
-    pub fn open(&self) -> Result<TextPage, Error> {
-        let Some(Fetched { search, delivery }) = &self.fetched else {
-            return Ok(TextPage::without_index(&self.listing));
-        };
-
-        // Step 5: decode and verify all the blocks.
-        let blocks = delivery.open_blocks()?;
-        let is_wanted = |listed: &Listed| !matches!(&self.about, About::Citing(name) if name.as_str() == listed.name);
-        Ok(search.rank(&blocks, &self.listing, is_wanted, &self.query))
-    }
-}
-
-impl TextSearch {
-    /// Step 3: chooses the blocks.
-    pub fn new(header: Arc<Header>, question: &Question) -> Self {
-        Self { plan: SearchPlan::new(&header, question), header }
-    }
-
-    /// Those to fetch.
-    pub fn blocks(&self) -> Vec<BlockNumber> {
-        self.plan.blocks.iter().map(|at| BlockNumber { generation: at.part, block: at.block }).collect()
-    }
-
-    /// Step 6: ranks the wanted documents that those blocks name.
-    pub fn rank(
-        &self,
-        blocks: &[Vec<u8>],
-        listing: &Listing,
-        is_wanted: impl Fn(&Listed) -> bool,
-        query: &SearchRequest,
-    ) -> TextPage {
-        let Self { header, plan } = self;
-        let documents: Vec<Listed> = listing.iter().collect();
-        let numbering = Numbering::new(header, documents.iter().map(|document| document.serial));
-        let mut found = plan.rank(header, blocks, &numbering);
-        found.retain(|found| is_wanted(&documents[found.position as usize]));
-        TextPage {
-            page: Page {
-                not_understood: plan.not_understood.clone(),
-                ..search::page_of(found, &documents, listing, query)
-            },
-            indexed: Some(header.snapshot),
-            without_text: header.without_text,
-            unsearched: documents
-                .iter()
-                .filter(|document| !document.is_text && header.is_before(document.serial))
-                .count(),
-            left_out: plan.left_out.clone(),
+    pub fn open(self) -> Result<TextPage, Error> {
+        match self.0 {
+            Fetched::Nothing(snapshot) => Ok(TextPage::without_index(snapshot)),
+            Fetched::Lists(mut search, delivery, _, listings) => {
+                // Step 5: decode and verify all the blocks.
+                let blocks = delivery.open_blocks()?;
+                search.check()?;
+                search.rank(&blocks, &listings()?, |_| true)
+            }
+            Fetched::Records(search, snapshot, hints) => {
+                let hints = hints?;
+                let (mut found, places) = search.page(snapshot, &Vec::from_iter(hints.iter().map(Option::is_some)))?;
+                found.page.documents.iter_mut().zip(places).for_each(|(hit, at)| hit.hint = hints[at].clone());
+                Ok(found)
+            }
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Listing and searching, which happen on this device. The servers see that the catalog was brought up to date, and of a
-//! search of the text that it was made.
+//! search of the text that it was made. In a large library a search by name is like one of the text.
 
 use std::io::{BufWriter, ErrorKind, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
 use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
-use lanternfold_client::{About, Error, FixedDelay, Listed, Listing, Name};
+use lanternfold_client::{About, Client, Error, FixedDelay, Listed, Listing, Name, TextDelivery};
+use serde::Serialize;
 
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
@@ -79,14 +80,33 @@ impl Search {
         let Self { words, text, citing, court, year: years, near, limit, offset, after, json } = self;
         let query =
             SearchRequest { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
-        if text || citing.is_some() {
-            return search_text(session, citing.map_or(About::Words, About::Citing), query, near, json);
+        let client = session.reader(false)?;
+        let about = citing.map_or(if text { About::Words } else { About::Names }, About::Citing);
+        if !matches!(about, About::Names) {
+            let both = async { futures::try_join!(client.refresh(), client.refresh_listing_unless_large()) };
+            online(with_catalog_bar(&client, both))??;
+            let before = traffic(&client);
+            let delivery = online(with_catalog_bar(&client, client.steps().fetch_text(about.clone(), query)))??;
+            return show(&client, delivery, about, Showing { offset, near, json, before });
         }
-        let (catalog, refreshed) = catalog(session)?;
+        let showing = Showing { offset, near, json, before: (0, 0) };
+        let refreshed = match online(with_catalog_bar(&client, client.refresh_listing_unless_large()))?.transpose() {
+            Some(refreshed) => refreshed,
+            None => match online(client.steps().fetch_text(About::Names, query.clone()))?? {
+                delivery if delivery.has_index() => return show(&client, delivery, about, showing),
+                _ => {
+                    remark!(
+                        "This large library's names have not been indexed yet, so the whole list of them is fetched."
+                    );
+                    online(with_catalog_bar(&client, client.refresh_listing()))?
+                }
+            },
+        };
+        let (catalog, refreshed) = kept_catalog(&client, refreshed)?;
         let index = NameSearch::new(catalog);
         // A script's next command would show when this one ended, and so how long its words took to find.
         let delay = FixedDelay::for_search_by_name(index.documents());
-        let shown = print_page(&index.search(&query), offset, near, json);
+        let shown = showing.page(&client, &index.search(&query));
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
         std::thread::sleep(delay.rest());
@@ -100,41 +120,63 @@ fn warn_of_unknown_citations(page: &Page) {
     }
 }
 
-fn print_page(page: &Page, offset: usize, near: bool, json: bool) -> Result<()> {
-    warn_of_unknown_citations(page);
-    if json {
-        return print([serde_json::to_string(page)?.as_str()].into_iter());
-    }
-    print_names(page, offset, near || page.found == 0)?;
-    if page.found == 0 {
-        remark!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
-    }
-    Ok(())
+/// How results are printed.
+struct Showing {
+    offset: usize,
+    near: bool,
+    json: bool,
+    /// The bytes sent and received that do not count as the search's.
+    before: (u64, u64),
 }
 
-fn search_text(session: &Session, about: About, query: SearchRequest, near: bool, json: bool) -> Result<()> {
-    let (client, offset) = (session.reader(false)?, query.offset);
-    online(with_catalog_bar(&client, async { futures::try_join!(client.refresh(), client.refresh_listing()) }))??;
-    let traffic = || (client.steps().traffic().sent_bytes(), client.steps().traffic().received_bytes());
-    let before = traffic();
-    let delivery = online(client.steps().fetch_text(about.clone(), query))??;
-    let (sent_bytes, received_bytes) = (traffic().0 - before.0, traffic().1 - before.1);
+impl Showing {
+    fn page(&self, client: &Client, page: &Page) -> Result<()> {
+        warn_of_unknown_citations(page);
+        if self.json {
+            return self.as_json(client, page);
+        }
+        print_names(page, self.offset, self.near || page.found == 0)?;
+        if page.found == 0 {
+            remark!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+        }
+        Ok(())
+    }
+
+    fn as_json(&self, client: &Client, page: impl Serialize) -> Result<()> {
+        #[derive(Serialize)]
+        struct Counted<P> {
+            #[serde(flatten)]
+            page: P,
+            sent_bytes: u64,
+            received_bytes: u64,
+        }
+        let (sent, received) = traffic(client);
+        let counted = Counted { page, sent_bytes: sent - self.before.0, received_bytes: received - self.before.1 };
+        print([serde_json::to_string(&counted)?].into_iter())
+    }
+}
+
+fn traffic(client: &Client) -> (u64, u64) {
+    (client.steps().traffic().sent_bytes(), client.steps().traffic().received_bytes())
+}
+
+fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing) -> Result<()> {
     online(client.steps().tidy())?;
     client.steps().disconnect();
 
     // A script's next command would show when this one ended, so that is settled now.
     let delay = delivery.delay();
-    let opened = delivery.open().inspect(|found| warn_of_unknown_citations(&found.page));
-    let shown = opened.map_err(Into::into).and_then(|found| match about {
-        About::Citing(name) if client.listing().is_some_and(|all| all.get(name.as_str()).is_none()) => {
-            Err(Failure::not_found())
+    let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
+        About::Names => showing.page(client, &found.page),
+        About::Citing(_) if found.lacks_cited => Err(Failure::not_found()),
+        _ => {
+            warn_of_unknown_citations(&found.page);
+            if showing.json {
+                showing.as_json(client, &found)
+            } else {
+                print_found(&found, showing.offset, showing.near)
+            }
         }
-        _ if json => {
-            let mut line = serde_json::to_value(&found)?;
-            (line["sent_bytes"], line["received_bytes"]) = (sent_bytes.into(), received_bytes.into());
-            print([line.to_string().as_str()].into_iter())
-        }
-        _ => print_found(&found, offset, near),
     });
     std::thread::sleep(delay.rest());
     shown
@@ -200,6 +242,11 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     let (all, end) = (if with_near_misses { page.total } else { page.found }, offset + page.documents.len());
     if page.next.is_some() && end < all {
         remark!("There are {all} in all. For the next ones, use --offset {end}.");
+    } else if page.next.is_some() && page.cut_short {
+        remark!("For the next ones, use --offset {end}.");
+    }
+    if page.cut_short {
+        remark!("Cut short: so many documents have one of these words that not all were looked at. Rarer words help.");
     }
     Ok(())
 }
@@ -209,6 +256,10 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
 fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
     let client = session.reader(false)?;
     let refreshed = online(with_catalog_bar(&client, client.refresh_listing()))?;
+    kept_catalog(&client, refreshed)
+}
+
+fn kept_catalog(client: &Client, refreshed: Result<u64, Error>) -> Result<(Arc<Listing>, Result<()>)> {
     online(client.steps().tidy())?;
     // How long a search takes would tell of its words.
     client.steps().disconnect();

@@ -1,6 +1,7 @@
 //! The indexer, as a command, a service, and a part of `up`.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Write;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -10,7 +11,6 @@ use lanternfold_client::{Client, Listed, Options, Profile};
 use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{cores, stop_signal};
-use lanternfold_protocol::catalog::TextIndex;
 use lanternfold_protocol::trust::Role;
 use lanternfold_testbed::generated::Generated;
 
@@ -52,13 +52,13 @@ impl Index {
             })?;
         }
         let report = online(update(&mut indexer, if self.rebuild { Goal::Rebuilt } else { Goal::Exact }))??;
-        let Report { snapshot, blocks, with_words, without_text } = report;
+        let (Report { snapshot, blocks }, (with_words, without_text)) = (report, indexer.census()?);
         let mut out = std::io::stdout().lock();
         let done = if blocks == 0 { "It was up to date".into() } else { format!("Stored {blocks} blocks") };
         writeln!(out, "The index has the text of {with_words} documents, as of snapshot {snapshot}. {done}.")?;
         if !without_text.is_empty() {
             writeln!(out, "These {} are scans, or their text could not all be read:", without_text.len())?;
-            without_text.iter().try_for_each(|name| writeln!(out, "{name}"))?;
+            without_text.iter().try_for_each(|name| writeln!(out, "{}", name.as_str()))?;
         }
         Ok(())
     }
@@ -110,18 +110,17 @@ fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
     let client = Client::open(profile, options)?;
     let generated: Option<Generated> = profile.generated.as_deref().map(str::parse).transpose()?;
     let (at_once, scheme) = (cores().min(MOST_AT_ONCE), client.members().roster.scheme);
-    let random_bytes = LazyLock::new(move || -> HashMap<_, _> {
-        let each = |all: Generated| (0..all.documents).map(move |at| (all.name(at), all.length(&scheme, at)));
+    let print = |name: &str, bytes: usize| BuildHasherDefault::<DefaultHasher>::default().hash_one((name, bytes));
+    let random_bytes = LazyLock::new(move || -> HashSet<_> {
+        let each =
+            |all: Generated| (0..all.documents).map(move |at| print(all.name(at).as_str(), all.length(&scheme, at)));
         generated.into_iter().flat_map(each).collect()
     });
     let settings = Settings {
         pdfs: Arc::new(Sandbox::new(pdf_command()?, at_once).with_tesseract()),
         at_once,
         purging: PURGING,
-        header_bytes: TextIndex::MOST_HEADER_BYTES,
-        ignores: Box::new(move |listed: &Listed| {
-            listed.name.parse().ok().and_then(|name| random_bytes.get(&name)) == Some(&(listed.bytes as usize))
-        }),
+        ignores: Box::new(move |listed: &Listed| random_bytes.contains(&print(listed.name, listed.bytes as usize))),
     };
     Ok(Indexer::new(client, &state.join(format!("texts-{}", profile.library)), settings)?)
 }

@@ -60,6 +60,9 @@ impl Library for Recorder {
             || Catalog::founding(Default::default(), CATALOG.map(document).into(), Vec::new()).listing().clone().into();
         self.listing.lock().unwrap().clone().or_else(|| self.has_catalog.then(usual))
     }
+    fn is_large(&self) -> bool {
+        false
+    }
     fn snapshot(&self) -> Option<u64> {
         self.has_catalog.then(|| *self.snapshot.lock().unwrap())
     }

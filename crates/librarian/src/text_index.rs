@@ -48,7 +48,7 @@ impl IndexWrite {
         match self {
             Self::Store { generation, first, blocks } => {
                 let names: Vec<_> = (0..blocks.len() as u32).map(|at| generation.block(first + at)).collect();
-                let is_open = (plan.text_index().switched..next_snapshot).contains(&generation.begun);
+                let is_open = generation.begun < next_snapshot && !plan.text_index().has_overtaken(*generation);
                 if !is_open || !names.iter().all(|name| plan.is_new(name)) {
                     return false;
                 }

@@ -61,6 +61,12 @@ impl Client {
     }
 
     fn search(&self, py: Python, request: &str) -> PyResult<String> {
+        if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
+            let found = self.wait(py, self.client.search_text(About::Names, parse(request)?))?;
+            if found.indexed.is_some() {
+                return Ok(json!(found.page).to_string());
+            }
+        }
         let (request, listing) = (parse(request)?, self.listing(py)?);
         Ok(py.detach(|| {
             let mut names = self.names.lock();

@@ -81,9 +81,9 @@ impl Backend {
             self.library.tidy().await;
             let answering = refreshed.is_ok() && status.is_ok_and(|status| status.shares_up >= status.shares_needed);
             let wait = match self.search_index.indexed() {
-                None => CATALOG_RETRY,
-                Some(_) if !answering => OUTAGE_RETRY,
-                Some(_) => period,
+                None if !self.library.is_large() => CATALOG_RETRY,
+                _ if !answering => OUTAGE_RETRY,
+                _ => period,
             };
             self.rest(wait.min(period)).await;
         }
@@ -97,7 +97,7 @@ impl Backend {
             sleep_until(tick).await;
             let least = self.least_snapshot().max(self.library.newest_seen());
             self.library.level_listing().await;
-            if self.library.listing().map(|listing| listing.snapshot()) < least {
+            if !self.library.is_large() && self.library.listing().map(|listing| listing.snapshot()) < least {
                 return;
             }
         }
@@ -125,6 +125,12 @@ impl Backend {
     }
 
     pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<Page, Problem> {
+        if self.library.is_large() {
+            // It runs to its end even if the caller leaves.
+            let found = tokio::spawn(async move { self.library.search_text(About::Names, query).await }).await??;
+            let why = "This large library's names have not been indexed yet.";
+            return found.indexed.map(|_| found.page).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
+        }
         let (least, seen) = (self.least_snapshot(), self.library.newest_seen());
         if !self.has_reached(least).await || !self.wait_to_reach(seen).await {
             let why = "The catalog has not caught up with what this device has read or written yet. Try again shortly.";

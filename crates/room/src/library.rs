@@ -30,6 +30,8 @@ pub trait Library: Send + Sync + 'static {
     fn limits(&self) -> Limits;
     /// Whether the roster waives the rule that no operator runs too many shares.
     fn is_test(&self) -> bool;
+    /// See [`Client::is_large`].
+    fn is_large(&self) -> bool;
 
     /// Brings what the device knows of the catalog up to the newest snapshot, and returns that one's number.
     async fn refresh(&self) -> Result<u64, Error>;
@@ -105,6 +107,10 @@ impl Library for Client {
         // The index first, so that a document can be opened by its name while the larger listing is on its way.
         let snapshot = self.refresh().await?;
         Ok(self.refresh_listing_unless_large().await?.unwrap_or(snapshot))
+    }
+
+    fn is_large(&self) -> bool {
+        self.is_large()
     }
 
     async fn tidy(&self) {

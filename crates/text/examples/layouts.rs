@@ -1,22 +1,32 @@
-//! Builds the index of a large made-up library in memory, and compares its first ten results with exact BM25's.
+//! Builds the index of real texts among many made-up ones, and compares its first ten results with exact BM25's.
 //!
-//! `layouts FOLDER DOCUMENTS BLOCK_BYTES SCORE_BITS BITS_PER_PAIR [SAMPLE] < QUESTIONS` prints a line of JSON. With
-//! SAMPLE it also writes the blocks of a costly search into that file, for `web/reader/bench/ranking.ts`.
+//! `layouts FOLDER KIND DOCUMENTS BLOCK_BYTES LIST_PAGES BLOCKS... < QUESTIONS` prints a line of JSON for each number of
+//! BLOCKS that a search may fetch. Blocks of a tenth of the size cut the lists as a library ten times as large would.
+//! The made-up texts have the words of those in FOLDER. By KIND, each is:
 //!
-//! Each document takes four fifths of the stems of one real text in FOLDER and a fifth of another's, with their counts
-//! varied. Most stems and pairs that only one real text has are replaced, so that the vocabulary grows with the library.
+//! - `mixed`: words drawn from all real texts together. Lengths are lognormal, with a median of 1,300 words;
+//! - `topical`: likewise, but half are drawn from one real text, so that thousands are about the same thing;
+//! - `single`: likewise, but all are. Only here and in the next is a word in about as many texts as it really is;
+//! - `copied`: four fifths of the stems of one real text and a fifth of another's, with their counts varied.
+//!
+//! Stems that only one real text has are replaced, so that the vocabulary grows with the library.
+
+#[path = "../tests/support/mod.rs"]
+mod support;
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::time::Instant;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lanternfold_text::{Built, Case, Document, Layout, Library, Numbering, Question, SearchPlan, Text, stems};
+use lanternfold_text::{Case, Document, EVERYBODY, Layout, Question, Scratch, Text};
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use serde_json::json;
+
+use self::support::{ALL_KEYS, Index, Texts, builder};
 
 const RARE_WORDS: f64 = 20e6;
 /// About the most work that words can cause: the longest lists, and a phrase of such words.
@@ -26,71 +36,74 @@ const COSTLY: &str =
 /// A [`Text`] as it is serialised, without citations: words, pairs, two absent things, a print, stems, pairs and no mentions.
 type Raw = (u32, u32, bool, bool, u32, Bytes, Bytes, u8);
 
-/// Each stem's term and count, and each pair.
-#[derive(Default)]
-struct Bag {
-    stems: Vec<(u64, u32)>,
-    pairs: Vec<u32>,
+/// Each stem's term and count, ascending.
+#[derive(Clone)]
+struct Bag(Vec<(u64, u32)>);
+
+struct Corpus {
+    kind: String,
+    real: Vec<Bag>,
+    /// The real texts, with 0 in place of each stem that no other has.
+    templates: Vec<Bag>,
+    /// Each template's words, and all of them together.
+    words: Vec<Vec<u64>>,
+    all_words: Vec<u64>,
 }
 
 impl Bag {
     fn of(text: &str) -> Self {
         let raw = postcard::to_stdvec(&Text::new(text)).unwrap();
-        let (_, rest) = postcard::take_from_bytes::<lanternfold_text::Extent>(&raw).unwrap();
-        let (stems, pairs): (Bytes, Bytes) = postcard::from_bytes(rest).unwrap();
+        let (_, stems): (lanternfold_text::Extent, Bytes) = postcard::from_bytes(&raw).unwrap();
         let stems = stems.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
-        let pairs = pairs.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes)).collect();
-        Self { stems: stems.map(|packed| (packed >> 16, packed as u16 as u32)).collect(), pairs }
-    }
-
-    fn words(&self) -> u32 {
-        self.stems.iter().map(|(_, count)| count).sum()
+        Self(stems.map(|packed| (packed >> 16, packed as u16 as u32)).collect())
     }
 
     fn to_text(&self) -> Text {
-        let stems = self.stems.iter().map(|&(term, count)| (term << 16 | u64::from(count)).to_le_bytes()).collect_vec();
-        let pairs = self.pairs.iter().map(|pair| pair.to_le_bytes()).collect_vec();
-        let (stems, pairs) = (stems.into_flattened().into(), pairs.into_flattened().into());
-        let raw: Raw = (self.words(), self.pairs.len() as u32, false, false, 0, stems, pairs, 0);
+        let stems = self.0.iter().map(|&(term, count)| (term << 16 | u64::from(count)).to_le_bytes()).collect_vec();
+        let words = self.0.iter().map(|(_, count)| count).sum();
+        let raw: Raw = (words, 0, false, false, 0, stems.into_flattened().into(), Bytes::new(), 0);
         postcard::from_bytes(&postcard::to_stdvec(&raw).unwrap()).unwrap()
     }
 }
 
-/// The real texts, with 0 in place of each stem and pair that no other has.
-fn templates(folder: &str) -> Vec<Bag> {
-    let paths = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).sorted();
-    let mut bags = paths.map(|path| Bag::of(&std::fs::read_to_string(path).unwrap())).collect_vec();
-    let with_pair = bags.iter().flat_map(|bag| bag.pairs.iter().copied()).counts();
-    let with_stem = bags.iter().flat_map(|bag| bag.stems.iter().map(|stem| stem.0)).counts();
-    for bag in &mut bags {
-        bag.pairs.iter_mut().filter(|pair| with_pair[pair] == 1).for_each(|pair| *pair = 0);
-        bag.stems.iter_mut().filter(|stem| with_stem[&stem.0] == 1).for_each(|stem| stem.0 = 0);
+impl Corpus {
+    fn new(folder: &str, kind: &str) -> Self {
+        let paths = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).sorted();
+        let real = paths.map(|path| Bag::of(&std::fs::read_to_string(path).unwrap())).collect_vec();
+        let (with_stem, mut templates) = (real.iter().flat_map(|bag| &bag.0).counts_by(|stem| stem.0), real.clone());
+        templates.iter_mut().flat_map(|bag| &mut bag.0).filter(|it| with_stem[&it.0] == 1).for_each(|it| it.0 = 0);
+        let words_of = |bag: &Bag| bag.0.iter().flat_map(|&(term, count)| vec![term; count as usize]).collect_vec();
+        let words = templates.iter().map(words_of).filter(|words| !words.is_empty()).collect_vec();
+        Self { kind: kind.into(), real, templates, all_words: words.concat(), words }
     }
-    bags
-}
 
-fn made_up(templates: &[Bag], number: usize) -> Bag {
-    let (mut rng, mut bag) = (SmallRng::seed_from_u64(number as u64), Bag::default());
-    for share in [0.8, 0.2] {
-        let template = &templates[rng.random_range(0..templates.len())];
-        for &(term, count) in &template.stems {
-            if rng.random_bool(share) {
-                // By Zipf's law, from the rank at which the real texts leave off.
-                let mut rare = || (1e4 * (RARE_WORDS / 1e4).powf(rng.random())) as u64;
-                let term = if term == 0 { rare().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16 } else { term };
-                bag.stems.push((term, (count as f32 * rng.random_range(0.5..1.5)).round().max(1.0) as u32));
-            }
+    fn document(&self, number: usize) -> Bag {
+        if let Some(real) = self.real.get(number) {
+            return real.clone();
         }
-        for &pair in &template.pairs {
-            if rng.random_bool(share) {
-                bag.pairs.push(if pair == 0 { rng.random() } else { pair });
+        let (mut rng, mut stems) = (SmallRng::seed_from_u64(number as u64), Vec::new());
+        if self.kind == "copied" {
+            for share in [0.8, 0.2] {
+                for &(term, count) in &self.templates.choose(&mut rng).unwrap().0 {
+                    let count = (count as f32 * rng.random_range(0.5..1.5)).round().max(1.0) as u32;
+                    stems.extend(rng.random_bool(share).then_some((term, count)));
+                }
             }
+        } else {
+            let normal = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
+            let topic = if self.kind != "mixed" { self.words.choose(&mut rng).unwrap() } else { &self.all_words };
+            let other = if self.kind == "single" { topic } else { &self.all_words };
+            let sources = [topic, other].into_iter().cycle().take((1300.0 * (1.17 * normal).exp()) as usize);
+            stems.extend(sources.map(|words| (*words.choose(&mut rng).unwrap(), 1)));
         }
+        for (term, _) in stems.iter_mut().filter(|(term, _)| *term == 0) {
+            // By Zipf's law, from the rank at which the real texts leave off.
+            *term = ((1e4 * (RARE_WORDS / 1e4).powf(rng.random())) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
+        }
+        stems.sort_unstable_by_key(|stem| stem.0);
+        let sum = |same: &[(u64, u32)]| (same[0].0, same.iter().map(|stem| stem.1).sum::<u32>().min(0xffff));
+        Bag(stems.chunk_by(|one, next| one.0 == next.0).map(sum).collect())
     }
-    bag.pairs.sort_unstable();
-    bag.stems.sort_by_key(|stem| stem.0);
-    bag.stems.dedup_by_key(|stem| stem.0);
-    bag
 }
 
 fn first_ten(scored: impl Iterator<Item = (usize, f64)>) -> Vec<usize> {
@@ -99,88 +112,70 @@ fn first_ten(scored: impl Iterator<Item = (usize, f64)>) -> Vec<usize> {
 
 fn main() {
     let arguments = std::env::args().skip(1).collect_vec();
-    let [count, block_bytes, score_bits, bits_per_pair] =
-        [1, 2, 3, 4].map(|at| arguments[at].parse::<usize>().unwrap());
-    let (templates, questions) = (templates(&arguments[0]), std::io::stdin().lines().map(Result::unwrap).collect_vec());
-    let terms_of = |question: &str| Bag::of(question).stems;
+    let numbers = arguments[2..].iter().map(|number| number.parse::<usize>().unwrap()).collect_vec();
+    let [count, block_bytes, list_pages, ref rooms @ ..] = numbers[..] else { panic!("an argument is missing") };
+    let corpus = Corpus::new(&arguments[0], &arguments[1]);
+    let questions = std::io::stdin().lines().map(Result::unwrap).collect_vec();
 
     // The exact lists of the questions' words, which are the reference.
-    let mut exact: HashMap<u64, Vec<(usize, u32)>, foldhash::fast::RandomState> =
-        questions.iter().flat_map(|question| terms_of(question)).map(|(term, _)| (term, Vec::new())).collect();
-    let (mut extents, mut postings) = (Vec::new(), 0);
+    let mut exact: HashMap<u64, Vec<(u32, u32)>, foldhash::fast::RandomState> =
+        questions.iter().flat_map(|question| Bag::of(question).0).map(|(term, _)| (term, Vec::new())).collect();
+    let (mut builder, mut lengths, mut postings) = (builder(Scratch::MEMORY, false), Vec::new(), 0);
     for numbers in &(0..count).chunks(4096) {
-        let make = |number| (number, made_up(&templates, number));
+        let make = |number| (number, corpus.document(number));
         for (number, bag) in numbers.collect_vec().into_par_iter().map(make).collect::<Vec<_>>() {
-            for (term, count) in &bag.stems {
-                exact.get_mut(term).into_iter().for_each(|list| list.push((number, *count)));
+            for (term, count) in &bag.0 {
+                exact.get_mut(term).into_iter().for_each(|list| list.push((number as u32, *count)));
             }
-            postings += bag.stems.len();
-            extents.push(bag.to_text().extent().clone());
+            let (case, extent) = (Case { name: number.to_string(), ..Case::default() }, bag.to_text().extent().clone());
+            postings += bag.0.len();
+            lengths.push(f64::from(extent.words));
+            let document = Document { case, serial: number as u64, extent: Some(extent), ..Document::default() };
+            builder.add(&mut [], &document).unwrap();
         }
     }
-
-    let names = (0..count).map(|number| format!("Some-Party-v-Another-Party_2012_No-{number:07}")).collect_vec();
-    let documents = names.iter().zip(&extents).zip(1..);
-    let documents = documents.map(|((name, extent), serial)| Document {
-        serial,
-        case: Case { name, ..Case::default() },
-        version: 0,
-        extent: Some(extent),
-    });
-    let library = Library::new(0, documents.collect());
-    let layout =
-        Layout { score_bits: score_bits as u8, bits_per_pair: bits_per_pair as u64, ..library.layout(block_bytes) };
-    let load = |name: &str| Ok::<_, Infallible>(made_up(&templates, name[name.len() - 7..].parse().unwrap()).to_text());
+    let (layout, mut index) = (Layout { list_pages, ..builder.layout(&[], block_bytes) }, Index::default());
     let began = Instant::now();
-    let (Built { header, blocks }, _) = library.whole(layout, load).unwrap();
+    index.add_part(builder, layout, &Texts(|it: &Document| corpus.document(it.serial as usize).to_text()));
     let building = began.elapsed();
 
-    let search = |question: &str| {
+    let search = |question: &str, room| {
         let began = Instant::now();
-        let plan = SearchPlan::new(&header, &Question::typed(question));
+        let plan = index.plan(&Question::typed(question), EVERYBODY, room, &ALL_KEYS).unwrap();
         let choosing = began.elapsed();
-        let fetched = plan.blocks.iter().map(|address| &blocks[address.block as usize]).collect_vec();
-        let numbering = Numbering::new(&header, 1..=count as u64);
-        let found = plan.rank(&header, &fetched, &numbering);
-        let first = first_ten(found.iter().map(|found| (found.position as usize, found.score)));
-        (first, fetched, [choosing, began.elapsed() - choosing].map(|time| time.as_secs_f64() * 1e3))
+        let found = index.rank(&plan).unwrap().found;
+        let first = first_ten(found.iter().map(|found| (found.number as usize, found.score)));
+        (first, [choosing, began.elapsed() - choosing].map(|time| time.as_secs_f64() * 1e3))
     };
-    let mean_words = extents.iter().map(|extent| f64::from(extent.words)).sum::<f64>() / count as f64;
-    let (mut shared, mut expected, mut kept_score) = (0, 0, 0.0);
-    for question in &questions {
-        let mut scores = vec![0.0; count];
-        for (term, times) in terms_of(question) {
-            let with_term = exact[&term].len() as f64;
-            let rarity = (1.0 + (count as f64 - with_term + 0.5) / (with_term + 0.5)).ln();
-            for &(number, count) in &exact[&term] {
-                let half_at = 1.2 * (0.25 + 0.75 * f64::from(extents[number].words) / mean_words);
-                scores[number] += f64::from(times) * rarity * f64::from(count) / (f64::from(count) + half_at);
+    let mean_words = lengths.iter().sum::<f64>() / count as f64;
+    for &room in rooms {
+        let (mut shared, mut expected, mut kept_score, mut real) = (0, 0, 0.0, 0);
+        for question in &questions {
+            let mut scores = vec![0.0; count];
+            for (term, times) in Bag::of(question).0 {
+                let with_term = exact[&term].len() as f64;
+                let rarity = (1.0 + (count as f64 - with_term + 0.5) / (with_term + 0.5)).ln();
+                for &(number, count) in &exact[&term] {
+                    let half_at = 1.2 * (0.25 + 0.75 * lengths[number as usize] / mean_words);
+                    scores[number as usize] += f64::from(times * count) * rarity / (f64::from(count) + half_at);
+                }
             }
+            let best = first_ten(scores.iter().copied().enumerate().filter(|(_, score)| *score > 0.0));
+            let ours = search(question, room).0;
+            let sum = |numbers: &[usize]| numbers.iter().map(|&number| scores[number]).sum::<f64>();
+            shared += best.iter().filter(|number| ours.contains(number)).count();
+            real += best.iter().filter(|&&number| number < corpus.real.len()).count();
+            expected += best.len();
+            kept_score += if best.is_empty() { 1.0 } else { sum(&ours) / sum(&best) };
         }
-        let best = first_ten(scores.iter().copied().enumerate().filter(|(_, score)| *score > 0.0));
-        let ours = search(question).0;
-        let sum = |numbers: &[usize]| numbers.iter().map(|&number| scores[number]).sum::<f64>();
-        shared += best.iter().filter(|number| ours.contains(number)).count();
-        expected += best.len();
-        kept_score += if best.is_empty() { 1.0 } else { sum(&ours) / sum(&best) };
+        let [choosing_ms, ranking_ms] = search(COSTLY, room).1;
+        let figures = json!({
+            "kind": corpus.kind, "documents": count, "real": corpus.real.len(), "postings": postings,
+            "block_bytes": block_bytes, "list_pages": list_pages, "blocks": index.parts[0].len(), "fetched": room,
+            "questions": questions.len(), "real_among_best": real as f64 / expected as f64,
+            "agree": shared as f64 / expected as f64, "score_kept": kept_score / questions.len() as f64,
+            "building_s": building.as_secs(), "choosing_ms": choosing_ms, "ranking_ms": ranking_ms,
+        });
+        println!("{figures}");
     }
-
-    let (_, fetched, [choosing_ms, ranking_ms]) = search(COSTLY);
-    if let Some(path) = arguments.get(5) {
-        let (header, blocks) = (hex::encode(header.to_bytes()), fetched.iter().map(hex::encode).collect_vec());
-        std::fs::write(path, json!({"text": COSTLY, "header": header, "blocks": blocks, "names": names}).to_string())
-            .unwrap();
-    }
-    let pairs: u64 = extents.iter().map(|extent| u64::from(extent.pairs)).sum();
-    let words = questions.iter().map(|question| stems(question).len()).sum::<usize>();
-    let figures = json!({
-        "documents": count, "postings": postings, "pairs": pairs,
-        "block_bytes": block_bytes, "score_bits": score_bits, "bits_per_pair": bits_per_pair,
-        "blocks": blocks.len(), "filled_bytes": blocks.iter().map(Vec::len).sum::<usize>(),
-        "pair_bytes": pairs * bits_per_pair as u64 / 8, "header_bytes": header.to_bytes().len(),
-        "questions": questions.len(), "words": words,
-        "agree": shared as f64 / expected as f64, "score_kept": kept_score / questions.len() as f64,
-        "building_s": building.as_secs(), "choosing_ms": choosing_ms, "ranking_ms": ranking_ms,
-    });
-    println!("{figures}");
 }

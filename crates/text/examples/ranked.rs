@@ -3,11 +3,15 @@
 //! `ranked FOLDER [SCORE_BITS BITS_PER_PAIR]` prints a line of JSON about the index, and then one for each question.
 //! `ranked FOLDER --stems` prints each document's stems instead.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+#[path = "../tests/support/mod.rs"]
+mod support;
 
-use lanternfold_text::{Case, Document, Layout, Library, Numbering, Question, SearchPlan, Text, stems};
+use std::collections::BTreeMap;
+
+use lanternfold_text::{Case, Document, EVERYBODY, Layout, Question, Scratch, Text, stems};
 use serde_json::json;
+
+use self::support::{ALL_KEYS, Index, Texts, builder};
 
 const BLOCK_BYTES: usize = 65_468;
 
@@ -23,32 +27,27 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Ok(());
     }
 
-    let extents: Vec<_> = files.values().map(|text| Text::new(text).extent().clone()).collect();
-    let documents = files.keys().zip(&extents).zip(1..).map(|((name, extent), serial)| Document {
-        serial,
-        case: Case { name, ..Case::default() },
-        version: 0,
-        extent: Some(extent),
-    });
-    let library = Library::new(0, documents.collect());
-    let usual = library.layout(BLOCK_BYTES);
+    let (mut builder, mut index, mut pairs) = (builder(Scratch::MEMORY, false), Index::default(), 0);
+    for ((name, text), serial) in files.iter().zip(0..) {
+        let (case, extent) = (Case { name: name.clone(), ..Case::default() }, Text::new(text).extent().clone());
+        pairs += extent.pairs;
+        builder.add(&mut [], &Document { case, serial, extent: Some(extent), ..Document::default() })?;
+    }
+    let usual = builder.layout(&[], BLOCK_BYTES);
     let layout = match &arguments[1..] {
         [score, pair] => Layout { score_bits: score.parse()?, bits_per_pair: pair.parse()?, ..usual },
         _ => usual,
     };
-    let (index, _) = library.whole(layout, |name| Ok::<_, Infallible>(Text::new(&files[name])))?;
-    let pairs: u32 = extents.iter().map(|extent| extent.pairs).sum();
-    println!("{}", json!({"documents": files.len(), "blocks": index.blocks.len(), "pairs": pairs}));
+    index.add_part(builder, layout, &Texts(|document: &Document| Text::new(&files[&document.case.name])));
+    println!("{}", json!({"documents": files.len(), "blocks": index.parts[0].len(), "pairs": pairs}));
 
     let names: Vec<&str> = files.keys().map(String::as_str).collect();
     for typed in std::io::stdin().lines() {
-        let plan = SearchPlan::new(&index.header, &Question::typed(&typed?));
-        let blocks: Vec<_> = plan.blocks.iter().map(|address| &index.blocks[address.block as usize]).collect();
-        let numbering = Numbering::new(&index.header, 1..=names.len() as u64);
-        let mut found = plan.rank(&index.header, &blocks, &numbering);
+        let plan = index.plan(&Question::typed(&typed?), EVERYBODY, 16, &ALL_KEYS)?;
+        let mut found = index.rank(&plan)?.found;
         found.retain(|found| found.doubt.is_none());
         found.sort_by(|one, other| other.score.total_cmp(&one.score));
-        println!("{}", json!(found.iter().map(|found| names[found.position as usize]).collect::<Vec<_>>()));
+        println!("{}", json!(found.iter().map(|found| names[found.number as usize]).collect::<Vec<_>>()));
     }
     Ok(())
 }

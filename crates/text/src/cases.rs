@@ -6,10 +6,10 @@
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::citations::{Citation, Cited, find_typed_citations};
 use crate::courts::Forum;
-use crate::hashes::Term;
 use crate::mentions::{Caption, Mention};
 use crate::text::Extent;
 use crate::{hashes, words};
@@ -17,50 +17,59 @@ use crate::{hashes, words};
 /// A name that more documents of one year have is taken to mean none of them, which bounds the work for a citation.
 const MOST_NAMESAKES: usize = 32;
 /// A page of a table lists no more decisions.
-const MOST_ON_A_PAGE: usize = 64;
+pub const MOST_UNDER_A_KEY: usize = 64;
 
 /// What the catalog says of a document.
-#[derive(Clone, Default)]
-pub struct Case<'a> {
-    /// Its name in the library.
-    pub name: &'a str,
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Case {
+    /// Its name in its collection.
+    pub name: String,
     /// Such as `Lafler v. Cooper`.
-    pub title: Option<&'a str>,
+    pub title: Option<String>,
     /// The court that decided it.
-    pub court: Option<&'a str>,
+    pub court: Option<String>,
     /// When that was.
     pub year: Option<u16>,
     /// The month and day, if they are known too.
     pub day: Option<(u8, u8)>,
     /// Its number in that court.
-    pub docket: Option<&'a str>,
+    pub docket: Option<String>,
     /// Those among its details.
-    pub citations: Vec<&'a str>,
+    pub citations: Vec<String>,
 }
 
-/// Every case in the library.
-#[derive(Default)]
-pub struct Cases<'a> {
-    cases: Vec<Known<'a>>,
-    by_name: HashMap<&'a str, usize>,
-    by_caption: HashMap<(Caption, u16), Vec<usize>>,
-    by_citation: HashMap<Term, Vec<usize>>,
+/// A way to look cases up.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
+pub enum Key {
+    Named(Caption, u16),
+    Cited(String),
 }
+
+/// The cases under some keys. There need be no more than [`MOST_UNDER_A_KEY`] for each.
+pub struct Cases(pub HashMap<Key, Vec<Known>>);
 
 /// The documents that a citation means.
 #[derive(Default)]
 pub struct Meant<'a> {
     /// The copies of one ruling.
-    pub surely: Vec<&'a str>,
+    pub surely: Vec<&'a Known>,
     /// Nothing speaks against these, but they are several rulings, or the court is not known to be the same.
-    pub perhaps: Vec<&'a str>,
+    pub perhaps: Vec<&'a Known>,
 }
 
-struct Known<'a> {
-    name: &'a str,
+/// A document, as far as citations of it go.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Known {
+    pub collection: u16,
+    pub name: String,
+    /// On its shelf.
+    pub number: u64,
+    /// Whether that is the shelf that is being built.
+    #[serde(skip)]
+    pub is_on_this_shelf: bool,
     year: Option<u16>,
     day: Option<(u8, u8)>,
-    title: Option<&'a str>,
+    title: Option<String>,
     /// Hashes of their words.
     court: Option<u32>,
     docket: Option<u32>,
@@ -71,89 +80,107 @@ struct Known<'a> {
     print: Option<u32>,
 }
 
-impl<'a> FromIterator<(Case<'a>, Option<&'a Extent>)> for Cases<'a> {
-    fn from_iter<I: IntoIterator<Item = (Case<'a>, Option<&'a Extent>)>>(all: I) -> Self {
-        let mut cases = Self::default();
-        for (at, (case, extent)) in all.into_iter().enumerate() {
-            for key in Caption::all_of(case.title.unwrap_or_default()).into_iter().unique().cartesian_product(case.year)
-            {
-                cases.by_caption.entry(key).or_default().push(at);
-            }
-            let given = case.citations.iter().flat_map(|citation| find_typed_citations(citation)).collect_vec();
-            let own = extent.and_then(|extent| extent.volume.clone()).map(Citation::blank);
-            let citations = given.iter().flat_map(Cited::citations).cloned().chain(own).collect_vec();
-            let forum = Forum::of(&citations, case.court.unwrap_or_default());
-            let is_in_table = given.iter().any(|cited| cited.is_in_table);
-            for key in citations.iter().filter_map(Citation::key) {
-                cases.by_citation.entry(Term::citation(&key)).or_default().push(at);
-            }
-            let print = extent.filter(|extent| !extent.lacks_text).map(|extent| extent.print);
-            cases.by_name.insert(case.name, at);
-            let Case { name, title, year, day, .. } = case;
-            let [court, docket] = [case.court, case.docket].map(|detail| detail.map(plain));
-            cases.cases.push(Known { name, year, day, title, court, docket, forum, is_in_table, citations, print });
-        }
-        cases
+impl Key {
+    /// Those under which the cases are that a mention may mean by their parties.
+    pub fn named_by(mention: &Mention, citing: &Known) -> impl Iterator<Item = Self> {
+        let years = match mention.citation {
+            Some(_) => mention.year.map(|year| year..=year),
+            None => citing.year.map(|year| year.saturating_sub(1)..=year + 1),
+        };
+        let years = years.into_iter().flatten();
+        mention.caption.iter().cartesian_product(years).map(|(caption, year)| Self::Named(caption.clone(), year))
+    }
+
+    /// The one under which those are that have its citation.
+    pub fn cited_by(mention: &Mention) -> Option<Self> {
+        mention.citation.as_ref()?.key().map(Self::Cited)
     }
 }
 
-impl<'a> Cases<'a> {
-    /// The documents that the one called `by` can mean, unless that may be itself.
-    pub(crate) fn meant_by(&self, mention: &Mention, by: &str) -> Meant<'a> {
-        let (Some(caption), Some(citing)) = (&mention.caption, self.get(by)) else { return Meant::default() };
-        let of_year = |year| self.by_caption.get(&(caption.clone(), year)).filter(|all| all.len() <= MOST_NAMESAKES);
-        let named = |years: Vec<u16>| years.into_iter().filter_map(of_year).flatten().map(|&at| &self.cases[at]);
+impl Cases {
+    /// The documents that `citing` can mean by their parties, unless that may be itself.
+    pub fn meant_by(&self, mention: &Mention, citing: &Known) -> Meant<'_> {
+        let Some(caption) = &mention.caption else { return Meant::default() };
+        let named = Key::named_by(mention, citing).filter_map(|key| self.0.get(&key));
+        let named = named.filter(|all| all.len() <= MOST_NAMESAKES).flatten();
         let mut meant = Meant { surely: self.in_table(mention, caption), perhaps: Vec::new() };
         if mention.citation.is_none() {
-            let years = citing.year.into_iter().flat_map(|year| year.saturating_sub(1)..=year + 1);
-            meant
-                .surely
-                .extend(named(years.collect()).filter(|case| case.shares_volume_with(citing)).map(|it| it.name));
+            meant.surely.extend(named.filter(|case| case.shares_volume_with(citing)));
         } else if meant.surely.is_empty() {
-            for case in named(mention.year.into_iter().collect()) {
+            for case in named {
                 match case.is_meant_by(mention) {
-                    Some(true) => meant.surely.push(case.name),
-                    None => meant.perhaps.push(case.name),
+                    Some(true) => meant.surely.push(case),
+                    None => meant.perhaps.push(case),
                     Some(false) => {}
                 }
             }
         }
         // A running head can come between a case's name and its citation, and names the document itself.
-        if meant.surely.contains(&by) {
+        if meant.surely.iter().any(|case| case.is(citing)) {
             return Meant::default();
-        } else if !self.are_copies(&meant.surely) {
+        } else if !Known::are_copies(&meant.surely) {
             meant.perhaps.append(&mut meant.surely);
         }
-        meant.perhaps.retain(|&name| name != by);
+        meant.perhaps.retain(|case| !case.is(citing));
         meant
     }
 
+    /// The documents that have the citation among their details. A page of a table may mean another case.
+    pub fn reported_at(&self, mention: &Mention) -> Meant<'_> {
+        let cases = Key::cited_by(mention).and_then(|key| self.0.get(&key)).into_iter().flatten();
+        let (perhaps, surely) = cases.partition(|case| mention.is_in_table || case.is_in_table);
+        Meant { surely, perhaps }
+    }
+
     /// Of the cases on a table's page, those that have the cited parties.
-    fn in_table(&self, mention: &Mention, caption: &Caption) -> Vec<&'a str> {
-        let on_page = mention.citation.iter().filter_map(|cited| self.by_citation.get(&Term::citation(&cited.key()?)));
-        let on_page = on_page.flatten().take(MOST_ON_A_PAGE).map(|&at| &self.cases[at]);
-        let is_named = |case: &&Known| Caption::all_of(case.title.unwrap_or_default()).contains(caption);
-        on_page.filter(|case| mention.is_in_table || case.is_in_table).filter(is_named).map(|case| case.name).collect()
-    }
-
-    /// Whether they are all one ruling.
-    pub(crate) fn are_copies(&self, names: &[&str]) -> bool {
-        let known = names.iter().filter_map(|name| self.get(name));
-        names.len() <= MOST_NAMESAKES
-            && known.collect_vec().iter().tuple_combinations().all(|(one, other)| one.is_copy_of(other))
-    }
-
-    /// The citations among a document's details.
-    pub(crate) fn given(&self, name: &str) -> impl Iterator<Item = String> {
-        self.get(name).into_iter().flat_map(|known| &known.citations).filter_map(Citation::key)
-    }
-
-    fn get(&self, name: &str) -> Option<&Known<'a>> {
-        self.by_name.get(name).map(|&at| &self.cases[at])
+    fn in_table(&self, mention: &Mention, caption: &Caption) -> Vec<&Known> {
+        let is_named = |case: &&Known| Caption::all_of(case.title.as_deref().unwrap_or_default()).contains(caption);
+        self.reported_at(mention).perhaps.into_iter().filter(is_named).collect()
     }
 }
 
-impl Known<'_> {
+impl Known {
+    pub fn new(collection: u16, number: u64, case: &Case, extent: Option<&Extent>) -> Self {
+        let given = case.citations.iter().flat_map(|citation| find_typed_citations(citation)).collect_vec();
+        let own = extent.and_then(|extent| extent.volume.clone()).map(Citation::blank);
+        let citations = given.iter().flat_map(Cited::citations).cloned().chain(own).collect_vec();
+        Self {
+            collection,
+            name: case.name.clone(),
+            number,
+            is_on_this_shelf: false,
+            year: case.year,
+            day: case.day,
+            title: case.title.clone(),
+            court: case.court.as_deref().map(plain),
+            docket: case.docket.as_deref().map(plain),
+            forum: Forum::of(&citations, case.court.as_deref().unwrap_or_default()),
+            is_in_table: given.iter().any(|cited| cited.is_in_table),
+            citations,
+            print: extent.filter(|extent| !extent.lacks_text).map(|extent| extent.print),
+        }
+    }
+
+    /// All that it is looked up by.
+    pub fn keys(&self) -> Vec<Key> {
+        let named = Caption::all_of(self.title.as_deref().unwrap_or_default()).into_iter().cartesian_product(self.year);
+        named.map(|(caption, year)| Key::Named(caption, year)).chain(self.given().map(Key::Cited)).unique().collect()
+    }
+
+    /// The citations among its details.
+    pub fn given(&self) -> impl Iterator<Item = String> {
+        self.citations.iter().filter_map(Citation::key)
+    }
+
+    /// Whether they are all one ruling.
+    pub fn are_copies(all: &[&Self]) -> bool {
+        all.len() <= MOST_NAMESAKES && all.iter().tuple_combinations().all(|(one, other)| one.is_copy_of(other))
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        self.collection == other.collection && self.name == other.name
+    }
+
     /// Of a case with the cited name and year. `None` if too little is known to say.
     fn is_meant_by(&self, mention: &Mention) -> Option<bool> {
         let mut pairs = self.citations.iter().cartesian_product(mention.citation.iter().chain(&mention.parallel));
@@ -186,7 +213,8 @@ impl Known<'_> {
             || self.forum.is_same(&other.forum) == Some(false)
             || !citations.clone().all(|(own, its)| agree(own, its));
         let is_alike = docket == Some(true)
-            || day == Some(true) && same(self.title.map(plain), other.title.map(plain)) == Some(true)
+            || day == Some(true)
+                && same(self.title.as_deref().map(plain), other.title.as_deref().map(plain)) == Some(true)
             || self.print.is_some() && self.print == other.print
             || citations.any(|(own, its)| own.page.is_some() && own == its);
         is_alike && !differs

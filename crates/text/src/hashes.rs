@@ -28,13 +28,18 @@ impl Term {
     }
 
     /// The documents that cite the one of this name by its parties.
-    pub fn citing(name: &str) -> Self {
-        Self::of(">", name)
+    pub fn citing(collection: u16, name: &str) -> Self {
+        Self::of(&format!(">{collection} "), name)
     }
 
     /// Those that cite a case by its parties and year, but may mean another.
-    pub fn perhaps_citing(name: &str) -> Self {
-        Self::of("?", name)
+    pub fn perhaps_citing(collection: u16, name: &str) -> Self {
+        Self::of(&format!("?{collection} "), name)
+    }
+
+    /// The documents whose names or details give this key.
+    pub fn label(key: &str) -> Self {
+        Self::of("@", key)
     }
 
     /// The documents in which no text was found.

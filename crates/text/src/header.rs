@@ -1,85 +1,211 @@
-//! The public part of an index, which every reader is sent.
+//! What says which block holds what. Every device is sent all of it, whichever collections it can open.
 
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::FORMAT;
 use crate::hashes::Term;
 
-/// Says which block holds what.
+/// The collection that every reader may search.
+pub const EVERYBODY: u16 = 0;
+
+/// The keys of some collections.
+pub trait Keys: Sync {
+    /// It makes everything longer by one number of bytes. `None` without the collection's key.
+    fn seal(&self, collection: u16, context: &[u8], plain: &[u8]) -> Option<Vec<u8>>;
+    /// The inverse of [`Self::seal`].
+    fn open(&self, collection: u16, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>>;
+}
+
+/// What is sealed, so that nothing opens in another's place.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum Sealed {
+    Header,
+    Directory { salt: u64 },
+    Shelf { salt: u64 },
+    Block { salt: u64, block: u32 },
+}
+
+/// It comes with the snapshot that switches readers to its index.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Header {
     /// The snapshot whose documents it indexes.
     pub snapshot: u64,
     /// A hash of all their names, bytes and details, by which any indexer can tell whether it is up to date.
     pub contents: [u8; 8],
-    /// How many of them have words, which BM25 needs.
-    pub with_words: u32,
-    /// How many of them lack text.
-    pub without_text: u32,
-    /// The main part, and then perhaps the recent one.
+    /// Whether it is for devices that hold no listing. Otherwise documents are numbered by their serials.
+    pub has_records: bool,
+    /// Whether it holds the words of documents that have been changed or deleted.
+    pub has_outdated: bool,
+    /// The main part, and then those that bring it up to date.
     pub parts: Vec<Part>,
-    /// The serials of the main part's documents that have since been changed or deleted, ascending.
-    pub outdated: Vec<u64>,
 }
 
-/// A run of blocks: first those with lists, and then those with pairs.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Blocks that were built together.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
-    /// None of its documents has a higher one.
-    pub(crate) last_serial: u64,
-    /// For each block of lists but the first, how many cells after the start of the block before it begins.
-    pub(crate) steps: Vec<u32>,
-    pub(crate) pair_blocks: u32,
+    pub(crate) salt: u64,
+    /// Where the sealed descriptions of all its shelves are.
+    pub directory: Directory,
 }
 
-/// The header is damaged, or from another version of the indexer.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the index of the text is in a format that this program cannot read; the indexer and this program must be of one version"
-)]
-pub struct UnknownFormat;
+/// Where a part's directory is.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Directory {
+    /// It is short enough for the header.
+    Here(Bytes),
+    /// It is the first so many bytes of these blocks.
+    InBlocks(u32, Range<u32>),
+}
+
+/// One collection's share of a part: pages of records, then of lists, then of pairs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Shelf {
+    /// Whose it is.
+    #[serde(skip)]
+    pub collection: u16,
+    #[serde(skip)]
+    pub(crate) part: usize,
+    #[serde(skip)]
+    pub(crate) salt: u64,
+    /// How many of the collection's documents have words, in this part and those before it.
+    pub(crate) with_words: u32,
+    /// Likewise, how many lack text.
+    pub(crate) without_text: u32,
+    /// None of them has a higher one.
+    pub(crate) last_serial: u64,
+    /// For each earlier part, the numbers of its documents that have since been changed or deleted, ascending.
+    pub(crate) outdated: Vec<Vec<u64>>,
+    pub(crate) first_block: u32,
+    /// Where in that block all its pages are, sealed as one. Otherwise each has a block.
+    pub(crate) packed: Option<Range<usize>>,
+    /// How many records each page of them has.
+    pub(crate) records: Vec<u32>,
+    /// For each page of lists but the first, how many cells after the start of the page before it begins. With 0, it
+    /// goes on with the long lists of that cell.
+    pub(crate) steps: Vec<u32>,
+    pub(crate) pair_pages: u32,
+    /// Each page of pairs is a row of filters of this many bytes, for one range of documents each.
+    pub(crate) filter_bytes: usize,
+    /// The number at which each of those ranges but the first begins.
+    pub(crate) filters: Vec<u64>,
+    /// Where there are records, documents are numbered in this order.
+    pub courts: Vec<Court>,
+}
+
+/// The documents of one court.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Court {
+    /// Empty for those that name none. `None` for all that are left, of any court and year, if there are too many.
+    pub name: Option<String>,
+    /// How many it has of each year.
+    pub years: Vec<(Option<u16>, u32)>,
+}
+
+/// The index is damaged, from another version of the indexer, or sealed with a key that is not at hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    /// Of another version, or damaged.
+    #[error(
+        "the index of the text is in a format that this program cannot read; the indexer and this program must be of one version"
+    )]
+    Format,
+    /// No key that is at hand opens it.
+    #[error("the index of the text is sealed with a key that this device does not have")]
+    Key,
+}
+
+impl Sealed {
+    pub fn seal(self, keys: &dyn Keys, collection: u16, plain: &[u8]) -> Result<Vec<u8>, Unreadable> {
+        keys.seal(collection, &encode(&self), plain).ok_or(Unreadable::Key)
+    }
+
+    fn open(self, keys: &dyn Keys, collection: u16, sealed: &[u8]) -> Result<Vec<u8>, Unreadable> {
+        keys.open(collection, &encode(&self), sealed).ok_or(Unreadable::Key)
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector grows")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    postcard::from_bytes(bytes).map_err(|_| Unreadable::Format)
+}
 
 impl Header {
-    /// A format's number, and then the fields in postcard.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector grows")
+    /// An index has no more.
+    pub const MOST_PARTS: usize = 3;
+
+    /// A format's number, and then the fields in postcard, sealed for everybody.
+    pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
+        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &encode(self))?].concat())
     }
 
-    /// Whether the document with this serial was written after the index was made, and so is not searched.
-    pub fn is_before(&self, serial: u64) -> bool {
-        self.parts.iter().all(|part| part.last_serial < serial)
+    /// Reads what [`Self::seal`] wrote.
+    pub fn open(bytes: &[u8], keys: &dyn Keys) -> Result<Self, Unreadable> {
+        let sealed = bytes.strip_prefix(&[FORMAT]).ok_or(Unreadable::Format)?;
+        let header: Self = decode(&Sealed::Header.open(keys, EVERYBODY, sealed)?)?;
+        (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 
-    /// Reads what [`Self::to_bytes`] wrote.
-    pub fn parse(bytes: &[u8]) -> Result<Self, UnknownFormat> {
-        let header: Self =
-            postcard::from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(UnknownFormat)?).map_err(|_| UnknownFormat)?;
-        let is_sound = (1..=2).contains(&header.parts.len()) && header.parts.iter().all(|part| part.pair_blocks > 0);
-        is_sound.then_some(header).ok_or(UnknownFormat)
+    /// Everybody's shelves and the `chosen` collection's, from each part's directory.
+    pub fn shelves(&self, directories: &[Bytes], chosen: u16, keys: &dyn Keys) -> Result<Vec<Shelf>, Unreadable> {
+        let mut shelves = Vec::new();
+        for (part, (&Part { salt, .. }, directory)) in self.parts.iter().zip(directories).enumerate() {
+            let directory = Sealed::Directory { salt }.open(keys, EVERYBODY, directory)?;
+            let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
+            for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
+                let shelf = decode(&Sealed::Shelf { salt }.open(keys, collection, sealed)?)?;
+                shelves.push(Shelf { collection, part, salt, ..shelf });
+            }
+        }
+        Ok(shelves)
     }
 }
 
-impl Part {
-    /// How many blocks it has.
-    pub fn blocks(&self) -> u32 {
-        self.list_blocks().saturating_add(self.pair_blocks)
-    }
-
-    fn list_blocks(&self) -> u32 {
-        self.steps.len() as u32 + 1
-    }
-
-    /// It reads every step and branches on none, so it takes as long for any term.
-    pub(crate) fn block_of_term(&self, term: Term) -> u32 {
-        let (cell, mut start, mut block) = (u64::from(term.cell()), 0, 0);
+impl Shelf {
+    /// The pages of a term's list, the best documents first. It reads every step and branches on none, so it takes as
+    /// long for any term.
+    pub(crate) fn pages_of_term(&self, term: Term) -> RangeInclusive<u32> {
+        let cell = u64::from(term.cell());
+        let (mut start, mut before, mut last) = (0, u32::from(cell > 0), 0);
         for &step in &self.steps {
             start += u64::from(step);
-            block += u32::from(start <= cell);
+            before += u32::from(start < cell);
+            last += u32::from(start <= cell);
         }
-        block
+        self.records.len() as u32 + before.min(last)..=self.records.len() as u32 + last
     }
 
-    pub(crate) fn block_of_pair(&self, pair: u32) -> u32 {
-        self.list_blocks().saturating_add(crate::pairs::block(pair, self.pair_blocks))
+    pub(crate) fn page_of_pair(&self, pair: u32) -> u32 {
+        ((self.records.len() + self.steps.len() + 1) as u32).saturating_add(crate::pairs::page(pair, self.pair_pages))
+    }
+
+    /// The filter in a page of pairs that speaks for a document.
+    pub(crate) fn filter<'a>(&self, page: &'a [u8], number: u64) -> &'a [u8] {
+        let at = self.filters.partition_point(|&first| first <= number);
+        page.chunks(self.filter_bytes.max(1)).nth(at).unwrap_or_default()
+    }
+
+    /// The page of a document's record, and which of that page's it is.
+    pub(crate) fn place_of_record(&self, mut number: u64) -> Option<(u32, usize)> {
+        let is_here = |&count: &u32| number.checked_sub(count.into()).map(|rest| number = rest).is_none();
+        Some((self.records.iter().position(is_here)? as u32, number as usize))
+    }
+
+    pub(crate) fn block_of(&self, page: u32) -> u32 {
+        self.first_block.saturating_add(if self.packed.is_some() { 0 } else { page })
+    }
+
+    /// Takes a page out of [its block](Self::block_of).
+    pub(crate) fn open(&self, page: u32, block: &[u8], keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
+        let place = Sealed::Block { salt: self.salt, block: self.block_of(page) };
+        let Some(range) = self.packed.clone() else { return place.open(keys, self.collection, block) };
+        let all = place.open(keys, self.collection, block.get(range).ok_or(Unreadable::Format)?)?;
+        decode::<Vec<Bytes>>(&all)?.get(page as usize).map(|page| page.to_vec()).ok_or(Unreadable::Format)
     }
 }

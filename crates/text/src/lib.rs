@@ -1,10 +1,12 @@
-//! The index of the documents' text, as `docs/search.md` describes it. Nothing here does I/O.
+//! The index of the documents' text, as `docs/search-internals.md` describes it. Nothing here uses the network, and only
+//! a [`Builder`] uses a disk.
 //!
-//! The indexer turns each document into a [`Text`], and a [`Library`] turns those into blocks of one size and a small
-//! public [`Header`]. A reader turns what was typed into a [`Question`], and that into a [`SearchPlan`] of at most
-//! [`BLOCKS_PER_SEARCH`] blocks. It fetches them privately, and ranks on the device.
+//! The indexer turns each document into a [`Text`], and a [`Builder`] turns those into a [`Part`]: sealed blocks of one
+//! size, with a [`Shelf`] for each collection. A reader turns what was typed into a [`Question`], and that into a
+//! [`SearchPlan`] of a few blocks. It fetches them privately, and ranks on the device. If it holds no listing, it then
+//! fetches the [records](SearchPlan::record) of the best.
 //!
-//! An index has a *main* part, and may have a small *recent* part for the documents written since that was built.
+//! An index has a *main* part, and may have smaller ones for the documents written since that was built.
 
 #![warn(missing_docs)]
 
@@ -18,21 +20,21 @@ mod folding;
 mod garbled;
 mod hashes;
 mod header;
-mod library;
 mod lists;
 mod mentions;
-mod numbering;
 mod pages;
 mod pairs;
 mod phrase;
+mod plan;
 mod question;
 mod rank;
 mod readings;
+mod records;
 mod statutes;
 mod text;
 mod words;
 
-pub use build::Layout;
+pub use build::{Blocks, Builder, Built, Contents, Document, Layout, Scratch, Source};
 pub use cases::Case;
 pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,
@@ -40,19 +42,15 @@ pub use citations::{
 pub use courts::{Forum, Place};
 pub use decoding::{Decoded, decode};
 pub use folding::split_name;
-pub use header::{Header, Part, UnknownFormat};
-pub use library::{Built, Document, Library, Main};
-pub use numbering::Numbering;
+pub use header::{Court, Directory, EVERYBODY, Header, Keys, Part, Shelf, Unreadable};
 pub use phrase::find_phrase;
+pub use plan::{Address, SearchPlan};
 pub use question::Question;
-pub use rank::{Address, Doubt, Found, Identity, SearchPlan};
+pub use rank::{Doubt, Found, Identity, Ranking};
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 6;
-
-/// Every search fetches this many blocks, whatever was typed.
-pub const BLOCKS_PER_SEARCH: usize = 16;
+pub const FORMAT: u8 = 7;
 
 /// The stems of a document's words in order, which is what a reference ranking should be given.
 pub fn stems(text: &str) -> Vec<String> {

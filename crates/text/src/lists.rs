@@ -1,21 +1,27 @@
-//! A term's list of documents, as it lies in a block.
+//! A term's list of documents, as it lies in a page.
 //!
 //! A list is its term, a [`Heading`] in postcard, and then bits, lowest first. For each document those are the gap since
-//! the serial before in Rice's code, and the top bits of its score. A block is lists end to end, and then zeros.
+//! the number before in Rice's code, and by how much its score exceeds the list's least. A page is lists end to end, and then zeros.
+//! One that overfills its page may go on in the next ones, as further lists of the documents that are left.
 
+use std::borrow::Cow;
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::hashes::Term;
 
 /// A list that is too long for its room has its scores cut to this, before it loses any document.
 const LEAST_SCORE_BITS: u8 = 6;
+/// Scores that lie so close together that they take no more bits are not cut.
+const FEW_BITS: u32 = 4;
 /// The most that a term and a heading take.
-const HEADING_BYTES: usize = Term::BYTES + 16;
+const HEADING_BYTES: usize = Term::BYTES + 18;
 
 /// A document, and BM25's factor for how often it has the term, in 256ths.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Posting {
-    /// Its serial.
+    /// Its number on its shelf.
     pub document: u64,
     pub score: u8,
 }
@@ -26,9 +32,12 @@ pub struct Heading {
     pub documents: u32,
     /// How many of those are not listed. They are the ones that score lowest.
     pub unlisted: u32,
-    /// The mean score of all the part's documents that are not listed, with the term or without.
+    /// The mean score of all the shelf's documents that are not listed, with the term or without.
     pub score_of_rest: u8,
-    /// The bits of a score less one, above 5 bits for Rice's parameter.
+    least_score: u8,
+    /// How many bits each score takes.
+    score_bits: u8,
+    /// How many of a score's low bits are dropped, above 5 bits for Rice's parameter.
     widths: u8,
     bytes: u32,
 }
@@ -38,53 +47,101 @@ pub struct List<'a> {
     bits: &'a [u8],
 }
 
-/// Encodes postings, which ascend, in at most `room` bytes. It is empty if not even a heading fits.
-pub fn encode(term: Term, postings: &[Posting], all_documents: u32, score_bits: u8, room: usize) -> Vec<u8> {
-    let mut listed = postings.to_vec();
-    let least_bits = LEAST_SCORE_BITS.min(score_bits);
-    for bits in (least_bits..=score_bits).rev() {
-        let list = write(term, postings, &listed, all_documents, bits);
-        if list.len() <= room {
-            return list;
-        }
+/// The documents of a list that have not been written yet.
+#[derive(Clone)]
+pub struct Waiting {
+    term: Term,
+    /// Those that may yet be, ascending.
+    postings: Vec<Posting>,
+    /// How many there are, with those that never will be, and the sum of their scores.
+    count: u32,
+    scores: u64,
+    /// How many of the shelf's documents have not been written, with the term or without.
+    others: u32,
+}
+
+impl Waiting {
+    /// Keeps the `most` best of these, which ascend. The shelf has `all_documents`.
+    pub fn new(term: Term, postings: impl Iterator<Item = Posting> + Clone, most: usize, all_documents: u32) -> Self {
+        let (count, scores) = postings.clone().fold((0, 0), |(count, sum), it| (count + 1, sum + u64::from(it.score)));
+        let postings = if count as usize > most { best(postings, most) } else { postings.collect() };
+        Self { term, postings, count, scores, others: all_documents }
     }
-    let mut best_first = postings.to_vec();
-    best_first.sort_by_key(|posting| std::cmp::Reverse(posting.score));
-    loop {
-        let list = write(term, postings, &listed, all_documents, least_bits);
-        if list.len() <= room {
-            return list;
-        } else if room <= HEADING_BYTES {
-            return Vec::new();
+
+    pub fn is_empty(&self) -> bool {
+        self.postings.is_empty()
+    }
+
+    /// Encodes the best in at most `room` bytes, and returns the others. It is empty if not even a heading fits.
+    pub fn encode(&self, score_bits: u8, room: usize) -> (Vec<u8>, Self) {
+        let (mut listed, mut bits) = (Cow::from(&self.postings), score_bits);
+        loop {
+            let rest = Self {
+                term: self.term,
+                postings: Vec::new(),
+                count: self.count - listed.len() as u32,
+                scores: self.scores - listed.iter().map(|posting| u64::from(posting.score)).sum::<u64>(),
+                others: self.others.saturating_sub(listed.len() as u32),
+            };
+            let list = write(&listed, &rest, bits);
+            if list.len() <= room {
+                let mut listed = listed.iter().peekable();
+                let postings = self.postings.iter().filter(|it| listed.next_if_eq(it).is_none()).copied().collect();
+                return (list, Self { postings, ..rest });
+            } else if room <= HEADING_BYTES {
+                return (Vec::new(), self.clone());
+            } else if bits > LEAST_SCORE_BITS {
+                bits -= 1;
+            } else {
+                listed = best(self.postings.iter().copied(), listed.len() * (room - HEADING_BYTES) / list.len()).into();
+            }
         }
-        listed = best_first[..listed.len() * (room - HEADING_BYTES) / list.len()].to_vec();
-        listed.sort_unstable_by_key(|posting| posting.document);
     }
 }
 
-fn write(term: Term, all: &[Posting], listed: &[Posting], all_documents: u32, score_bits: u8) -> Vec<u8> {
+/// Those that score best, in their order. Of equals, the earlier are kept.
+fn best(postings: impl Iterator<Item = Posting> + Clone, mut most: usize) -> Vec<Posting> {
+    let mut places = [0; 256];
+    postings.clone().for_each(|posting| places[usize::from(posting.score)] += 1);
+    for places in places.iter_mut().rev() {
+        *places = most.min(*places);
+        most -= *places;
+    }
+    let has_place = |posting: &Posting| {
+        let places = &mut places[usize::from(posting.score)];
+        places.checked_sub(1).map(|left| *places = left).is_some()
+    };
+    postings.filter(has_place).collect()
+}
+
+fn write(listed: &[Posting], rest: &Waiting, score_bits: u8) -> Vec<u8> {
     let mean_gap = listed.last().map_or(0, |last| last.document / listed.len() as u64).saturating_sub(1);
     let rice = mean_gap.max(1).ilog2().min(31);
+    let (least_score, most) = listed.iter().map(|posting| posting.score).minmax().into_option().unwrap_or_default();
+    let span_bits = u8::BITS - (most - least_score).leading_zeros();
+    let dropped = u32::from(8 - score_bits).min(span_bits.saturating_sub(FEW_BITS));
     let (mut bits, mut next) = (BitWriter::default(), 0);
     for posting in listed {
         let gap = posting.document - next;
         (0..gap >> rice).for_each(|_| bits.push(0, 1));
         bits.push(1, 1);
         bits.push(gap as u32 & ((1 << rice) - 1), rice);
-        bits.push(u32::from(posting.score >> (8 - score_bits)), score_bits.into());
+        bits.push(u32::from(posting.score - least_score) >> dropped, span_bits - dropped);
         next = posting.document + 1;
     }
     let bits = bits.finish();
 
-    let sum = |postings: &[Posting]| postings.iter().map(|posting| usize::from(posting.score)).sum::<usize>();
     let heading = Heading {
-        documents: all.len() as u32,
-        unlisted: (all.len() - listed.len()) as u32,
-        score_of_rest: ((sum(all) - sum(listed)) / (all_documents as usize - listed.len()).max(1)) as u8,
-        widths: (score_bits - 1) << 5 | rice as u8,
+        documents: rest.count + listed.len() as u32,
+        unlisted: rest.count,
+        score_of_rest: (rest.scores / u64::from(rest.others.max(1))) as u8,
+        least_score,
+        score_bits: (span_bits - dropped) as u8,
+        widths: (dropped << 5 | rice) as u8,
         bytes: bits.len() as u32,
     };
-    let mut list = postcard::to_extend(&heading, term.0.to_le_bytes()[..Term::BYTES].to_vec()).expect("a vector grows");
+    let mut list =
+        postcard::to_extend(&heading, rest.term.0.to_le_bytes()[..Term::BYTES].to_vec()).expect("a vector grows");
     list.extend(bits);
     list
 }
@@ -102,11 +159,13 @@ pub fn find(mut block: &[u8], wanted: Term) -> Option<List<'_>> {
     }
 }
 
-impl List<'_> {
+impl<'a> List<'a> {
     /// Each listed document and its score from 0 to 1. They ascend, and the work is bounded by the list's bytes, whatever
     /// its heading claims.
-    pub fn postings(&self) -> impl Iterator<Item = (u64, f64)> {
-        let (rice, score_bits) = (u32::from(self.heading.widths & 31), u32::from(self.heading.widths >> 5) + 1);
+    pub fn postings(&self) -> impl Iterator<Item = (u64, f64)> + use<'a> {
+        let Heading { least_score, score_bits, widths, .. } = self.heading;
+        let (rice, score_bits, step) =
+            (u32::from(widths & 31), u32::from(score_bits.min(8)), f64::from(1 << (widths >> 5)));
         let (mut bits, mut next) = (BitReader { bytes: self.bits, held: 0, count: 0 }, 0);
         std::iter::from_fn(move || {
             let mut high = 0;
@@ -115,7 +174,7 @@ impl List<'_> {
             }
             let document = next + (high << rice | bits.take(rice)?);
             next = document + 1;
-            let score = (bits.take(score_bits)? as f64 + 0.5) / f64::from(1 << score_bits);
+            let score = (f64::from(least_score) + (bits.take(score_bits)? as f64 + 0.5) * step) / 256.0;
             Some((document, score))
         })
     }
@@ -178,7 +237,7 @@ mod tests {
             room in 30..2000_usize,
         ) {
             let postings: Vec<_> = scores.iter().map(|(&document, &score)| Posting { document, score }).collect();
-            let mut block = encode(Term(7), &postings, 5000, score_bits, room);
+            let (mut block, waiting) = Waiting::new(Term(7), postings.into_iter(), 800, 5000).encode(score_bits, room);
             prop_assert!(block.len() <= room);
             block.resize(room, 0);
             let list = find(&block, Term(7)).unwrap();
@@ -190,6 +249,7 @@ mod tests {
                 lowest = lowest.min(exact);
             }
             prop_assert_eq!(rest.len(), list.heading.unlisted as usize);
+            prop_assert!(waiting.postings.iter().map(|posting| &posting.document).eq(rest.keys()));
             prop_assert!(rest.values().all(|&score| score <= lowest));
             prop_assert!(find(&block, Term(8)).is_none());
         }

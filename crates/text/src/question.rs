@@ -51,6 +51,16 @@ pub(crate) enum Kind {
     Pair(u32),
 }
 
+impl Kind {
+    /// That of its list.
+    pub fn term(self) -> Option<Term> {
+        match self {
+            Self::Case(it) | Self::Word(it) | Self::Quoted(it) | Self::Perhaps(it) | Self::Table(it) => Some(it),
+            Self::Pair(_) => None,
+        }
+    }
+}
+
 impl Question {
     /// Words, `"quoted phrases"` and citations.
     pub fn typed(text: &str) -> Self {
@@ -71,10 +81,10 @@ impl Question {
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
-    pub fn citing<'a>(name: &str, citations: impl Iterator<Item = &'a str>) -> Self {
+    pub fn citing<'a>(collection: u16, name: &str, citations: impl Iterator<Item = &'a str>) -> Self {
         let mut needs = vec![
-            (0, Kind::Word(Term::citing(name)), name.into()),
-            (2, Kind::Perhaps(Term::perhaps_citing(name)), name.into()),
+            (0, Kind::Word(Term::citing(collection, name)), name.into()),
+            (2, Kind::Perhaps(Term::perhaps_citing(collection, name)), name.into()),
         ];
         let mut not_understood = Vec::new();
         for citation in citations {
@@ -94,6 +104,14 @@ impl Question {
                 .extend((found.is_empty() || !halves.clone().all(Citation::is_known)).then(|| citation.into()));
         }
         Self { not_understood, ..Self::of(needs) }
+    }
+
+    /// The documents that have any of these [labels](crate::Source::labels), of which the first matter most. Those with
+    /// one that is `identifying` come before all others.
+    pub fn labelled(identifying: &[String], others: &[String]) -> Self {
+        let first = identifying.iter().map(|key| Kind::Case(Term::label(key)));
+        let kinds = first.chain(others.iter().map(|key| Kind::Word(Term::label(key))));
+        Self::of(kinds.map(|kind| (0, kind, String::new())).collect())
     }
 
     /// Within an order of importance the longer words come first, as they tend to be the rarer.

@@ -1,42 +1,37 @@
-//! Chooses the blocks for a question, and ranks the documents from them by BM25.
+//! Ranks the documents of a search's blocks by BM25.
 
-use std::hint::black_box;
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use itertools::Itertools;
 
-use crate::hashes::Term;
-use crate::header::Header;
-use crate::lists::{self, List};
+use crate::hashes::{Term, mix};
+use crate::header::{Keys, Shelf, Unreadable};
+use crate::lists::{self, List, Posting, Waiting};
 use crate::pairs;
-use crate::question::{Kind, MOST_NEEDS, Need, Question};
-use crate::{BLOCKS_PER_SEARCH, Numbering};
+use crate::plan::SearchPlan;
+use crate::question::{Kind, Question};
 
-/// Where a block lies.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Address {
-    /// 0 for the main part, 1 for the recent one.
-    pub part: usize,
-    /// Its number there.
-    pub block: u32,
-}
+/// So many neighbouring numbers are tallied at a time, which keeps the tallies in the processor's cache.
+const WINDOW: u64 = 4096;
 
-/// The blocks of one search. Which they are is as secret as the words.
-pub struct SearchPlan {
-    /// No more than [`BLOCKS_PER_SEARCH`].
-    pub blocks: Vec<Address>,
-    /// The typed words for which no block was left, apart from common ones such as `the`.
-    pub left_out: Vec<String>,
-    /// The citations whose reporter or form is not known.
-    pub not_understood: Vec<String>,
-    /// Each need that is met, and for each part which of the blocks meets it.
-    needs: Vec<(Need, Vec<usize>)>,
+/// What a search's blocks came to.
+#[derive(Default)]
+pub struct Ranking {
+    /// Shelf by shelf, and on each by number.
+    pub found: Vec<Found>,
+    /// Some list was not read to its end. The documents that it leaves out are those in which its word matters least.
+    pub is_cut_short: bool,
 }
 
 /// A document that a search found.
 #[derive(Clone, Copy)]
 pub struct Found {
-    /// Its position in the listing.
-    pub position: u32,
+    /// A position in [`SearchPlan::shelves`].
+    pub shelf: u8,
+    /// Its number there, which is its serial unless the index has records.
+    pub number: u64,
     /// By BM25.
     pub score: f64,
     /// If it is itself the case that a typed citation stands for, how that is known.
@@ -75,107 +70,131 @@ struct Tally {
     identity: Option<Identity>,
 }
 
-impl SearchPlan {
-    /// All but a few microseconds of its work are the same for any question.
-    pub fn new(header: &Header, question: &Question) -> Self {
-        let addresses_of = |kind: Kind| {
-            let parts = header.parts.iter().enumerate();
-            let address = |(at, part): (usize, &crate::Part)| match kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) | Kind::Table(term) => {
-                    Address { part: at, block: part.block_of_term(term) }
-                }
-                Kind::Pair(pair) => {
-                    black_box(part.block_of_term(Term(pair.into())));
-                    Address { part: at, block: part.block_of_pair(pair) }
-                }
-            };
-            parts.map(address).collect_vec()
-        };
-        let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
-        let mut addresses = black_box(kinds.take(MOST_NEEDS).map(addresses_of).collect_vec()).into_iter();
+/// The opened pages of one shelf, by their numbers.
+type Pages = BTreeMap<u32, Vec<u8>>;
 
-        let not_understood = question.not_understood.clone();
-        let mut plan = Self { blocks: Vec::new(), left_out: Vec::new(), not_understood, needs: Vec::new() };
-        for need in &question.needs {
-            match addresses.next().and_then(|addresses| plan.make_room(&addresses)) {
-                Some(blocks) => plan.needs.push((need.clone(), blocks)),
-                None if matches!(need.kind, Kind::Table(_)) => {}
-                None if crate::words::is_common(&need.label) || plan.left_out.contains(&need.label) => {}
-                None => plan.left_out.push(need.label.clone()),
-            }
-        }
-        plan
-    }
-
-    /// Adds all of these blocks or none, and returns where they are among ours.
-    fn make_room(&mut self, wanted: &[Address]) -> Option<Vec<usize>> {
-        let new = wanted.iter().filter(|address| !self.blocks.contains(address)).collect_vec();
-        if self.blocks.len() + new.len() > BLOCKS_PER_SEARCH {
-            return None;
-        }
-        self.blocks.extend(new);
-        wanted.iter().map(|address| self.blocks.iter().position(|own| own == address)).collect()
-    }
-
-    /// The documents that are still listed and answer the question, in no order. `blocks` are those of
-    /// [`Self::blocks`]. The work depends on the words, but is bounded by the blocks' bytes and the listing's length.
-    pub fn rank(&self, header: &Header, blocks: &[impl AsRef<[u8]>], numbering: &Numbering) -> Vec<Found> {
-        let block = |at: usize| blocks.get(at).map_or(&[][..], AsRef::as_ref);
-        let mut tallies = vec![Tally::default(); numbering.places.len()];
-        let (mut required, mut rests, mut pairs) = ([0; 2], [0.0; 2], Vec::new());
-        for (need, places) in &self.needs {
-            let term = match need.kind {
-                Kind::Case(term) | Kind::Word(term) | Kind::Quoted(term) | Kind::Perhaps(term) | Kind::Table(term) => {
-                    term
-                }
-                Kind::Pair(pair) => {
-                    pairs.push((pair, places));
-                    continue;
-                }
-            };
-            let lists = places.iter().map(|&at| lists::find(block(at), term)).collect_vec();
-            let weight = f64::from(need.weight) * rarity(header, &lists);
-            for (part, list) in lists.iter().enumerate() {
-                // A list that was cut short cannot show that a document lacks its word.
-                let is_required =
-                    matches!(need.kind, Kind::Quoted(_)) && list.as_ref().is_none_or(|it| it.heading.unlisted == 0);
-                required[part] += u8::from(is_required);
-                if let Some(list) = list {
-                    let rest = f64::from(list.heading.score_of_rest) / 256.0;
-                    rests[part] += weight * rest;
-                    for (number, score) in numbering.numbers(part, list.postings()) {
-                        tallies[number].add(need.kind, score, weight * (score - rest), is_required);
-                    }
-                }
-            }
-        }
-
-        let mut found = Vec::new();
-        for (number, (tally, &(position, part))) in tallies.iter().zip(&numbering.places).enumerate() {
-            let part = usize::from(part);
-            let has_pair = |(pair, places): &(u32, &Vec<usize>)| {
-                pairs::may_hold(block(places[part]), *pair, numbering.serial(number))
-            };
-            let doubt = if tally.identity.is_some() {
-                None
-            } else if tally.listed > 0 && tally.required == required[part] {
-                (!pairs.iter().all(has_pair)).then_some(Doubt::Apart)
-            } else if tally.is_perhaps {
-                Some(Doubt::Namesake)
-            } else {
-                continue;
-            };
-            found.push(Found { position, score: tally.score + rests[part], identity: tally.identity, doubt });
-        }
-        found
+impl Found {
+    /// The cited case itself, then matches, then by score.
+    pub fn best_first(&self, other: &Self) -> Ordering {
+        other.identity.cmp(&self.identity).then(self.doubt.cmp(&other.doubt)).then(other.score.total_cmp(&self.score))
     }
 }
 
-/// BM25's inverse document frequency.
-fn rarity(header: &Header, lists: &[Option<List>]) -> f64 {
-    let all = f64::from(header.with_words);
-    let with_term = lists.iter().flatten().map(|list| f64::from(list.heading.documents)).sum::<f64>().min(all);
-    (1.0 + (all - with_term + 0.5) / (with_term + 0.5)).ln()
+impl SearchPlan {
+    /// The documents that answer the question, and that the index does not know to be gone. `blocks` are those of
+    /// [`Self::blocks`]. The work depends on the words, but is bounded by the blocks' bytes.
+    pub fn rank(&self, blocks: &[impl AsRef<[u8]>], keys: &dyn Keys) -> Result<Ranking, Unreadable> {
+        let mut pages = vec![Pages::new(); self.shelves.len()];
+        for (at, shelf) in self.shelves.iter().enumerate() {
+            for &page in self.needs.iter().flat_map(|(_, pages)| &pages[at]).unique() {
+                let block = self.blocks.iter().zip(blocks).find(|(address, _)| **address == shelf.address(page));
+                pages[at].insert(page, shelf.open(page, block.ok_or(Unreadable::Format)?.1.as_ref(), keys)?);
+            }
+        }
+        // For each need and each shelf, the pieces of its list.
+        let lists = self.needs.iter().map(|(need, wanted)| {
+            let pieces = |at: usize| {
+                let find = |page| lists::find(&pages[at][page], need.kind.term()?);
+                wanted[at].iter().filter_map(find).collect_vec()
+            };
+            (0..pages.len()).map(pieces).collect_vec()
+        });
+        let lists = lists.collect_vec();
+
+        let is_cut_short = lists.iter().flatten().any(|pieces| is_cut(pieces));
+        let mut found = Vec::new();
+        pages.iter().enumerate().for_each(|(at, pages)| self.rank_shelf(at, pages, &lists, &mut found));
+        Ok(Ranking { found, is_cut_short })
+    }
+
+    fn rank_shelf(&self, at: usize, pages: &Pages, lists: &[Vec<Vec<List>>], found: &mut Vec<Found>) {
+        let (mut required, mut rests, mut pairs, mut readers) = (0, 0.0, Vec::new(), Vec::new());
+        for ((need, wanted), lists) in self.needs.iter().zip(lists) {
+            if let Kind::Pair(pair) = need.kind {
+                pairs.push((pair, &pages[&wanted[at][0]]));
+            }
+            let (weight, pieces) = (f64::from(need.weight) * self.rarity(lists), &lists[at]);
+            // A list that was cut short cannot show that a document lacks its word.
+            let is_required = matches!(need.kind, Kind::Quoted(_)) && !is_cut(pieces);
+            let rest = pieces.last().map_or(0.0, |last| f64::from(last.heading.score_of_rest) / 256.0);
+            required += u8::from(is_required);
+            rests += weight * rest;
+            let add = move |tally: &mut Tally, score| tally.add(need.kind, score, weight * (score - rest), is_required);
+            readers.extend(pieces.iter().map(|piece| (piece.postings().peekable(), add)));
+        }
+
+        let (shelf, counts) = (&self.shelves[at], self.counts(at));
+        let judge = |number, tally: Tally| {
+            let has_pair = |(pair, page): &(u32, &Vec<u8>)| pairs::may_hold(shelf.filter(page, number), *pair, number);
+            let doubt = if tally.identity.is_some() {
+                None
+            } else if tally.listed > 0 && tally.required == required {
+                (!pairs.iter().all(has_pair)).then_some(Doubt::Apart)
+            } else {
+                Some(tally.is_perhaps.then_some(Doubt::Namesake)?)
+            };
+            Some(Found { shelf: at as u8, number, score: tally.score + rests, identity: tally.identity, doubt })
+                .filter(|_| counts(&number))
+        };
+
+        let mut tallies = vec![Tally::default(); WINDOW as usize];
+        while let Some(first) = readers.iter_mut().filter_map(|(postings, _)| Some(postings.peek()?.0)).min() {
+            let mut touched = [0_u64; WINDOW as usize / 64];
+            for (postings, add) in &mut readers {
+                while let Some((number, score)) = postings.next_if(|&(number, _)| number - first < WINDOW) {
+                    let place = (number - first) as usize;
+                    touched[place / 64] |= 1 << (place % 64);
+                    add(&mut tallies[place], score);
+                }
+            }
+            for (word, mut bits) in touched.into_iter().enumerate() {
+                while bits != 0 {
+                    let place = 64 * word + bits.trailing_zeros() as usize;
+                    found.extend(judge(first + place as u64, std::mem::take(&mut tallies[place])));
+                    bits &= bits - 1;
+                }
+            }
+        }
+    }
+
+    /// Work like that of ranking the fullest block there can be, which depends on nothing.
+    pub fn rehearsal() -> impl Fn() {
+        const POSTINGS: u32 = 1 << 16;
+        let question = Question::typed("word");
+        let (plan, term) = (Self::new(vec![Shelf::default()], &question, 1), Term::stem("word"));
+        let posting = |at| Posting { document: (2 * at + mix(at) % 2).into(), score: mix(at) as u8 };
+        let page = Waiting::new(term, (0..POSTINGS).map(posting), usize::MAX, POSTINGS).encode(6, usize::MAX).0;
+        move || {
+            let mut found = Vec::new();
+            plan.rank_shelf(0, &Pages::new(), &[vec![Vec::from_iter(lists::find(&page, term))]], &mut found);
+            std::hint::black_box(found.into_iter().min_by(Found::best_first));
+        }
+    }
+
+    /// A shelf's documents of these numbers, for a search without words.
+    pub fn among(&self, at: usize, numbers: &[Range<u64>]) -> impl Iterator<Item = Found> {
+        let found = move |number| Found { shelf: at as u8, number, score: 0.0, identity: None, doubt: None };
+        numbers.iter().cloned().flatten().filter(self.counts(at)).map(found)
+    }
+
+    /// Whether no later part says that a shelf's document has been changed or deleted.
+    fn counts(&self, at: usize) -> impl Fn(&u64) -> bool {
+        let later = self.shelves.iter().filter(|later| later.collection == self.shelves[at].collection);
+        let outdated = later.filter_map(|later| later.outdated.get(self.shelves[at].part)).collect_vec();
+        move |number| outdated.iter().all(|numbers| numbers.binary_search(number).is_err())
+    }
+
+    /// BM25's inverse document frequency.
+    fn rarity(&self, lists: &[Vec<List>]) -> f64 {
+        let all = self.sum(|shelf| shelf.with_words) as f64;
+        let counts = lists.iter().filter_map(|pieces| pieces.first()).map(|list| f64::from(list.heading.documents));
+        let with_term = counts.sum::<f64>().min(all);
+        (1.0 + (all - with_term + 0.5) / (with_term + 0.5)).ln()
+    }
+}
+
+fn is_cut(pieces: &[List]) -> bool {
+    pieces.last().is_some_and(|last| last.heading.unlisted > 0)
 }
 
 impl Tally {

@@ -1,32 +1,29 @@
 //! Builds small indexes and searches them. `cases.json` pins the format, and `UPDATE_CASES=1` writes it anew.
 
+mod support;
+
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 
 use lanternfold_text::{
-    BLOCKS_PER_SEARCH, Built, Case, Document, Doubt, Header, Identity, Layout, Library, Main, Numbering, Question,
-    SearchPlan, Text, find_citations, find_phrase, stems,
+    Case, Document, Doubt, EVERYBODY, Header, Identity, Layout, Question, Scratch, SearchPlan, Text, find_citations,
+    find_phrase, stems,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-const SUPREME: Option<&str> = Some("Supreme Court of the United States");
-const LAYOUT: Layout = Layout { block_bytes: 96, score_bits: 8, bits_per_pair: 24, small_blocks: 0 };
+use self::support::{ALL_KEYS, Index, Texts, builder};
+
+const SUPREME: &str = "Supreme Court of the United States";
+const LAYOUT: Layout =
+    Layout { block_bytes: 98, score_bits: 8, bits_per_pair: 24, list_pages: 1, directory_bytes: 1 << 16 };
+const BLOCKS_PER_SEARCH: usize = 16;
 
 /// A library's documents by name, each with its serial, and the last serial.
 #[derive(Clone, Default)]
-struct Shelf(BTreeMap<String, (Case<'static>, String, u64)>, u64);
-
-type Load<'a> = dyn Fn(&str) -> Result<Text, Infallible> + Sync + 'a;
+struct Shelf(BTreeMap<String, (Case, String, u64)>, u64);
 
 /// A name and its score.
 type Hit<'a> = (&'a str, f64, Option<Identity>);
-
-struct Index {
-    header: Header,
-    parts: Vec<Vec<Vec<u8>>>,
-    main: Main,
-}
 
 impl Shelf {
     fn put(&mut self, name: &str, text: &str) {
@@ -34,7 +31,7 @@ impl Shelf {
     }
 
     /// A name keeps its serial, as it does in a listing if its length stays the same.
-    fn put_as(&mut self, name: &str, case: Case<'static>, text: &str) {
+    fn put_as(&mut self, name: &str, case: Case, text: &str) {
         self.1 += 1;
         let serial = self.0.get(name).map_or(self.1, |old| old.2);
         self.0.insert(name.into(), (case, text.into(), serial));
@@ -42,41 +39,35 @@ impl Shelf {
 
     fn put_case(&mut self, name: &str, title: &'static str, year: u16, citations: &[&'static str], text: &str) {
         let case = Case {
-            title: Some(title),
-            court: SUPREME,
+            title: Some(title.into()),
+            court: Some(SUPREME.into()),
             year: Some(year),
-            citations: citations.into(),
+            citations: citations.iter().map(|&it| it.into()).collect(),
             ..Case::default()
         };
         self.put_as(name, case, text);
     }
 
-    fn with_library<T>(&self, work: impl FnOnce(&Library, &Load) -> T) -> T {
-        let load = |name: &str| Ok(Text::new(&self.0[name].1));
-        let texts: Vec<Text> = self.0.keys().map(|name| load(name).unwrap()).collect();
-        let documents = self.0.iter().zip(&texts).map(|((name, (case, words, serial)), text)| Document {
-            serial: *serial,
-            case: Case { name, ..case.clone() },
-            version: name
-                .bytes()
-                .chain(words.bytes())
-                .fold(0, |hash: u64, byte| hash.wrapping_mul(131) ^ u64::from(byte)),
-            extent: Some(text.extent()),
-        });
-        work(&Library::new(1, documents.collect()), &load)
-    }
-
     fn index(&self, layout: Layout) -> Index {
-        let (Built { header, blocks }, main) = self.with_library(|library, load| library.whole(layout, load)).unwrap();
-        assert!(blocks.iter().all(|block| block.len() <= layout.block_bytes));
-        Index { header: Header::parse(&header.to_bytes()).unwrap(), parts: vec![blocks], main }
+        let mut index = Index::default();
+        self.add_changes(&Self::default(), &mut index, layout);
+        index
     }
 
-    fn add_recent(&self, index: &mut Index) {
-        let built = self.with_library(|library, load| library.recent(&index.main, LAYOUT, load)).unwrap().unwrap();
-        index.header = built.header;
-        index.parts.truncate(1);
-        index.parts.push(built.blocks);
+    /// Adds a part to the index of `earlier`.
+    fn add_changes(&self, earlier: &Self, index: &mut Index, layout: Layout) {
+        let mut builder = builder(Scratch::MEMORY, false);
+        for name in earlier.0.keys().filter(|name| !self.0.contains_key(*name)) {
+            builder.remove(&mut index.contents, EVERYBODY, name).unwrap();
+        }
+        for (name, (case, text, serial)) in &self.0 {
+            if earlier.0.get(name).is_none_or(|old| old.1 != *text) {
+                let (case, extent) = (Case { name: name.clone(), ..case.clone() }, Text::new(text).extent().clone());
+                let document = Document { case, serial: *serial, extent: Some(extent), ..Document::default() };
+                builder.add(&mut index.contents, &document).unwrap();
+            }
+        }
+        index.add_part(builder, layout, &Texts(|document: &Document| Text::new(&self.0[&document.case.name].1)));
     }
 
     /// The matches, as a device whose listing is this shelf finds them.
@@ -85,16 +76,11 @@ impl Shelf {
     }
 
     fn ask_for(&self, index: &Index, question: &Question, doubt: Option<Doubt>) -> (Vec<Hit<'_>>, SearchPlan) {
-        let plan = SearchPlan::new(&index.header, question);
+        let plan = index.plan(question, EVERYBODY, BLOCKS_PER_SEARCH, &ALL_KEYS).unwrap();
         assert!(plan.blocks.len() <= BLOCKS_PER_SEARCH);
-        let block = |part: usize, block: u32| {
-            index.parts.get(part).and_then(|part| part.get(block as usize)).cloned().unwrap_or_default()
-        };
-        let blocks: Vec<_> = plan.blocks.iter().map(|at| block(at.part, at.block)).collect();
-        let names: Vec<&str> = self.0.keys().map(String::as_str).collect();
-        let numbering = Numbering::new(&index.header, self.0.values().map(|document| document.2));
-        let found = plan.rank(&index.header, &blocks, &numbering).into_iter().filter(|it| it.doubt == doubt);
-        let mut found: Vec<_> = found.map(|it| (names[it.position as usize], it.score, it.identity)).collect();
+        let names: BTreeMap<u64, &str> = self.0.iter().map(|(name, document)| (document.2, &**name)).collect();
+        let found = index.rank(&plan).unwrap().found.into_iter().filter(|it| it.doubt == doubt);
+        let mut found: Vec<_> = found.filter_map(|it| Some((*names.get(&it.number)?, it.score, it.identity))).collect();
         found.sort_by(|one, other| other.2.cmp(&one.2).then(other.1.total_cmp(&one.1)).then(one.0.cmp(other.0)));
         (found, plan)
     }
@@ -271,7 +257,7 @@ fn a_citation_is_found_across_a_pages_end_and_before_a_raised_mark() {
         shelf.put_case("wilkie", "Wilkie v. Robbins", 2007, &[], "The judgment is reversed.");
         let index = shelf.index(LAYOUT);
         assert!(shelf.search(&index, "551 U.S. 537").contains(&"citing"), "{text}");
-        assert_eq!(shelf.ask(&index, &Question::citing("wilkie", std::iter::empty())).0.len(), 1, "{text}");
+        assert_eq!(shelf.ask(&index, &Question::citing(EVERYBODY, "wilkie", std::iter::empty())).0.len(), 1, "{text}");
         assert!(!is_found_by(&text, "45 U.S. 537"), "{text}");
         assert!(foot != notes || !is_found_by(&text, "551 U.S. 12"), "{text}");
     }
@@ -467,7 +453,7 @@ fn a_case_is_cited_by_its_parties_or_by_its_citation() {
     let shelf = opinions();
     let index = shelf.index(LAYOUT);
     let citing = |name, citations: &[&str]| {
-        let (found, _) = shelf.ask(&index, &Question::citing(name, citations.iter().copied()));
+        let (found, _) = shelf.ask(&index, &Question::citing(EVERYBODY, name, citations.iter().copied()));
         found.into_iter().map(|found| found.0).collect::<std::collections::BTreeSet<_>>()
     };
     assert_eq!(citing("lafler", &[]), ["brief", "slip"].into());
@@ -476,29 +462,29 @@ fn a_case_is_cited_by_its_parties_or_by_its_citation() {
 }
 
 fn citing<'a>(shelf: &'a Shelf, name: &str, doubt: Option<Doubt>) -> Vec<&'a str> {
-    let question = Question::citing(name, shelf.0[name].0.citations.iter().copied());
+    let question = Question::citing(EVERYBODY, name, shelf.0[name].0.citations.iter().map(String::as_str));
     shelf.ask_for(&shelf.index(LAYOUT), &question, doubt).0.into_iter().map(|hit| hit.0).collect()
 }
 
 #[test]
 fn each_copy_of_a_ruling_is_cited_and_two_rulings_of_one_name_are_only_near_misses() {
     let case = |docket, day| Case {
-        title: Some("Orr v. Lunt"),
-        court: SUPREME,
+        title: Some("Orr v. Lunt".into()),
+        court: Some(SUPREME.into()),
         year: Some(2014),
         docket,
         day,
         ..Case::default()
     };
     for (other, text, are_copies) in [
-        (case(Some("No. 12-77"), Some((5, 27))), "Reversed, as revised.", true),
+        (case(Some("No. 12-77".into()), Some((5, 27))), "Reversed, as revised.", true),
         (case(None, None), "Reversed.", true),
         (case(None, None), "Affirmed.", false),
-        (case(Some("12-78"), Some((5, 27))), "Affirmed.", false),
-        (case(Some("12-77"), Some((10, 6))), "The decree is entered.", false),
+        (case(Some("12-78".into()), Some((5, 27))), "Affirmed.", false),
+        (case(Some("12-77".into()), Some((10, 6))), "The decree is entered.", false),
     ] {
         let mut shelf = Shelf::default();
-        shelf.put_as("one", case(Some("12-77"), Some((5, 27))), "Reversed.");
+        shelf.put_as("one", case(Some("12-77".into()), Some((5, 27))), "Reversed.");
         shelf.put_as("other", other, text);
         shelf.put("brief", "See Orr v. Lunt, 572 U. S. 701 (2014).");
         for name in ["one", "other"] {
@@ -525,7 +511,18 @@ fn a_namesake_of_another_court_is_not_this_case_and_one_of_an_unknown_court_is_a
     ] {
         let (title, court, year, day) = (Some("State v. Marrow"), Some(court), Some(2019), Some((1, 10)));
         let mut shelf = Shelf::default();
-        shelf.put_as("ruling", Case { title, court, year, day, citations: vec![own], ..Case::default() }, "Affirmed.");
+        shelf.put_as(
+            "ruling",
+            Case {
+                title: title.map(Into::into),
+                court: court.map(Into::into),
+                year,
+                day,
+                citations: vec![own.into()],
+                ..Case::default()
+            },
+            "Affirmed.",
+        );
         shelf.put("brief", &format!("See State v. Marrow, {cited}."));
         let listed = [None, Some(Doubt::Namesake)].map(|doubt| citing(&shelf, "ruling", doubt) == ["brief"]);
         assert_eq!(listed, [expected == Some(true), expected.is_none()], "{cited}");
@@ -550,7 +547,7 @@ fn a_page_of_a_table_means_a_case_only_with_its_parties() {
         let mut shelf = Shelf::default();
         shelf.put_as(
             "ruling",
-            Case { title: Some("Vale v. Orr"), citations: vec![own], ..Case::default() },
+            Case { title: Some("Vale v. Orr".into()), citations: vec![own.into()], ..Case::default() },
             "Affirmed.",
         );
         shelf.put("brief", &format!("See {text}."));
@@ -594,9 +591,10 @@ fn a_case_is_cited_in_any_spelling_of_its_citation_and_an_unknown_one_is_said_to
         ("7 Quill. Rep. 12", "7 Quill.Rep. *3 12", false),
     ] {
         let mut shelf = Shelf::default();
-        shelf.put_as("cited", Case { citations: vec![stored], ..Case::default() }, "Affirmed.");
+        shelf.put_as("cited", Case { citations: vec![stored.into()], ..Case::default() }, "Affirmed.");
         shelf.put("brief", &format!("See {written}."));
-        let (found, plan) = shelf.ask(&shelf.index(LAYOUT), &Question::citing("cited", [stored].into_iter()));
+        let (found, plan) =
+            shelf.ask(&shelf.index(LAYOUT), &Question::citing(EVERYBODY, "cited", [stored].into_iter()));
         assert_eq!((found.len(), plan.not_understood.is_empty()), (1, is_understood), "{stored}");
     }
 }
@@ -617,7 +615,8 @@ fn deletions_and_imports_hide_no_other_document_and_give_no_wrong_one() {
     for (gone, new) in [(0, 0), (20, 20), (0, 3000), (1500, 1500)] {
         let later = numbered(gone..3000 + new);
         assert_eq!(later.search(&index, "law").len(), 3000 - gone as usize);
-        assert_eq!(later.0.values().filter(|document| index.header.is_before(document.2)).count(), new as usize);
+        let last_serial = later.ask(&index, &Question::typed("")).1.last_serial(EVERYBODY);
+        assert_eq!(later.0.values().filter(|document| document.2 > last_serial).count(), new as usize);
         for number in (0..3000).step_by(37) {
             let expected = Vec::from_iter((number >= gone).then(|| format!("case {number}")));
             assert_eq!(later.search(&index, &format!("word{number}")), expected);
@@ -639,7 +638,7 @@ fn the_recent_part_has_what_was_added_or_replaced_and_the_main_part_keeps_the_re
     let mut index = numbered(0..60).index(LAYOUT);
     let mut later = numbered(20..90);
     later.put("case 30", "replaced");
-    later.add_recent(&mut index);
+    later.add_changes(&numbered(0..60), &mut index, LAYOUT);
     for number in 0..90 {
         let expected = Vec::from_iter((number >= 20 && number != 30).then(|| format!("case {number}")));
         assert_eq!(later.search(&index, &format!("word{number}")), expected);
@@ -659,18 +658,20 @@ proptest! {
     fn no_damage_to_an_index_makes_a_search_panic(damage in prop::collection::vec(any::<(usize, usize, u8)>(), 1..200)) {
         let shelf = opinions();
         let mut index = shelf.index(LAYOUT);
-        let mut header = index.header.to_bytes();
+        let mut header = index.header.seal(&ALL_KEYS).unwrap();
         let (_, at, byte) = damage[0];
         let at = at % header.len();
         header[at] = byte;
-        index.header = Header::parse(&header).unwrap_or(index.header);
+        index.header = Header::open(&header, &ALL_KEYS).unwrap_or(index.header);
         for (block, at, byte) in damage {
             let block = block % index.parts[0].len();
             let block = &mut index.parts[0][block];
-            let at = at % block.len();
+            // The seal is spared, as a hostile indexer would spare it.
+            let at = at % (block.len() - 2);
             block[at] = byte;
         }
-        shelf.search(&index, "\"plea bargain\" counsel 566 U.S. 156");
+        let question = Question::typed("\"plea bargain\" counsel 566 U.S. 156");
+        _ = index.plan(&question, EVERYBODY, BLOCKS_PER_SEARCH, &ALL_KEYS).and_then(|plan| index.rank(&plan));
     }
 }
 
@@ -693,21 +694,23 @@ fn the_shared_cases_hold() {
     (0..250).for_each(|number| {
         shelf.put(&format!("filler {number}"), &("the ".repeat(1 + number % 5) + &number.to_string()))
     });
-    let mut index = shelf.index(LAYOUT);
+    let (mut index, earlier) = (shelf.index(LAYOUT), shelf.clone());
     shelf.put("lease", "The tenant had the notice.");
     shelf.put("motion", "A plea bargain after an eviction.");
     shelf.0.remove("filler 3");
-    shelf.add_recent(&mut index);
+    shelf.add_changes(&earlier, &mut index, LAYOUT);
     shelf.0.remove("filler 4");
     shelf.put("newer", "plea");
     let parts: Vec<Vec<_>> = index.parts.iter().map(|part| part.iter().map(hex::encode).collect()).collect();
-    cases["index"] = json!({"header": hex::encode(index.header.to_bytes()), "parts": parts});
+    cases["index"] = json!({"header": hex::encode(index.header.seal(&ALL_KEYS).unwrap()), "parts": parts});
 
     for case in cases["searches"].as_array_mut().unwrap() {
         let question = match case["citing"].as_str() {
-            Some(name) => {
-                Question::citing(name, case["citations"].as_array().into_iter().flatten().flat_map(Value::as_str))
-            }
+            Some(name) => Question::citing(
+                EVERYBODY,
+                name,
+                case["citations"].as_array().into_iter().flatten().flat_map(Value::as_str),
+            ),
             None => Question::typed(case["text"].as_str().unwrap()),
         };
         let (found, plan) = shelf.ask(&index, &question);

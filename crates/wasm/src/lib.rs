@@ -12,6 +12,7 @@ mod listing;
 mod network;
 mod pace;
 mod passes;
+mod search;
 mod secret;
 mod store;
 mod surroundings;

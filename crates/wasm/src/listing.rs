@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 
-use js_sys::{Function, Uint8Array};
-use lanternfold_client::search::{Hit, NameSearch, TextPage};
+use lanternfold_client::search::{Hit, NameSearch};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Error, Listed, Name, Outage, TextSearch};
-use lanternfold_text::{Header, Question};
-use serde::Deserialize;
+use lanternfold_client::{Listed, Name};
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
@@ -17,28 +14,12 @@ use crate::vetting::told;
 /// It never changes.
 #[wasm_bindgen]
 #[derive(Default)]
-pub struct Listing(Arc<lanternfold_client::Listing>);
+pub struct Listing(pub(crate) Arc<lanternfold_client::Listing>);
 
 #[wasm_bindgen]
 pub struct Names(NameSearch);
 
-/// A search of the text.
-#[wasm_bindgen]
-pub struct Search {
-    search: TextSearch,
-    citing: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct Subject {
-    #[serde(default)]
-    text: String,
-    citing: Option<String>,
-    #[serde(default)]
-    citations: Vec<String>,
-}
-
-fn plain(Listed { name, bytes, parts, is_text, details, .. }: Listed) -> Value {
+pub fn plain(Listed { name, bytes, parts, is_text, details, .. }: Listed) -> Value {
     json!({ "name": name, "bytes": bytes, "parts": parts, "isText": is_text, "details": plain_details(details) })
 }
 
@@ -122,52 +103,4 @@ impl Names {
     pub fn search(&self, request: JsValue) -> Outcome<JsValue> {
         Ok(to_js(&self.0.search(&from_js(&request)?)))
     }
-}
-
-#[wasm_bindgen]
-impl Search {
-    /// Chooses the blocks, in a time that depends on the subject. The same header and subject give the same blocks.
-    #[wasm_bindgen(constructor)]
-    pub fn choose(header: &[u8], subject: JsValue) -> Outcome<Self> {
-        let header = Header::parse(header).map_err(|unknown| Error::from(Outage::TextIndex(unknown)))?;
-        let Subject { text, citing, citations } = from_js(&subject)?;
-        let question = match &citing {
-            Some(name) => Question::citing(name, citations.iter().map(String::as_str)),
-            None => Question::typed(&text),
-        };
-        Ok(Self { search: TextSearch::new(Arc::new(header), &question), citing })
-    }
-
-    pub fn blocks(&self) -> JsValue {
-        let numbers = self.search.blocks().into_iter();
-        to_js(&Vec::from_iter(numbers.map(|at| json!({ "generation": at.generation, "block": at.block }))))
-    }
-
-    /// The `page` that the local API would give for this request, and each document's score.
-    pub fn rank(
-        &self,
-        blocks: Vec<Uint8Array>,
-        listing: &Listing,
-        request: JsValue,
-        filter: Option<Function>,
-    ) -> Outcome<JsValue> {
-        let is_wanted = |listed: &Listed| {
-            let passes = |filter: &Function| filter.call1(&JsValue::NULL, &to_js(&plain(*listed)));
-            self.citing.as_deref() != Some(listed.name)
-                && filter.as_ref().is_none_or(|filter| passes(filter).is_ok_and(|passes| passes.is_truthy()))
-        };
-        let blocks = Vec::from_iter(blocks.iter().map(Uint8Array::to_vec));
-        let page = self.search.rank(&blocks, &listing.0, is_wanted, &from_js(&request)?);
-        Ok(with_scores(&page))
-    }
-
-    /// The same for a library that has no index.
-    #[wasm_bindgen(js_name = withoutIndex)]
-    pub fn without_index(listing: &Listing) -> JsValue {
-        with_scores(&TextPage::without_index(&listing.0))
-    }
-}
-
-fn with_scores(page: &TextPage) -> JsValue {
-    to_js(&json!({ "page": page, "scores": Vec::from_iter(page.page.documents.iter().map(|hit| hit.score)) }))
 }

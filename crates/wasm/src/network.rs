@@ -13,6 +13,7 @@ use lanternfold_client::{
 };
 use lanternfold_protocol::runtime::spawn;
 use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, Roster, Signed};
 use send_wrapper::SendWrapper;
 use serde::Deserialize;
@@ -173,19 +174,21 @@ impl NetworkHalf {
         self.finish(retrieval, self.half.run(fetch).await, || true).await
     }
 
-    /// As `retrieve`, for the blocks of a search.
+    /// As `retrieve`, for a round of a search. Results are drawn only after the last.
     #[wasm_bindgen(js_name = retrieveBlocks)]
-    pub async fn retrieve_blocks(&self, retrieval: u32, switched: f64) -> Outcome<()> {
-        let fetch = self.half.apart.fetch_blocks(switched as u64, async |order| self.aim(retrieval, order).await);
-        self.finish(retrieval, self.half.run(fetch).await, || true).await
+    pub async fn retrieve_blocks(&self, retrieval: u32, round: JsValue, is_last: bool) -> Outcome<()> {
+        let fetch = self.half.apart.fetch_blocks(from_js(&round)?, async |order| self.aim(retrieval, order).await);
+        self.finish(retrieval, self.half.run(fetch).await, || is_last).await
     }
 
+    /// The index, and for a `Search` the same with this reader's keys.
     #[wasm_bindgen(js_name = textIndex)]
     pub async fn text_index(&self) -> Outcome<JsValue> {
         let index = self.half.run(self.half.apart.text_index()).await?;
         let switched = if index.exists() { index.switched } else { 0 };
         let plain = json!({ "switched": switched, "generations": index.generations });
-        Ok(with_field(&plain, "header", Uint8Array::from(&index.header[..])))
+        let searchable = Uint8Array::from(&encode(&(&*index, &*self.client().keyring()))[..]);
+        Ok(js_sys::Array::of2(&with_field(&plain, "header", Uint8Array::from(&index.header[..])), &searchable).into())
     }
 
     pub async fn refresh(&self) -> Outcome<f64> {

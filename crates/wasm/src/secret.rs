@@ -2,6 +2,7 @@
 
 use js_sys::{Array, Uint8Array};
 use lanternfold_client::apart::{self, Opened, PostedHint};
+use lanternfold_client::search::Round;
 use lanternfold_client::{BlockNumber, Class, Generation, Limits, TextIndex};
 use lanternfold_protocol::catalog::{self, Name, Packed, RecordSealer};
 use lanternfold_protocol::keyring::Keyring;
@@ -23,7 +24,7 @@ pub struct Wish(apart::Wish);
 
 #[derive(Deserialize)]
 struct Blocks {
-    switched: u64,
+    round: Round,
     generations: Vec<Generation>,
     numbers: Vec<(usize, u32)>,
 }
@@ -65,9 +66,9 @@ impl Wish {
     }
 
     pub fn blocks(blocks: JsValue) -> Outcome<Self> {
-        let Blocks { switched, generations, numbers } = from_js(&blocks)?;
+        let Blocks { round, generations, numbers } = from_js(&blocks)?;
         let numbers = Vec::from_iter(numbers.into_iter().map(|(generation, block)| BlockNumber { generation, block }));
-        Ok(Self(apart::Wish::blocks(&TextIndex { switched, generations, ..TextIndex::default() }, &numbers)?))
+        Ok(Self(apart::Wish::blocks(&TextIndex { generations, ..TextIndex::default() }, round, &numbers)?))
     }
 }
 

@@ -75,10 +75,14 @@ impl Upkeep {
 
     /// Returns whether the listing is now current, or the library is large and needs none.
     pub async fn check_listing(&self) -> bool {
-        let problem = match self.half.run(self.half.client().refresh_listing_unless_large()).await {
-            Ok(None) => return true,
-            outcome => outcome.err(),
+        let refresh = async {
+            match self.half.client().refresh_listing_unless_large().await? {
+                Some(snapshot) => Ok(snapshot),
+                // Only with the index does the caller learn that the library is large.
+                None => self.half.client().refresh().await,
+            }
         };
+        let problem = self.half.run(refresh).await.err();
         let mut check = json!({ "of": "listing" });
         problem.iter().for_each(|problem| check["problem"] = json!(problem));
         self.half.tell(json!({ "check": check }));

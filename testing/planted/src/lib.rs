@@ -117,6 +117,10 @@ pub const SLEEP_IN_THE_PAUSE: &str = "sleep-in-the-pause";
 pub const ONLY_NEEDED_BLOCKS: &str = "only-needed-blocks";
 /// A search does not verify the blocks that only make up the number.
 pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
+/// A search of a large library fetches no records if it has found nothing.
+pub const RECORDS_ONLY_IF_FOUND: &str = "records-only-if-found";
+/// It asks for the records later if it had anything to rank.
+pub const RECORDS_WHEN_RANKED: &str = "records-when-ranked";
 /// A long retrieval fetches no ranges for a document that is short or missing.
 pub const RANGES_ONLY_IF_LONG: &str = "ranges-only-if-long";
 /// A long retrieval does not verify the ranges past its document's end.

@@ -87,9 +87,17 @@ impl Stage {
 
     /// As [`Self::start`], with texts to search. Their index has a few hundred blocks.
     pub fn start_with_text(program: &Path) -> Result<Self> {
-        let stage = Self::start(program, 8192)?;
-        stage.runtime.block_on(crate::words::put_and_index(&stage.writer, &stage.folder().join("library")))?;
-        Ok(Self { has_text: true, ..stage })
+        Self::start(program, 8192)?.with_text()
+    }
+
+    /// The same for readers who hold no listing.
+    pub fn start_large_with_text(program: &Path) -> Result<Self> {
+        Self::start_as(program, 8192, false, true, KEY_PERIOD)?.with_text()
+    }
+
+    fn with_text(self) -> Result<Self> {
+        self.runtime.block_on(crate::words::put_and_index(&self.writer, &self.folder().join("library")))?;
+        Ok(Self { has_text: true, ..self })
     }
 
     /// As [`Self::start`], with long and compressed documents if `long_documents`.

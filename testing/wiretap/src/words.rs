@@ -9,7 +9,6 @@ use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::{Client, Error, Options, Profile};
 use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
-use lanternfold_protocol::catalog::TextIndex;
 
 const TEXTS: usize = 50;
 /// Each text has so many words of its own, so that the index has several stripes of small blocks.
@@ -65,7 +64,6 @@ pub(crate) async fn put_and_index(writer: &Client, folder: &Path) -> Result<()> 
         pdfs: Arc::new(Sandbox::new(Vec::new(), 1)),
         at_once: 4,
         purging: PURGING,
-        header_bytes: TextIndex::MOST_HEADER_BYTES,
         ignores: Box::new(|listed| !listed.name.starts_with("text ")),
     };
     Indexer::new(admin, &folder.join("indexer"), settings)?.update(Goal::Exact).await?;

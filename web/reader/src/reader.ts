@@ -9,7 +9,7 @@ import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import { sleep, withinPause } from "./network/waiting.ts";
 import { type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
-import { rankText, type TextDelivery } from "./search.ts";
+import { rankText, type SearchRequest, type TextDelivery } from "./search.ts";
 import type { SecretHalf } from "./secret.ts";
 import type { Session } from "./session/session.ts";
 import { connect, type Remote } from "./threads.ts";
@@ -29,6 +29,7 @@ import type {
   PutOptions,
   Receipt,
   Retrieved,
+  Round,
   Subject,
   TextIndex,
   TextResults,
@@ -40,7 +41,7 @@ const CHOOSING_MS = 50;
 /** The pause that hides a search's ranking. journal/decisions/text-index.md has what that takes. */
 const RANKING_MS = 25;
 const RANKING_A_DOCUMENT_MS = 0.001;
-/** An indexer switches at most once a minute, so more than this would not be chance. */
+/** An index stays for many times as long as a search takes, so more than this would not be chance. */
 const MOST_SEARCH_TRIES = 3;
 /** A call to settle waits no longer than this for the one before. */
 const SETTLINGS_APART_MS = 1000;
@@ -215,6 +216,7 @@ export class Reader {
   /**
    * Searches the documents' text privately: peers see that a search was made, and nothing of its subject. Documents that
    * `listing` lacks are left out, so keep it current. The promise settles at a moment that was set before ranking began.
+   * A large library needs no listing, so there `Listing.empty` will do.
    */
   async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
     const delivery = await this.fetchText(subject);
@@ -222,26 +224,61 @@ export class Reader {
     return withinPause(RANKING_MS + RANKING_A_DOCUMENT_MS * listing.size, () => rankText(delivery, listing, filter));
   }
 
-  /** All of `searchText` that the network sees, for a page that calls `rankText` in a worker and has set `quietMs`. */
-  async fetchText(subject: Subject): Promise<TextDelivery> {
+  /**
+   * All of `searchText` that the network sees, for a page that calls `rankText` in a worker and has set `quietMs`. In a
+   * large library it brings the one page of `request`, and other filters or a further page take another search.
+   */
+  async fetchText(subject: Subject, request: SearchRequest = {}): Promise<TextDelivery> {
     for (let tries = 1; ; tries++) {
-      // Steps 2 and 3 of a search: learn the header, and choose the blocks.
-      const index = await this.textIndex();
-      if (index.switched === 0) return { subject, switched: 0 };
-      const numbers = await withinPause(CHOOSING_MS, () => chooseBlocks(index, subject));
       try {
-        // Steps 4 and 5: fetch and verify them.
-        const blocks = await this.getBlocks(index, numbers);
-        return { subject, switched: index.switched, fetched: { header: index.header, blocks } };
+        return await this.#fetchRounds(subject, request);
       } catch (error) {
         if (!(error instanceof ReaderError && error.kind === "superseded") || tries === MOST_SEARCH_TRIES) throw error;
       }
     }
   }
 
-  /** The index of the documents' text that readers search. It is public. Its `switched` is 0 if the library has none. */
-  textIndex(): Promise<TextIndex> {
-    return this.#network.textIndex();
+  async #fetchRounds(subject: Subject, request: SearchRequest): Promise<TextDelivery> {
+    // Step 2 of a search: learn the header.
+    const [index, searchable]: [TextIndex, Bytes] = await this.#network.textIndex();
+    const { switched } = index;
+    if (switched === 0) return { subject, switched };
+    const search = inModule(() => new wasm.Search(searchable, undefined, subject, request));
+    const hasRecords = search.hasRecords();
+    if ("names" in subject && !hasRecords) return { subject, switched: 0 };
+
+    // A round that does not verify changes nothing of what follows, and is told at the end.
+    let blocks: Bytes[] | undefined = [];
+    let failure: ReaderError | undefined;
+    for (let next = search.next(); next;) {
+      // Steps 3 to 5: choose the blocks, and fetch and verify them.
+      const { round, pauseMs } = next;
+      const numbers: BlockNumber[] = await withinPause(Math.max(CHOOSING_MS, pauseMs), () => search.step(blocks));
+      next = search.next();
+      const brought = await this.#fetchRound(index, round, numbers, !next && !hasRecords);
+      [blocks, failure] = brought instanceof ReaderError ? [undefined, failure ?? brought] : [brought, failure];
+    }
+    if (!hasRecords) {
+      search.free();
+      if (failure) throw failure;
+      return { subject, switched, fetched: { searchable, directories: wasm.Search.directories(), blocks: blocks! } };
+    }
+    const { names, padded } = await withinPause(CHOOSING_MS, () => {
+      const names: string[] = search.takeRecords(blocks);
+      return { names, padded: Array.from({ length: RESULTS_LOCATED }, (_, at) => names[at] ?? "no result") };
+    });
+    // The index may not know yet that one of them has been deleted.
+    const located = await this.locate(padded);
+    return withinPause(RANKING_MS, () => {
+      if (failure) throw failure;
+      const { ranked, places } = inModule(() => search.page(switched, located.slice(0, names.length).map(Boolean)));
+      return { subject, switched, found: { ...ranked, hints: places.map((at: number) => located[at]) } };
+    });
+  }
+
+  /** The index of the documents' text that readers search. Its `switched` is 0 if the library has none. */
+  async textIndex(): Promise<TextIndex> {
+    return (await this.#network.textIndex())[0];
   }
 
   /**
@@ -252,15 +289,22 @@ export class Reader {
    */
   async getBlocks(index: TextIndex, numbers: BlockNumber[]): Promise<Uint8Array<ArrayBuffer>[]> {
     if (numbers.length > BLOCKS_IN_A_SEARCH) throw new ReaderError("input", "a search fetches at most 16 blocks");
-    const { switched, generations } = index;
+    const round = { switched: index.switched, blocks: BLOCKS_IN_A_SEARCH };
+    const brought = await this.#fetchRound(index, round, numbers, true);
+    if (brought instanceof ReaderError) throw brought;
+    return brought;
+  }
+
+  /** Blocks that do not verify give an error as a value. */
+  async #fetchRound({ generations }: TextIndex, round: Round, numbers: BlockNumber[], isLast: boolean) {
     const inRange = (number: number) => (number === number >>> 0 ? number : 2 ** 32 - 1);
     const pairs = numbers.map(({ generation, block }): [number, number] => [inRange(generation), inRange(block)]);
     const number = this.#retrievals++;
     const [, { opened }] = await Promise.all([
-      this.#network.retrieveBlocks(number, switched),
-      this.#secret.want(number, { switched, generations, numbers: pairs }),
+      this.#network.retrieveBlocks(number, round, isLast),
+      this.#secret.want(number, { round, generations, numbers: pairs }),
     ]);
-    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    if (opened!.outcome === "failed") return new ReaderError("verification", opened!.why);
     return opened!.outcome === "blocks" ? opened!.blocks.slice(0, numbers.length) : [];
   }
 
@@ -394,12 +438,4 @@ const given = (details: Details = {}): Details => ({ ...details, date: details.d
 function startOf(text: string): string {
   const { read } = new TextEncoder().encodeInto(text, new Uint8Array(HEADING_BYTES));
   return text.slice(0, read).toWellFormed();
-}
-
-/** Step 3 of a search. */
-function chooseBlocks({ header }: { header: Bytes }, subject: Subject): BlockNumber[] {
-  const search = inModule(() => new wasm.Search(header, subject));
-  const numbers = search.blocks();
-  search.free();
-  return numbers;
 }

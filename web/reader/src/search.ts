@@ -3,18 +3,26 @@
 import type { Bytes } from "./bytes.ts";
 import { Listing, type ListingUpdate } from "./listing.ts";
 import { inModule, wasm } from "./module.ts";
-import type { Details, Listed, Subject, TextResults } from "./types.ts";
+import type { Details, Hint, Listed, Subject, TextResults } from "./types.ts";
 
 /** Nobody reads further. */
 const MOST_RESULTS = 1000;
 
-/** What came back for a search. It is plain data, fit for `postMessage`, and as secret as the words. */
+/** What came back for a search. It is plain data, fit for `postMessage`, and as secret as the words and the reader's keys. */
 export interface TextDelivery {
   subject: Subject;
   /** The snapshot that switched readers to the index, or 0 if the library has none. Rank with a listing that is no older. */
   switched: number;
   /** @internal */
-  fetched?: { header: Bytes; blocks: Bytes[] };
+  fetched?: { searchable: Bytes; directories: Uint8Array; blocks: Bytes[] };
+  /** @internal In a large library, where nothing is left to rank. */
+  found?: Ranked;
+}
+
+interface Ranked {
+  page: SearchTextPage;
+  scores: number[];
+  hints?: Hint[];
 }
 
 /** A search and the page that is wanted, as for the local API of docs/search.md. */
@@ -34,6 +42,7 @@ export interface SearchPage {
   next: string | null;
   documents: SearchHit[];
   not_understood?: string[];
+  cut_short?: true;
 }
 
 export interface SearchHit extends Details {
@@ -58,19 +67,21 @@ export interface SearchTextPage extends SearchPage {
  * listing, and sends nothing.
  */
 export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
-  const { page, scores } = rank(delivery, listing, { limit: MOST_RESULTS }, filter);
+  const { page, scores, hints } = rank(delivery, listing, { limit: MOST_RESULTS }, filter);
   const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
-  const all = page.documents.map(({ name, inferred = false }, at) => ({
-    ...listing.get(name)!,
-    score: scores[at],
-    inferred,
-  }));
-  const [documents, near] = [all.slice(0, total), all.slice(total)];
+  const [documents, near]: TextResults["documents"][] = [[], []];
+  page.documents.forEach((hit, at) => {
+    const listed = listedOf(hit, listing);
+    if (delivery.found && filter && !filter(listed)) return;
+    const hint = hints && { hint: hints[at] };
+    (hit.near ? near : documents).push({ ...listed, score: scores[at], inferred: hit.inferred ?? false, ...hint });
+  });
   return {
     total,
     documents,
     ...(near.length > 0 && { near }),
     ...(page.not_understood && { notUnderstood: page.not_understood }),
+    ...(page.cut_short && { cutShort: true }),
     ...(indexed !== null && { indexed }),
     withoutText,
     unsearched,
@@ -78,14 +89,21 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: (lis
   };
 }
 
+/** A result as a listing has it, or would. */
+export function listedOf(hit: SearchHit, listing: Listing): Listed {
+  const { name, bytes, slots: parts, title, citations, docket, court, date, guessed } = hit;
+  const known = Object.entries({ title, citations, docket, court, date, guessed }).filter(([, value]) => value?.length);
+  return listing.get(name) ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known) };
+}
+
 function rank(
-  { fetched, subject }: TextDelivery,
-  { held }: Listing,
+  { fetched, found, subject }: TextDelivery,
+  { held, snapshot }: Listing,
   request: SearchRequest,
   filter?: (listed: Listed) => boolean,
-): { page: SearchTextPage; scores: number[] } {
-  if (!fetched) return wasm.Search.withoutIndex(held);
-  const search = inModule(() => new wasm.Search(fetched.header, subject));
+): Ranked {
+  if (!fetched) return found ?? wasm.Search.withoutIndex(snapshot);
+  const search = inModule(() => new wasm.Search(fetched.searchable, fetched.directories, subject, request));
   // What the filter throws cannot pass through WebAssembly.
   const thrown: unknown[] = [];
   const passes = (listed: Listed) => {
@@ -95,8 +113,7 @@ function rank(
       return void thrown.push(error);
     }
   };
-  const ranked = inModule(() => search.rank(fetched.blocks, held, request, filter && passes));
-  search.free();
+  const ranked = inModule(() => search.rank(fetched.blocks, held, filter && passes));
   if (thrown.length > 0) throw thrown[0];
   return ranked;
 }

@@ -8,7 +8,7 @@
 import type { Bytes } from "./bytes.ts";
 import { wasm } from "./module.ts";
 import { now } from "./network/waiting.ts";
-import type { Hint, Retrieved, Slots, TextIndex } from "./types.ts";
+import type { Hint, Retrieved, Round, Slots, TextIndex } from "./types.ts";
 
 /** The secret half, as the network half calls it. Only `aim` and `open` touch the name or a decoded byte. */
 export interface Handover {
@@ -34,7 +34,7 @@ export type Opened =
 export type Wanted =
   | { name: string; slots: Slots; orText: boolean; hint?: Hint["parts"] }
   | { names: string[] }
-  | (Omit<TextIndex, "header"> & { numbers: [number, number][] });
+  | (Pick<TextIndex, "generations"> & { round: Round; numbers: [number, number][] });
 
 /** Where a keystream's counter starts. */
 const COUNTER = Uint8Array.from({ length: 16 }, (_, at) => (at === 15 ? 2 : 0));

@@ -52,7 +52,13 @@ export type Retrieved = { snapshot: number } & (
   | { outcome: "long"; parts: number }
 );
 
-/** Which blocks readers search. It is public. */
+/** @internal One fetch of blocks, as far as peers can see. */
+export interface Round {
+  switched: number;
+  blocks: number;
+}
+
+/** Which blocks readers search. Its header is sealed. */
 export interface TextIndex {
   /** The number of the snapshot that switched readers to it, or 0 if the library has none. */
   switched: number;
@@ -95,18 +101,22 @@ export interface Listed {
 export type Subject =
   /** Words, `"quoted phrases"` and citations. `is:scan` alone finds the documents that are not searched in full. */
   | { text: string }
+  /** Names, titles, citations and docket numbers, which only the index of a large library has. */
+  | { names: string }
   /** The documents that cite the one of this name, by its parties or by any of these citations. */
   | { citing: string; citations?: string[] };
 
 export interface TextResults {
   /** How many documents were found. */
   total: number;
-  /** The best 1,000 of them, best first. `inferred` marks the case of a typed citation, if only other documents say so. */
-  documents: (Listed & { score: number; inferred: boolean })[];
+  /** The best 1,000 of them (12 in a large library), best first. `inferred` marks the case of a typed citation, if only other documents say so. */
+  documents: (Listed & { score: number; inferred: boolean; hint?: Hint })[];
   /** If there are any, near misses: they have a phrase's words apart, or cite a name that several cases have. */
   near?: TextResults["documents"];
   /** If there are any, citations whose reporter or form is not known, so that their other spellings are not found. */
   notUnderstood?: string[];
+  /** It is there if a list of the index was not read to its end, so that more documents may match. */
+  cutShort?: true;
   /** The snapshot whose documents were searched. It is absent if the library has no index yet. */
   indexed?: number;
   /** How many documents are not searched in full, as they are scans, have no text, or have far too much for their size. */

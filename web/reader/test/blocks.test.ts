@@ -86,15 +86,16 @@ test("a search neither ends the quiet of a document that is being drawn, nor tak
   mock,
 }) => {
   const { secret, half, sentAt } = await openHalves(library, mock);
-  const index = await half.textIndex();
+  const [index] = await half.textIndex();
 
   const open = (number: number) => {
     void secret.want(number, { name: "text 3", slots: 1, orText: false });
     return half.retrieve(number, 1);
   };
   const search = (number: number) => {
-    void secret.want(number, { switched: index.switched, generations: index.generations, numbers: [] });
-    return half.retrieveBlocks(number, index.switched);
+    const round = { switched: index.switched, blocks: 16 };
+    void secret.want(number, { round, generations: index.generations, numbers: [] });
+    return half.retrieveBlocks(number, round, true);
   };
   const silenceUntil = async (sending: () => Promise<unknown>) => {
     const from = performance.now();

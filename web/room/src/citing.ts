@@ -18,6 +18,8 @@ import type { Citation } from "./viewer/questions.ts";
 const MOST_CANDIDATES = 5;
 /** So many are looked through for a second case of the same name and year. */
 const MOST_COMPARED = 200;
+const NOT_KNOWN =
+  "The library does not know this citation. A case of the same name may be another case, so check its year.";
 const NAMESAKE = "may cite another case of this name and year, or on this page of a table";
 
 type OnChoice = (hit: Hit) => unknown;
@@ -62,15 +64,21 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     show(title, `The search did not succeed: ${outcome.message}.`);
   }
 
-  function showFound(title: string, found: Found, some: string, none: string, onChoice?: OnChoice) {
-    show(title, (found.hits.length > 0 ? some : none) + gapsOf(found), found.hits, undefined, onChoice);
-  }
-
   async function infer(title: string, reported: string) {
     const found = await search(title, () => library.inferCitation(reported));
     if (!found) return;
     const some = "Inferred: other documents in the library give this citation to a case of this name, year and court.";
-    showFound(title, found, some, "Nothing in the library shows that it holds this case.");
+    const detail = found.hits.length > 0 ? some : "Nothing in the library shows that it holds this case.";
+    show(title, detail + gapsOf(found), found.hits);
+  }
+
+  async function find(title: string, reported?: string) {
+    const found = await search(title, () => library.named(title));
+    if (!found) return;
+    const sure = found.hits.filter(({ near, unconfirmed }) => !near && !unconfirmed);
+    if (sure.length > 0) return show(title, "The library lists this under that citation or name.", sure);
+    const detail = found.hits.length > 0 ? NOT_KNOWN : "The library does not list a case under this citation or name.";
+    show(title, detail, found.hits, reported && button("Look in the library’s text", () => infer(title, reported)));
   }
 
   openings.onCitation = async (citation) => {
@@ -80,9 +88,18 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     if (sure) return void openings.open(sure);
     const { parties, reported, year } = citation;
     const title = [parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : "");
+    if (library.isLarge) {
+      const detail = "Finding this case takes a search. The servers see that you searched, and not for what.";
+      return show(
+        title,
+        detail,
+        [],
+        button("Find it in the library", () => find(title, reported)),
+      );
+    }
     const detail =
       possible.length > 0
-        ? "The library does not know this citation. A case of the same name may be another case, so check its year."
+        ? NOT_KNOWN
         : "The library does not list a case under this citation or name. Nothing was sent to find that out.";
     show(title, detail, possible, reported && button("Look in the library’s text", () => infer(title, reported)));
   };
@@ -90,16 +107,20 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   onClick("cited-by", async () => {
     const { name, details = {} } = openings.choice!;
     const title = `What cites ${describe(name, details).title}`;
-    const found = await search(title, () => library.citedBy({ name, details }));
-    if (!found) return;
-    const some = `${counted(found.hits.length, "document")} in the library. This does not say whether the case is still good law.`;
     // A document opens where it cites this one, and Back returns to the list.
     const parties = describe(name, details).title;
     const find = [...(details.citations ?? []), parties, parties.replace(/ v\. .*/, " v.")];
-    const onChoice = (hit: Hit) => (openings.onReturn(list), openings.open(hit, { find }));
-    const list = (): void =>
-      showFound(title, found, some, "No document in the library was found to cite it.", onChoice);
-    list();
+    const fetchAndList = async (ask: () => Promise<Found | ReaderError>) => {
+      const found = await search(title, ask);
+      if (!found) return;
+      const some = `${counted(found.total, "document")} in the library. This does not say whether the case is still good law.`;
+      const detail = found.hits.length > 0 ? some : "No document in the library was found to cite it.";
+      const more = found.more && button("Show more", () => fetchAndList(found.more!));
+      const onChoice = (hit: Hit) => (openings.onReturn(list), openings.open(hit, { find }));
+      const list = (): void => show(title, detail + gapsOf(found), found.hits, more, onChoice);
+      list();
+    };
+    await fetchAndList(() => library.citedBy({ name, details }));
   });
 }
 
@@ -107,7 +128,9 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
 async function resolve(library: Library, viewer: Viewer, citation: Citation) {
   const { reported, parties, year } = citation;
   const find = async (text: string) =>
-    library.overview.catalog ? (await library.search({ text, limit: MOST_COMPARED })).documents : [];
+    library.overview.catalog && !library.isLarge
+      ? (await library.search({ text, limit: MOST_COMPARED })).documents
+      : [];
   const listed = reported ? (await find(reported)).filter(({ near, unconfirmed }) => !near && !unconfirmed) : [];
   const meant = listed.filter((hit) => !citation.isInTable || hasParties(hit, parties));
   if (meant.length === 1) return { sure: meant[0], possible: [] };

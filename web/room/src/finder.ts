@@ -1,4 +1,7 @@
-/** The finder: search as you type, a search of the text when asked, and choosing a result by mouse or keyboard. */
+/**
+ * The finder: search as you type, a search of the text when asked, and choosing a result by mouse or keyboard.
+ * Typing sends nothing, so a large library, whose names are not on the device, is searched on Enter.
+ */
 
 import { ReaderError, type TextDelivery } from "@lanternfold/reader";
 import { byId, counted, input, make, number, onClick, setText, size } from "./dom.ts";
@@ -18,6 +21,9 @@ const NEAR_MISSES = {
   details: "Near miss: the citation, number or year is not borne out",
   words: "Near miss: lacks some of your words",
 };
+const NO_RESULTS: Page = { total: 0, found: 0, documents: [] };
+const PRESS_ENTER =
+  "To find a document, type its case, citation or docket number, and press Enter. Servers see that you searched, not for what.";
 const APART = "Near miss: has your words, but perhaps not in a row";
 const UNCONFIRMED = "Citation not confirmed: this may be another case of that name";
 const INFERRED = "Inferred: other documents cite this case in that way";
@@ -27,6 +33,14 @@ interface TextSearch {
   /** Tells one from the next. */
   serial: number;
   outcome?: TextDelivery | ReaderError;
+}
+
+/** A search of a large library, for one page. It stands until anything else is typed. */
+interface SentSearch {
+  isInText: boolean;
+  /** Where its next page starts. */
+  next?: string;
+  isUnderWay: boolean;
 }
 
 export function summary(isSearch: boolean, { total, found, documents }: Page): string {
@@ -71,10 +85,43 @@ export function startFinder(library: Library, openings: Openings) {
   let searching: Promise<void> | undefined;
   let inText: TextSearch | undefined;
   let textSearches = 0;
+  let sent: SentSearch | undefined;
+  const isInText = () => Boolean(inText ?? sent?.isInText);
   const asked = () => JSON.stringify([query.value, court.value, years.value, inText?.serial, Boolean(inText?.outcome)]);
 
-  /** The one thing here that sends anything. Filters and further pages are worked out from the same blocks. */
+  /** Only Enter and the buttons lead here. */
+  async function searchLarge(isInText: boolean, after?: string) {
+    const span = parseYears(years.value);
+    if (sent?.isUnderWay || ![query, court, years].some(({ value }) => value.trim())) return;
+    if (span === null) return report(NO_RESULTS, true);
+    const own: SentSearch = (sent = { isInText, next: after, isUnderWay: true });
+    const subject = isInText ? { text: query.value } : { names: query.value };
+    const fetching = library.searchLarge(subject, { court: court.value, years: span, after, limit: PAGE_SIZE });
+    setText("count", "Searching privately…");
+    const page = await fetching;
+    own.isUnderWay = false;
+    if (sent !== own) return;
+    if (page instanceof ReaderError) return setText("count", `The library was not searched: ${page.message}.`);
+    own.next = page.next;
+    if (!after) (list.replaceChildren(), (documents = []), (byId("listed").scrollTop = 0));
+    list.append(...page.documents.map((hit) => row(hit, documents.push(hit) - 1)));
+    choose(after ? chosen : 0);
+    const { hasIndex: _, ...byName } = page;
+    report({ ...(isInText ? page : byName), documents }, false);
+  }
+
+  function awaitEnter() {
+    if (sent) return;
+    (list.replaceChildren(), (documents = []), choose(0));
+    const hasBadYears = parseYears(years.value) === null;
+    report(NO_RESULTS, hasBadYears);
+    byId("in-text").classList.remove("primary");
+    if (!hasBadYears && !parseLink(query.value.trim())) setText("count", PRESS_ENTER);
+  }
+
+  /** In a small library, the one thing here that sends anything. Filters and further pages come from the same blocks. */
   async function searchText() {
+    if (library.isLarge) return searchLarge(true);
     if (!query.value.trim() || (inText && !inText.outcome)) return;
     const own: TextSearch = (inText = { serial: ++textSearches });
     const fetching = library.searchText({ text: query.value });
@@ -86,6 +133,7 @@ export function startFinder(library: Library, openings: Openings) {
 
   /** Brings the results up to what is typed. One search runs at a time, and keys pressed meanwhile share the next. */
   function search() {
+    if (library.isLarge) return awaitEnter();
     searching ??= (async () => {
       for (let step; (step = nextStep());) await step();
     })().finally(() => (searching = undefined));
@@ -127,7 +175,8 @@ export function startFinder(library: Library, openings: Openings) {
     list.hidden = documents.length === 0;
     if (!page.next && document.activeElement === byId("more")) byId("listed").focus();
     byId("more").hidden = !page.next;
-    setText("more", `Show more (${number(page.total - documents.length)} left)`);
+    const left = page.total - documents.length;
+    setText("more", left > 0 ? `Show more (${number(left)} left)` : "Show more");
     const isSearch = [query, court, years].some(({ value }) => value.trim());
     const filters = Object.entries({ Court: court, Year: years }).flatMap(([label, { value }]) =>
       value.trim() ? [`${label} set to ${value.trim()}`] : [],
@@ -151,7 +200,7 @@ export function startFinder(library: Library, openings: Openings) {
 
   function row(hit: Hit, position: number) {
     const { title, facts, kind } = describe(hit.name, hit.details);
-    const near = hit.near && (inText ? APART : NEAR_MISSES[hit.near]);
+    const near = hit.near && (isInText() ? APART : NEAR_MISSES[hit.near]);
     const isUnconfirmed = hit.unconfirmed && hit.near !== "details";
     const element = make(
       "li",
@@ -180,16 +229,23 @@ export function startFinder(library: Library, openings: Openings) {
   function open(position: number) {
     if (!documents[position]) return;
     chosen = position;
-    openings.open(documents[position], { find: inText && soughtIn(query.value) });
+    openings.open(documents[position], { find: isInText() ? soughtIn(query.value) : undefined });
   }
 
   function showMore() {
+    if (sent) return void searchLarge(sent.isInText, sent.next);
     wanted = documents.length + PAGE_SIZE;
     search();
   }
 
   query.addEventListener("input", () => (inText = undefined));
-  for (const field of [query, court, years]) field.addEventListener("input", search);
+  for (const field of [query, court, years]) field.addEventListener("input", () => ((sent = undefined), search()));
+  for (const filter of [court, years]) {
+    filter.addEventListener(
+      "keydown",
+      ({ key, repeat }) => key === "Enter" && !repeat && library.isLarge && searchLarge(false),
+    );
+  }
   query.addEventListener("keydown", async (event) => {
     const step = { ArrowDown: 1, ArrowUp: -1, PageDown: 10, PageUp: -10 }[event.key];
     if (event.isComposing) return;
@@ -199,7 +255,7 @@ export function startFinder(library: Library, openings: Openings) {
       await searching;
       choose(Math.max(0, Math.min(chosen + step, documents.length - 1)));
       list.children[chosen]?.scrollIntoView({ block: "nearest" });
-      if (chosen === documents.length - 1) showMore();
+      if (chosen === documents.length - 1 && !library.isLarge) showMore();
     } else if (event.key === "Enter" && event.shiftKey) {
       if (!event.repeat) searchText();
     } else if (event.key === "Enter" && !event.repeat) {
@@ -209,6 +265,7 @@ export function startFinder(library: Library, openings: Openings) {
       if (inText && !inText.outcome) return;
       const link = parseLink(query.value.trim());
       await searching;
+      if (!link && documents.length === 0 && library.isLarge) return void searchLarge(false);
       // A second Enter then searches. The first must not, or what is sent would depend on what was typed.
       if (!link && documents.length === 0) return byId("in-text").focus();
       if (!link) return open(chosen);
@@ -218,7 +275,7 @@ export function startFinder(library: Library, openings: Openings) {
     } else if (event.key === "Escape") {
       if (!query.value) court.value = years.value = "";
       query.value = "";
-      inText = undefined;
+      inText = sent = undefined;
       search();
     }
   });

@@ -11,6 +11,7 @@ import {
   type Config,
   type Details,
   type Fetch,
+  type Hint,
   type LibraryStatus,
   type ListingUpdate,
   type Options,
@@ -22,13 +23,15 @@ import {
   type Subject,
   type TextDelivery,
   fetchFromHolderOf,
+  Listing,
   Reader,
   ReaderError,
 } from "@lanternfold/reader";
 import { type Remote, transfer, wrap } from "comlink";
 import { sleep } from "./dom.ts";
 import { type Programs, showDelay } from "./loading.ts";
-import type { Hit, Query } from "./search/index.ts";
+import { type Hit, type Query, requestOf } from "./search/index.ts";
+import { type TextPage, textPageOf } from "./search/text.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
 
@@ -37,6 +40,10 @@ export interface Found {
   hits: Hit[];
   unsearched: number;
   notUnderstood?: string[];
+  cutShort?: boolean;
+  /** How many there are in all. In a large library, `more` takes another search for the next of them. */
+  total: number;
+  more?: () => Promise<Found | ReaderError>;
 }
 
 const REFRESH_SECONDS = 300;
@@ -71,7 +78,8 @@ export class Library {
   readonly search = async (query: Query) => (await this.#catalog).search(query);
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
   readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
-  readonly lookUp = async (name: string) => (await this.#catalog).get(name);
+  /** In a large library it asks the library, in a way that shows whether the name exists. That is for writers. */
+  readonly lookUp = async (name: string) => (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name));
   readonly displacedText = async (name: string) => (await this.refresh(), (await this.#catalog).displacedText(name));
   /** Calls to a worker that has failed are never answered. */
   readonly searchFailed: Promise<unknown>;
@@ -118,6 +126,11 @@ export class Library {
     return this.#reader.about;
   }
 
+  /** Then this device holds no listing, and each search is sent. */
+  get isLarge() {
+    return Boolean(this.#reader?.about.isLarge);
+  }
+
   get canWrite() {
     return this.#reader.canWrite;
   }
@@ -143,23 +156,24 @@ export class Library {
     return this.#reader.classes();
   }
 
-  async retrieve(name: string, slots: Slots, orText: boolean): Promise<Retrieved | ReaderError> {
+  async retrieve(name: string, slots: Slots, orText: boolean, hint?: Hint): Promise<Retrieved | ReaderError> {
     const { objection } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
-    const outcome = await this.#attempt(this.#reader.get(name, { slots, orText }));
+    const outcome = await this.#attempt(this.#reader.get(name, { slots, orText, hint }));
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
     return outcome;
   }
 
   /** Those of the document that was retrieved at `at`, if they are known. It sends nothing, and waits for nothing. */
   detailsAt({ name, snapshot, since, details }: Pick<Hit, "name"> & Partial<Hit>, at: number): Details | undefined {
+    if (this.isLarge) return details ?? {};
     const listed = details && snapshot !== undefined ? { snapshot, since, details } : undefined;
     return this.#reader.detailsAt(name, at, listed);
   }
 
   /** Whether what was listed as a long PDF's text still was that at `at`, if that is known. It sends nothing either. */
   isTextAt({ text, snapshot, since }: Partial<Hit>, at: number): boolean | undefined {
-    return this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since });
+    return this.isLarge || this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since });
   }
 
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
@@ -183,9 +197,38 @@ export class Library {
     return this.#attempt(search());
   }
 
+  /** One private search of a large library, for one page of results. */
+  async searchLarge(subject: Subject, query: Omit<Query, "text">): Promise<TextPage | ReaderError> {
+    const { objection } = this.overview.command ?? {};
+    if (objection) return new ReaderError("verification", objection);
+    const delivery = await this.#attempt(this.#reader.fetchText(subject, requestOf(query)));
+    if (delivery instanceof ReaderError) return delivery;
+    if (!delivery.found) return new ReaderError("unavailable", "this large library has not been indexed yet");
+    const { page, hints } = delivery.found;
+    const found = textPageOf(page, Listing.empty);
+    return {
+      ...found,
+      documents: found.documents.map((hit, at) => ({ ...hit, hint: hints![at], snapshot: page.indexed! })),
+    };
+  }
+
+  /** A name that may be taken must never seem free, so without its record it gives one of no snapshot. */
+  async #askFor(name: string): Promise<Hit | undefined> {
+    const located = await this.#attempt(this.#reader.locate([name]));
+    if (!(located instanceof ReaderError || located[0])) return;
+    const found = await this.searchLarge({ names: name }, { limit: Infinity });
+    const hit = found instanceof ReaderError ? undefined : found.documents.find((hit) => hit.name === name.normalize());
+    return hit ?? { name, bytes: 0, parts: 1, isText: false, details: {}, near: null, unconfirmed: false, snapshot: 0 };
+  }
+
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
   citedBy({ name, details }: Pick<Hit, "name" | "details">): Promise<Found | ReaderError> {
     return this.#found({ citing: name, citations: details.citations });
+  }
+
+  /** In a large library, the cases of this name or citation. It takes one search. */
+  named(names: string): Promise<Found | ReaderError> {
+    return this.#found({ names });
   }
 
   /** The case that other documents cite in this way, if the library has it. It takes one search of the text. */
@@ -194,12 +237,18 @@ export class Library {
     return found instanceof ReaderError ? found : { ...found, hits: found.hits.filter(({ inferred }) => inferred) };
   }
 
-  async #found(subject: Subject): Promise<Found | ReaderError> {
+  async #found(subject: Subject, after?: string, earlier: Hit[] = []): Promise<Found | ReaderError> {
+    if (this.isLarge) {
+      const page = await this.searchLarge(subject, { after, limit: Infinity });
+      if (page instanceof ReaderError) return page;
+      const hits = [...earlier, ...page.documents];
+      return { ...page, hits, more: page.next ? () => this.#found(subject, page.next, hits) : undefined };
+    }
     const delivery = await this.searchText(subject);
     if (delivery instanceof ReaderError) return delivery;
-    const { hasIndex, documents: hits, unsearched, notUnderstood } = await this.rank(delivery, { limit: Infinity });
+    const { hasIndex, documents: hits, ...rest } = await this.rank(delivery, { limit: Infinity });
     if (!hasIndex) return new ReaderError("unavailable", "this library’s text has not been indexed yet");
-    return { hits, unsearched, notUnderstood };
+    return { ...rest, hits, total: hits.length };
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {
@@ -236,12 +285,18 @@ export class Library {
   refresh(): Promise<ReaderError | undefined> {
     return (this.#nextRefresh ??= this.#inTurn(async () => {
       this.#nextRefresh = undefined;
-      const update = await this.#attempt(this.#reader.updateListing());
+      const update = await this.#attempt(this.#newest());
       const refreshProblem = update instanceof ReaderError ? update : undefined;
       if (!(update instanceof ReaderError)) await this.#index(update);
       this.#note({ refreshProblem, download: undefined });
       return refreshProblem;
     }));
+  }
+
+  async #newest(): Promise<ListingUpdate | number> {
+    // A new device has yet to learn how large the library is.
+    const snapshot = this.isLarge || !this.overview.catalog ? await this.#reader.refresh() : 0;
+    return this.isLarge ? snapshot : this.#reader.updateListing();
   }
 
   #noteCheck(check: Check) {
@@ -282,8 +337,12 @@ export class Library {
     return this.#reader.updateListing({ stored: true }).catch(() => undefined);
   }
 
-  async #index(update: ListingUpdate | undefined) {
-    if (update) this.#note({ catalog: await (await this.#catalog).update(transfer(update, update.transfer)) });
+  /** Of a large library there is only the number of a snapshot. */
+  async #index(update: ListingUpdate | number | undefined) {
+    if (this.isLarge || typeof update === "number") {
+      const snapshot = typeof update === "number" ? update : (this.overview.catalog?.snapshot ?? 0);
+      this.#note({ catalog: { snapshot, documents: 0, courts: [] } });
+    } else if (update) this.#note({ catalog: await (await this.#catalog).update(transfer(update, update.transfer)) });
   }
 
   /** Each update of the listing builds on the one before. */

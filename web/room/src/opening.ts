@@ -138,7 +138,8 @@ export class Openings {
     const signal = this.#begin(opening);
     this.#showWaiting();
     await Promise.all([this.#viewer, this.#library.refresh()]);
-    const [listed] = await Promise.all([this.#library.lookUp(name), sleep(LINK_DELAY_MS)]);
+    const lookingUp = this.#library.isLarge ? undefined : this.#library.lookUp(name);
+    const [listed] = await Promise.all([lookingUp, sleep(LINK_DELAY_MS)]);
     opening.choice = listed ?? opening.choice;
     if (!signal.aborted) this.#retrieve(opening);
   }
@@ -156,7 +157,7 @@ export class Openings {
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
     await Promise.all([this.#viewer, this.#deskNoted]);
     if (signal.aborted) return;
-    opening.outcome = this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
+    opening.outcome = this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text), choice.hint);
     await this.#present(opening, signal);
   }
 

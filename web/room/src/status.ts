@@ -45,7 +45,7 @@ export function startStatus(library: Library) {
       "checked",
       isChecking ? "Checking…" : `Checked ${minutes ? counted(minutes, "minute") : "less than a minute"} ago`,
     );
-    if (drawn[0] !== status || drawn[1] !== catalog) draw(status, catalog?.documents);
+    if (drawn[0] !== status || drawn[1] !== catalog) draw(status, library.isLarge ? undefined : catalog?.documents);
     drawn = [status, catalog];
   }
 

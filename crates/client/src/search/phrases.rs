@@ -12,10 +12,10 @@ use super::words::{self, Vocabulary, WordId, is_number};
 /// A term shorter than this, mistyped, would resemble the beginning of too many words.
 const SHORTEST_MISTYPED_BEGINNING: usize = 5;
 /// The most terms that may spell one word or one abbreviation.
-const LONGEST_RUN: usize = 8;
+pub const LONGEST_RUN: usize = 8;
 
 /// The forms that an abbreviation or its full words stand for, by their letters run together.
-static ABBREVIATIONS: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
+pub static ABBREVIATIONS: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
     let mut table: HashMap<_, Vec<_>> = HashMap::default();
     for line in include_str!("abbreviations.txt").lines().filter(|line| !line.starts_with('#')) {
         line.split(", ").for_each(|form| table.entry(form.replace(' ', "")).or_default().extend(line.split(", ")));

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fields, Listing, Name};
+use crate::{Fields, Hint, Listed, Listing, Name};
 
 /// A search, and the page of its results that is wanted. It has no `Debug`, since it tells what a reader is after.
 #[derive(Clone, Deserialize)]
@@ -49,6 +49,9 @@ pub struct Page {
     /// Citations that were looked for, but whose reporter or form is not known. Their other spellings are not found.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub not_understood: Vec<String>,
+    /// A list of the index was not read to its end, so more documents may match than are counted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cut_short: bool,
 }
 
 /// A document on a page of results.
@@ -79,6 +82,9 @@ pub struct Hit {
     pub slots: usize,
     /// For a long PDF, the name of the document that holds its text.
     pub text: Option<Name>,
+    /// In a large library, what [opens it in one round trip](crate::Client::get_by).
+    #[serde(skip)]
+    pub hint: Option<Hint>,
 }
 
 impl Hit {
@@ -86,11 +92,31 @@ impl Hit {
     /// If the listing has no such document.
     pub fn new(listing: &Listing, name: &str, near: Option<Near>, unconfirmed: bool) -> Self {
         let listed = listing.get(name).expect("an index holds only what its listing does");
-        let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
-        let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
+        Self { near, unconfirmed, ..Self::of(listed, Self::text_of(listed, listing)) }
+    }
+
+    pub(super) fn text_of(listed: Listed, listing: &Listing) -> Option<Name> {
+        let name = (listed.parts > 1).then(|| Name::new(listed.name).ok()?.of_text())??;
+        listing.get(name.as_str())?.is_text.then_some(name)
+    }
+
+    pub(super) fn of(listed: Listed, text: Option<Name>) -> Self {
+        let (name, near, unconfirmed) = (listed.name, None, false);
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
         let guessed = listed.details.owned().guessed();
-        Self { name: name.into(), near, unconfirmed, inferred: false, score: 0.0, details, guessed, bytes, slots, text }
+        Self {
+            name: name.into(),
+            near,
+            unconfirmed,
+            inferred: false,
+            score: 0.0,
+            details,
+            guessed,
+            bytes,
+            slots,
+            text,
+            hint: None,
+        }
     }
 }
 

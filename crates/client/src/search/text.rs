@@ -1,11 +1,13 @@
 //! Filters and orders what a search of the text has found.
 
-use std::cmp::Ordering;
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use itertools::Itertools;
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Doubt, Found, Identity};
+use lanternfold_text::{Doubt, Found, Identity, Ranking, SearchPlan};
 use serde::Serialize;
 
 use super::courts::{Courts, Filter};
@@ -13,9 +15,9 @@ use super::{Cursor, Hit, Near, Page, SearchRequest, Years};
 use crate::{Listed, Listing};
 
 /// Bounds the work that depends on the words. Nobody reads further.
-const MOST_RESULTS: usize = 1000;
+pub(super) const MOST_RESULTS: usize = 1000;
 /// So much of the hash of its name stands for a result in a cursor.
-const MARK_DIGITS: usize = 12;
+pub(super) const MARK_DIGITS: usize = 12;
 
 /// One page of the results of a search of the text.
 #[derive(Serialize)]
@@ -32,19 +34,43 @@ pub struct TextPage {
     pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,
+    /// The library has no document of the name whose citations were looked for.
+    #[serde(skip)]
+    pub lacks_cited: bool,
 }
 
 impl TextPage {
     /// For a library that has no index yet.
-    pub fn without_index(listing: &Listing) -> Self {
-        let page = Page { snapshot: listing.snapshot(), ..Page::default() };
-        Self { page, indexed: None, without_text: 0, unsearched: 0, left_out: Vec::new() }
+    pub fn without_index(snapshot: u64) -> Self {
+        let page = Page { snapshot, ..Page::default() };
+        Self { page, indexed: None, without_text: 0, unsearched: 0, left_out: Vec::new(), lacks_cited: false }
     }
 }
 
-/// `documents` are all those of the listing.
-pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Listing, query: &SearchRequest) -> Page {
-    let details = |found: &Found| documents[found.position as usize].details;
+/// A page of those documents that the listings have, and how many they have that are newer than the index.
+pub(super) fn page_of(
+    plan: &SearchPlan,
+    Ranking { mut found, is_cut_short: cut_short }: Ranking,
+    listings: &[(CollectionId, Arc<Listing>)],
+    is_wanted: impl Fn(CollectionId, &Listed) -> bool,
+    query: &SearchRequest,
+) -> (Page, usize) {
+    let documents = listings.iter().flat_map(|of| of.1.iter().map(move |listed| (of, listed))).collect_vec();
+    let is_newer = |(of, listed): &&(&(CollectionId, _), Listed)| listed.serial > plan.last_serial(of.0.0);
+    let unsearched = documents.iter().filter(is_newer).filter(|(_, listed)| !listed.is_text).count();
+
+    // Serials are never given twice, so whatever has come and gone, each means the document that it meant, or none.
+    // From here on a document's number is its position.
+    let serials = documents.iter().zip(0_u32..).map(|((of, listed), at)| (listed.serial, of.0.0, at));
+    let serials = serials.sorted_unstable().collect_vec();
+    found.retain_mut(|found| {
+        let wanted = (found.number, plan.shelves[usize::from(found.shelf)].collection);
+        let Ok(at) = serials.binary_search_by_key(&wanted, |it| (it.0, it.1)) else { return false };
+        found.number = serials[at].2.into();
+        is_wanted(CollectionId(wanted.1), &documents[found.number as usize].1)
+    });
+
+    let details = |found: &Found| documents[found.number as usize].1.details;
     if let Some(years) = query.years.filter(|years| *years != Years::ANY) {
         found.retain(|found| details(found).date().is_some_and(|date| years.contains(date.year())));
     }
@@ -58,6 +84,7 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
     }
 
     let (total, matches) = (found.len(), found.iter().filter(|found| found.doubt.is_none()).count());
+    let best_first = |one: &Found, other: &Found| one.best_first(other).then(one.number.cmp(&other.number));
     if total > MOST_RESULTS {
         found.select_nth_unstable_by(MOST_RESULTS, best_first);
         found.truncate(MOST_RESULTS);
@@ -65,29 +92,32 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
     found.sort_unstable_by(best_first);
 
     // Every write changes the scores, so no place in their order lasts. A cursor lists the results so far instead.
-    let mark = |found: &Found| Digest::of(documents[found.position as usize].name.as_bytes()).to_string();
+    let mark = |found: &Found| {
+        let (of, listed) = documents[found.number as usize];
+        mark(of.0, listed.name)
+    };
     let mut marks = query.after.as_ref().map_or(String::new(), |after| after.name.clone());
     let shown: HashSet<&[u8]> = marks.as_bytes().chunks(MARK_DIGITS).collect();
-    found.retain(|found| shown.is_empty() || !shown.contains(&mark(found).as_bytes()[..MARK_DIGITS]));
+    found.retain(|found| shown.is_empty() || !shown.contains(mark(found).as_bytes()));
 
     let hit = |found: &Found| {
-        let near = found.doubt.map(|doubt| if doubt == Doubt::Apart { Near::Words } else { Near::Details });
-        let hit = Hit::new(listing, documents[found.position as usize].name, near, false);
-        Hit { inferred: found.identity == Some(Identity::Inferred), ..hit }
+        let (of, listed) = documents[found.number as usize];
+        marked(Hit::of(listed, Hit::text_of(listed, &of.1)), found)
     };
     let hits: Vec<Hit> = found.iter().skip(query.offset).take(query.limit).map(hit).collect();
     let end = query.offset.saturating_add(hits.len());
-    found.iter().take(end).for_each(|found| marks += &mark(found)[..MARK_DIGITS]);
+    found.iter().take(end).for_each(|found| marks += &mark(found));
     let next = (!hits.is_empty() && end < found.len()).then_some(Cursor { rank: 0, name: marks });
-    Page { snapshot: listing.snapshot(), total, found: matches, next, documents: hits, not_understood: Vec::new() }
+    let (snapshot, not_understood) = (listings[0].1.snapshot(), Vec::new());
+    (Page { snapshot, total, found: matches, next, documents: hits, not_understood, cut_short }, unsearched)
 }
 
-/// The cited case itself, then matches, then by score, then by name.
-fn best_first(one: &Found, other: &Found) -> Ordering {
-    other
-        .identity
-        .cmp(&one.identity)
-        .then(one.doubt.cmp(&other.doubt))
-        .then(other.score.total_cmp(&one.score))
-        .then(one.position.cmp(&other.position))
+/// With what the search of the text has found out about it.
+pub(super) fn marked(hit: Hit, found: &Found) -> Hit {
+    let near = found.doubt.map(|doubt| if doubt == Doubt::Apart { Near::Words } else { Near::Details });
+    Hit { near, inferred: found.identity == Some(Identity::Inferred), score: found.score, ..hit }
+}
+
+pub(super) fn mark(collection: CollectionId, name: &str) -> String {
+    Digest::of(format!("{} {name}", collection.0).as_bytes()).to_string()[..MARK_DIGITS].into()
 }

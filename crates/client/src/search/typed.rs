@@ -111,7 +111,7 @@ impl Typed {
 
 impl Term {
     fn is_telling(&self) -> bool {
-        !self.is_optional && !is_among(OPTIONAL, &self.text)
+        !self.is_optional && !is_optional(&self.text)
     }
 }
 
@@ -177,7 +177,11 @@ fn joined(tokens: &[Token]) -> String {
     words_of(tokens).concat()
 }
 
-fn is_initial(word: &str) -> bool {
+pub fn is_optional(word: &str) -> bool {
+    is_among(OPTIONAL, word)
+}
+
+pub fn is_initial(word: &str) -> bool {
     word.len() == 1 && word != "v" && !is_number(word)
 }
 

@@ -17,6 +17,7 @@ use super::opener::{MaskedSum, Opener, PlainFold};
 use super::query::Wanted;
 use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Purpose, Replies};
 use crate::scope::Scope;
+use crate::search::Round;
 use crate::{Error, Hint};
 
 /// What lasts from one retrieval to the next.
@@ -88,8 +89,8 @@ impl Wish {
     }
 
     /// These blocks of the index of the text.
-    pub fn blocks(index: &TextIndex, numbers: &[BlockNumber]) -> Result<Self, Error> {
-        Ok(Self { own: Wanted::blocks(index, numbers)?, or_text: None })
+    pub fn blocks(index: &TextIndex, round: Round, numbers: &[BlockNumber]) -> Result<Self, Error> {
+        Ok(Self { own: Wanted::round(index, round, numbers)?, or_text: None })
     }
 }
 

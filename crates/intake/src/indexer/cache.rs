@@ -1,10 +1,10 @@
 //! What was extracted from each document, in a file named for the hash of its bytes. It spares parsing every PDF again
 //! after a restart, and holding gigabytes in memory. Any of it can be made anew from the library, so none is synced.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{FORMAT, Text};
@@ -39,12 +39,18 @@ impl Cache {
         fs::write(self.folder.join(content.to_string()), file)
     }
 
-    /// Removes all others, so that a removed document's words do not stay here either.
-    pub fn keep_only(&self, contents: impl Iterator<Item = Digest>) -> io::Result<()> {
-        let kept: HashSet<String> = contents.map(|content| content.to_string()).collect();
+    /// Enough of a file's name for [`Self::keep_only`].
+    pub fn key(content: Digest) -> u64 {
+        u64::from_be_bytes(content.0.as_chunks().0[0])
+    }
+
+    /// Removes all others that were there `before`, so that a removed document's words do not stay here either.
+    pub fn keep_only(&self, mut keys: Vec<u64>, before: SystemTime) -> io::Result<()> {
+        keys.sort_unstable();
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
-            if !kept.contains(&*file.file_name().to_string_lossy()) {
+            let key = file.file_name().to_str().and_then(|name| u64::from_str_radix(name.get(..16)?, 16).ok());
+            if key.is_some_and(|key| keys.binary_search(&key).is_err()) && file.metadata()?.modified()? <= before {
                 fs::remove_file(file.path())?;
             }
         }

@@ -3,50 +3,60 @@
 //! Each [update](Indexer::update) reads what is new, builds blocks, stores them, and then switches readers to them in one
 //! commit. Until that commit readers see the old index, so a crash at any moment leaves them a whole one. The indexer
 //! keeps only a cache, and can make everything anew from the library.
+//!
+//! An update of a large library builds only the recent part. Larger parts are rebuilt beside the updates, as [`Job`]s.
 
 mod cache;
+mod making;
 mod reading;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use lanternfold_client::{Catalog, Client, Listed};
-use lanternfold_protocol::catalog::WriteId;
-use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Built, Case, Document, Extent, Header, Layout, Library, Main, Text};
+use lanternfold_client::search::IndexKeys;
+use lanternfold_client::{Catalog, Client, Listed, Name};
+use lanternfold_protocol::catalog::{Generation, GenerationId, TextIndex, WriteId};
+use lanternfold_protocol::keyring::CollectionId;
+use lanternfold_text::{Contents, Header};
+use tokio::sync::oneshot;
 
 use self::cache::Cache;
-use self::reading::Reading;
+use self::making::{Draft, Maker, Order, Stored};
 use crate::pdf::Sandbox;
 
-/// How often a following indexer looks for changes.
-const LOOKING: Duration = Duration::from_secs(5);
-/// Every open reader is sent each new header, so updates that switch begin this far apart. It is also how long an update reads
-/// before it publishes what it has, so that a flood of slow PDFs cannot keep the index from being brought up to date.
+/// How often a following indexer looks for changes. In a large library it may switch as often.
+const LOOKING: Duration = Duration::from_secs(3);
+/// Every open reader is sent each new header, so in a small library updates that switch begin this far apart. Each of these
+/// is also how long an update reads before it publishes what it has, so that a flood of slow PDFs cannot hold it up.
 const SWITCHING: Duration = Duration::from_secs(60);
 /// The usual [`Settings::purging`]. Removed words must be gone within an hour, and this leaves half of it for the work.
 pub const PURGING: Duration = Duration::from_secs(30 * 60);
-/// Rounds in a row that may bring no document before an update gives up.
-const FRUITLESS_ROUNDS: u32 = 3;
+/// A main part of no more blocks is made anew at every change. That is cheap, and leaves searches twice the words.
+const SMALL_BLOCKS: u32 = 256;
+/// After so many changes the part before the recent one is made anew. In a small library that is the main part.
+const MOST_RECENT: usize = 1000;
+/// Likewise a large library's main part. Every device downloads the numbers of those that are outdated.
+const MOST_SINCE_MAIN: usize = 30_000;
+/// So many changed names are remembered. Beyond that, as in an import, changes wait for a new main part.
+const MOST_REMEMBERED: usize = 200_000;
 
 /// Keeps one library's index up to date.
 pub struct Indexer {
-    client: Client,
-    settings: Settings,
-    cache: Arc<Cache>,
+    maker: Arc<Maker>,
     catalog: Option<Catalog>,
+    /// How often the library's history had been cut, after which serials may be given again.
+    epochs: usize,
     /// The last snapshot with which nothing was left to do.
     done: Option<u64>,
-    known: HashMap<String, Known>,
-    /// The hashes of the documents for whose text the index has no room. They count as having none.
-    left_out: BTreeSet<Digest>,
-    /// Until it has read everything once it publishes nothing, which could replace a whole index by part of one.
-    has_read_all: bool,
+    /// What it last read, published or not. Until it has read everything once it publishes nothing, which could replace a
+    /// whole index by part of one.
+    known: Vec<Contents>,
+    /// Each name that has changed since the snapshot `changed_since`, with one that is no earlier than its last change.
+    changed: BTreeMap<Name, u64>,
+    changed_since: u64,
     /// The last index that this process published.
     own: Option<Own>,
 }
@@ -59,8 +69,6 @@ pub struct Settings {
     pub at_once: usize,
     /// A main part that has held the words of a removed document for so long is made anew.
     pub purging: Duration,
-    /// The longest header that it makes. No librarian takes more than `TextIndex::MOST_HEADER_BYTES`.
-    pub header_bytes: usize,
     /// Documents that need not be read, such as the random bytes that a test library is filled with.
     pub ignores: Box<dyn Fn(&Listed) -> bool + Send + Sync>,
 }
@@ -82,10 +90,6 @@ pub struct Report {
     pub snapshot: u64,
     /// How many blocks were stored. None are if the index was up to date.
     pub blocks: usize,
-    /// How many documents have words.
-    pub with_words: usize,
-    /// The names of scans, and of other documents in which no text was found.
-    pub without_text: Vec<String>,
 }
 
 /// Why an update failed. But for [`Self::Unread`], readers still have the index that they had.
@@ -106,293 +110,327 @@ pub enum Error {
     /// Only test libraries have such slots.
     #[error("this library's slots are too small for an index")]
     SmallSlots,
-    /// Even without the text of any document.
-    #[error("the index has outgrown its header, which would have {0} bytes")]
-    TooLarge(usize),
-}
-
-struct Known {
-    stripes: Vec<Digest>,
-    reading: Reading,
 }
 
 struct Own {
     switched: u64,
-    main: Main,
-    /// Since when `main` has held the words of a removed document.
+    /// The main part, and perhaps a middle one.
+    base: Vec<Stored>,
+    recent: Option<Stored>,
+    /// What will replace the one and the other.
+    jobs: [Option<Job>; 2],
+    /// Since when the base has held the words of a removed document.
     outdated_since: Option<Instant>,
 }
+
+/// A part that is being made on a thread of its own. Dropping this stops it.
+struct Job {
+    id: GenerationId,
+    outcome: oneshot::Receiver<Result<(Stored, Unread), Error>>,
+}
+
+type Unread = Vec<(Name, Option<Arc<io::Error>>)>;
 
 impl Indexer {
     /// `client` has an indexer's profile or an admin's. No other indexer may use the folder `cache`.
     pub fn new(client: Client, cache: &Path, settings: Settings) -> Result<Self, Error> {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
-        let (known, left_out) = (HashMap::new(), BTreeSet::new());
-        Ok(Self { client, settings, cache, catalog: None, done: None, known, left_out, has_read_all: false, own: None })
+        let maker = Arc::new(Maker { client, settings, cache, lost: Default::default() });
+        let (catalog, epochs, done, known, changed, changed_since, own) = Default::default();
+        Ok(Self { maker, catalog, epochs, done, known, changed, changed_since, own })
     }
 
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.
     pub async fn follow(&mut self) -> ! {
+        let mut failures = 0;
         loop {
             let (began, mut pause) = (tokio::time::Instant::now(), LOOKING);
-            match self.update(Goal::Following).await {
-                Ok(Some(Report { snapshot, blocks: blocks @ 1.., with_words, without_text })) => {
-                    tracing::info!(snapshot, blocks, with_words, without_text = without_text.len(), "indexed");
-                    pause = SWITCHING;
+            let outcome = self.update(Goal::Following).await;
+            failures = if outcome.is_ok() { 0 } else { failures + 1 };
+            match outcome {
+                Ok(Some(Report { snapshot, blocks: blocks @ 1.. })) => {
+                    tracing::info!(snapshot, blocks, "indexed");
+                    pause = self.between_switches();
                 }
                 Ok(_) => {}
                 Err(error) => {
                     tracing::warn!(%error, "the index of the text is not up to date");
-                    pause = SWITCHING;
+                    let is_published = matches!(error, Error::Unread(..));
+                    pause = SWITCHING.min(self.between_switches() * if is_published { 1 } else { failures });
                 }
             }
             tokio::time::sleep_until(began + pause).await;
         }
     }
 
+    fn between_switches(&self) -> Duration {
+        if self.catalog.as_ref().is_some_and(Catalog::is_large) { LOOKING } else { SWITCHING }
+    }
+
     /// Brings the index up to the newest snapshot. It returns `None` if it is following, and nothing has changed.
-    /// It needs a runtime with several threads, one of which it takes for as long as building lasts.
     pub async fn update(&mut self, goal: Goal) -> Result<Option<Report>, Error> {
         if goal == Goal::Rebuilt {
             self.known.clear();
-            self.clean_cache()?;
+            self.maker
+                .cache
+                .keep_only(Vec::new(), std::time::SystemTime::now())
+                .map_err(|it| self.maker.failure(it))?;
         }
-        let (began, mut catalog) = (Instant::now(), self.newest_catalog().await?);
-        let outdated_since = self.own.as_ref().and_then(|own| own.outdated_since);
-        let must_purge =
-            goal != Goal::Following || outdated_since.is_some_and(|since| since.elapsed() > self.settings.purging);
-        if self.done == Some(catalog.snapshot()) && !must_purge {
-            return Ok(None);
+        let catalog = self.newest_catalog().await?;
+        // Only who built a part knows what is in it, and since when it has been due for purging.
+        self.own.take_if(|own| own.switched != catalog.text_index().switched);
+        let (mut blocks, mut unread) = (0, Vec::new());
+        let is_large = catalog.is_large();
+        if !self.keeps_base(goal, is_large) {
+            let is_same = self.done.and_then(|done| self.changed_after(done)).is_some_and(|names| names.is_empty());
+            if goal == Goal::Following && is_same && !self.must_purge() {
+                return self.drop_previous(&catalog).await.map(|()| None);
+            }
+            (blocks, unread) = self.make_whole(&catalog, goal).await?;
+        } else {
+            let base = self.finished_base(catalog.snapshot())?;
+            self.start_jobs(&catalog, base.is_none() && is_large);
+            let own = self.own.as_ref().expect("it keeps its base");
+            let newest = own.parts().last().expect("it has a main part").snapshot;
+            if base.is_some() || self.changed.values().any(|&at| at > newest) {
+                (blocks, unread) = self.make_recent(&catalog, base.unwrap_or_else(|| own.base.clone())).await?;
+            } else if self.done == Some(catalog.snapshot()) {
+                return self.drop_previous(&catalog).await.map(|()| None);
+            }
         }
 
-        let deadline = (goal == Goal::Following && self.has_read_all).then(|| began + SWITCHING);
-        let mut fruitless = 0;
-        let is_complete = loop {
-            match self.read_changes(&catalog, deadline).await? {
-                Round::Complete => break true,
-                Round::OutOfTime => break false,
-                Round::Failed { read, error } => {
-                    fruitless = if read > 0 { 0 } else { fruitless + 1 };
-                    if fruitless == FRUITLESS_ROUNDS {
-                        return Err(error.into());
-                    }
-                    catalog = self.newest_catalog().await?;
-                }
-            }
-        };
-        self.has_read_all = true;
-        self.clean_cache()?;
-
-        let blocks = self.publish(&catalog, goal, must_purge).await.inspect_err(|error| {
-            if let Error::Lost(name) = error {
-                self.known.remove(name);
-            }
-        })?;
         // Only once all others have had their turn, and are published: a PDF that fails every time must hold up none.
-        let unread = self.known.extract_if(|_, known| is_complete && known.reading.failure.is_some());
-        if let Some(error) = unread.filter_map(|(name, it)| Some(Error::Unread(name, it.reading.failure?))).last() {
-            self.done = None;
-            return Err(error);
+        self.done = unread.is_empty().then(|| catalog.snapshot());
+        self.changed.extend(unread.iter().map(|(name, _)| (name.clone(), catalog.snapshot() + 1)));
+        match unread.into_iter().find_map(|(name, why)| Some(Error::Unread(name.as_str().into(), why?))) {
+            Some(error) => Err(error),
+            None => Ok(Some(Report { snapshot: catalog.snapshot(), blocks })),
         }
-        self.done = is_complete.then(|| catalog.snapshot());
-        Ok(Some(self.report(catalog.snapshot(), blocks)))
+    }
+
+    /// As of the last update, how many documents have words, and the names of the scans and others that lack text.
+    pub fn census(&self) -> Result<(usize, Vec<Name>), Error> {
+        let (mut with_words, mut without_text) = (0, Vec::new());
+        let counted = Contents::each(&self.known, |document| {
+            let extent = document.extent.unwrap_or_default();
+            with_words += usize::from(extent.words > 0);
+            let name = Name::new(&document.case.name).ok().filter(|_| extent.lacks_text);
+            without_text.extend(name.map(|name| name.within(CollectionId(document.collection))));
+        });
+        without_text.sort();
+        counted.map(|()| (with_words, without_text)).map_err(|error| self.maker.failure(error))
     }
 
     async fn newest_catalog(&mut self) -> Result<Catalog, Error> {
-        let catalog = self.client.admin().catalog(self.catalog.clone()).await?;
-        Ok(self.catalog.insert(catalog).clone())
+        let catalog = self.maker.client.admin().catalog(self.catalog.clone()).await?;
+        let epochs = self.maker.client.members().roster.epochs.len();
+        if std::mem::replace(&mut self.epochs, epochs) != epochs {
+            (self.catalog, self.done, self.known, self.own) = Default::default();
+        }
+        let earlier = self.catalog.replace(catalog.clone());
+        if let Some(earlier) = &earlier {
+            let names = changes(&catalog, earlier).take(MOST_REMEMBERED + 1);
+            self.changed.extend(names.map(|name| (name, catalog.snapshot())));
+            self.own.take_if(|_| earlier.is_large() != catalog.is_large());
+        }
+        if earlier.is_none() || self.changed.len() > MOST_REMEMBERED {
+            (self.changed, self.changed_since) = (BTreeMap::new(), catalog.snapshot());
+        }
+        Ok(catalog)
     }
 
-    /// Reads the documents whose stripes have changed, and forgets those that are gone.
-    async fn read_changes(&mut self, catalog: &Catalog, deadline: Option<Instant>) -> Result<Round, Error> {
-        let Self { client, settings, cache, known, .. } = self;
-        // A long PDF is found by its own name, not by that of the copy of its text.
-        let is_wanted = |document: &Listed| !document.is_text && !(settings.ignores)(document);
-        known.retain(|name, _| catalog.listing().get(name).is_some_and(|document| is_wanted(&document)));
-        let mut earlier = HashMap::new();
-        for document in catalog.listing().iter().filter(is_wanted) {
-            let known = known.get(document.name);
-            if known.is_none_or(|known| known.stripes != client.admin().stripes_of(catalog, document.name)) {
-                earlier.insert(document.name, known.map(|known| known.reading.clone()));
-            }
-        }
-
-        let changed = catalog.listing().iter().filter(|document| earlier.contains_key(document.name));
-        let readings = client.admin().read_openly(catalog, changed).map(async |outcome| {
-            let (document, bytes) = outcome?;
-            let earlier = earlier[document.name].clone();
-            let reading = reading::read(bytes.unwrap_or_default(), earlier, cache.clone(), settings.pdfs.clone());
-            Ok((document.name, reading.await))
-        });
-        let mut readings = std::pin::pin!(readings.buffer_unordered(settings.at_once));
-        let (mut read, mut failure) = (0, None);
-        while let Some(outcome) = readings.next().await {
-            match outcome {
-                Ok((name, reading)) => {
-                    let reading = reading.map_err(|error| Error::Cache(cache.folder().into(), error))?;
-                    known.insert(name.into(), Known { stripes: client.admin().stripes_of(catalog, name), reading });
-                    read += 1;
-                }
-                Err(error) => failure = Some(error),
-            }
-            if deadline.is_some_and(|deadline| Instant::now() > deadline) {
-                return Ok(Round::OutOfTime);
-            }
-        }
-        Ok(failure.map_or(Round::Complete, |error| Round::Failed { read, error }))
+    /// Those of the names that have changed after a snapshot, if they are all remembered.
+    fn changed_after(&self, snapshot: u64) -> Option<Vec<Name>> {
+        let names = self.changed.iter().filter(|(_, at)| **at > snapshot).map(|(name, _)| name.clone());
+        (self.changed_since <= snapshot).then(|| names.collect())
     }
 
-    /// Builds what the library's index lacks, stores it and switches readers to it. Returns the number of new blocks.
-    async fn publish(&mut self, catalog: &Catalog, goal: Goal, must_purge: bool) -> Result<usize, Error> {
-        let current = catalog.text_index();
-        let has_text = self.known.values().any(|known| known.reading.extent.words > 0 || known.reading.is_pdf);
-        if goal == Goal::Following && !current.exists() && !has_text {
-            return Ok(0);
+    fn has_changed_by(&self, part: &Stored, most: usize) -> bool {
+        self.changed_after(part.snapshot).is_none_or(|names| names.len() > most)
+    }
+
+    fn must_purge(&self) -> bool {
+        let since = self.own.as_ref().and_then(|own| own.outdated_since);
+        since.is_some_and(|since| since.elapsed() > self.maker.settings.purging)
+    }
+
+    /// Whether this update makes only a recent part.
+    fn keeps_base(&self, goal: Goal, is_large: bool) -> bool {
+        let main = self.own.as_ref().map(|own| &own.base[0]).filter(|main| main.generation.blocks > SMALL_BLOCKS);
+        let will_do = |main| is_large || !self.must_purge() && !self.has_changed_by(main, MOST_RECENT);
+        goal == Goal::Following && main.is_some_and(will_do)
+    }
+
+    /// For the part that follows `earlier`, unless too much has changed since those.
+    fn order(&self, catalog: &Catalog, earlier: &[Stored]) -> Option<Order> {
+        let names = earlier.last().map_or(Some(Vec::new()), |last| self.changed_after(last.snapshot))?;
+        let earlier = earlier.iter().map(|part| part.contents.clone()).collect();
+        Some(Order { catalog: catalog.clone(), earlier, names, known: self.known.clone(), deadline: None })
+    }
+
+    /// Makes an index of a main part alone, unless the library's will do. Returns the number of new blocks.
+    async fn make_whole(&mut self, catalog: &Catalog, goal: Goal) -> Result<(usize, Unread), Error> {
+        let (is_following, current) = (goal == Goal::Following, catalog.text_index());
+        let may_skip = is_following && !current.exists() && !catalog.is_large();
+        let deadline = (is_following && !self.known.is_empty()).then(|| Instant::now() + SWITCHING);
+        let order = Order { deadline, ..self.order(catalog, &[]).expect("it follows nothing") };
+        if let Some(names) = self.done.and_then(|done| self.changed_after(done)).filter(|_| may_skip) {
+            let only_changes = Order { earlier: self.known.clone(), names, ..order.clone() };
+            if matches!(self.maker.read(only_changes).await?, Draft { has_text: false, unread, .. } if unread.is_empty())
+            {
+                return Ok((0, Vec::new()));
+            }
         }
-        // Only who built a main part knows what is in it, and since when it has been due for purging.
-        self.own.take_if(|own| own.switched != current.switched);
-        let Some((Built { header, blocks }, new_main)) =
-            tokio::task::block_in_place(|| self.build_what_fits(catalog, goal, must_purge))?
-        else {
-            return Ok(0);
+
+        let mut draft = self.maker.read(order).await?;
+        let unread = std::mem::take(&mut draft.unread);
+        let will_do = |header: Header| {
+            let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
+            header.contents == draft.builder.hash(&[]) && is_exact && goal != Goal::Rebuilt
         };
-
-        let (count, header_bytes) = (blocks.len(), header.to_bytes());
-        let kept = current.generations.first().copied().filter(|_| new_main.is_none());
-        let stored = self
-            .client
-            .admin()
-            .store_generation_of(catalog.snapshot(), WriteId::random(), blocks.into_iter().map(Into::into).collect())
-            .await?;
-        let generations = kept.into_iter().chain([stored]).collect();
-        let switched = self
-            .client
-            .admin()
-            .switch_text_index(WriteId::random(), current, header_bytes.into(), generations)
-            .await?
-            .switched;
-
-        let own = new_main.map(|main| Own { switched, main, outdated_since: None }).or(self.own.take());
-        self.own = own.map(|own| {
-            let outdated_since = (!header.outdated.is_empty()).then(|| own.outdated_since.unwrap_or_else(Instant::now));
-            Own { switched, outdated_since, ..own }
-        });
-        Ok(count)
+        if may_skip && !draft.has_text
+            || Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).is_ok_and(will_do)
+        {
+            self.known = vec![draft.builder.into_contents().map_err(|error| self.maker.failure(error))?];
+            return Ok((0, unread));
+        }
+        let main = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
+        let blocks = main.generation.blocks as usize;
+        self.own.iter_mut().for_each(|own| own.jobs = [None, None]);
+        self.switch(catalog, vec![main], None, is_following).await.map(|()| (blocks, unread))
     }
 
-    /// As [`Self::build`], but leaves the richest texts out if the header would be too long. One writer could otherwise
-    /// keep everybody's uploads out of the index, and what is purged in it.
-    fn build_what_fits(
-        &mut self,
-        catalog: &Catalog,
-        goal: Goal,
-        must_purge: bool,
-    ) -> Result<Option<(Built, Option<Main>)>, Error> {
-        if must_purge {
-            // What was removed may have made room.
-            self.left_out.clear();
-        }
-        let mut keeps_main = !must_purge;
-        loop {
-            let built = self.build(catalog, goal, self.own.as_ref().filter(|_| keeps_main).map(|own| &own.main))?;
-            let bytes = built.as_ref().map_or(0, |(built, _)| built.header.to_bytes().len());
-            match built {
-                _ if bytes <= self.settings.header_bytes => return Ok(built),
-                Some((_, Some(_))) => self.leave_some_out(bytes)?,
-                _ => {}
+    async fn make_recent(&mut self, catalog: &Catalog, base: Vec<Stored>) -> Result<(usize, Unread), Error> {
+        let Some(order) = self.order(catalog, &base) else {
+            // The next main part will have the changes. Meanwhile a new base is better than the old.
+            if base.iter().any(|part| !catalog.text_index().generations.contains(&part.generation)) {
+                self.switch(catalog, base, None, true).await?;
             }
-            keeps_main = false;
+            return Ok((0, Vec::new()));
+        };
+        let deadline = Some(Instant::now() + self.between_switches());
+        let mut draft = self.maker.read(Order { deadline, ..order }).await?;
+        let unread = std::mem::take(&mut draft.unread);
+        let recent = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
+        let blocks = recent.generation.blocks as usize;
+        self.switch(catalog, base, Some(recent), true).await.map(|()| (blocks, unread))
+    }
+
+    /// The new base, if a job has finished.
+    fn finished_base(&mut self, now: u64) -> Result<Option<Vec<Stored>>, Error> {
+        let own = self.own.as_mut().expect("it keeps its base");
+        for level in 0..own.jobs.len() {
+            let Some(outcome) = own.jobs[level].as_mut().and_then(Job::poll) else { continue };
+            // A middle part is of no use without the main part that it follows.
+            own.jobs[level..].fill_with(|| None);
+            let (part, unread) = outcome?;
+            self.changed.extend(unread.into_iter().map(|(name, _)| (name, now)));
+            return Ok(Some([&own.base[..level], &[part]].concat()));
+        }
+        Ok(None)
+    }
+
+    fn start_jobs(&mut self, catalog: &Catalog, may_start: bool) {
+        for (level, most) in [MOST_SINCE_MAIN, MOST_RECENT].into_iter().enumerate().filter(|_| may_start) {
+            let Own { base, jobs, .. } = self.own.as_ref().expect("it keeps its base");
+            let is_due = self.has_changed_by(&base[level.min(base.len() - 1)], most) || level == 0 && self.must_purge();
+            if is_due && jobs[level].is_none() {
+                let job = self.order(catalog, &base[..level]).map(|order| Job::start(self.maker.clone(), order));
+                self.own.as_mut().expect("it keeps its base").jobs[level] = job;
+            }
         }
     }
 
-    /// For a whole index whose header had so many `bytes`. It aims at three quarters of the limit, to leave room to grow.
-    fn leave_some_out(&mut self, bytes: usize) -> Result<(), Error> {
-        let readings = self.known.values().map(|known| &known.reading);
-        let weighed = readings.filter(|it| self.extent(it).words > 0).map(|it| (it.extent.pairs + 1, it.content));
-        let mut weighed: Vec<_> = weighed.collect();
-        if weighed.is_empty() {
-            return Err(Error::TooLarge(bytes));
+    /// Lets the index before this one go, once no search can be under way in it.
+    async fn drop_previous(&mut self, catalog: &Catalog) -> Result<(), Error> {
+        let Some(own) = &self.own else { return Ok(()) };
+        if catalog.text_index().generations.len() > own.parts().count() + own.jobs.iter().flatten().count() {
+            self.switch(catalog, own.base.clone(), own.recent.clone(), false).await?;
         }
-        weighed.sort_by_key(|&weighed| Reverse(weighed));
-        let mut left: u64 = weighed.iter().map(|&(weight, _)| u64::from(weight)).sum();
-        let room = left * self.settings.header_bytes as u64 / bytes as u64 * 3 / 4;
-        for (weight, content) in weighed {
-            if left > room {
-                left -= u64::from(weight);
-                self.left_out.insert(content);
-            }
-        }
-        tracing::warn!(documents = self.left_out.len(), "the index is full, and leaves out the text of some");
         Ok(())
     }
 
-    /// What the index takes of a document.
-    fn extent<'a>(&self, reading: &'a Reading) -> &'a Extent {
-        static NO_TEXT: LazyLock<Text> = LazyLock::new(|| Text::new(""));
-        if self.left_out.contains(&reading.content) { NO_TEXT.extent() } else { &reading.extent }
-    }
-
-    /// A recent part to go with `main`, or else a whole index and its main part. `None` if the library's will do.
-    fn build(
-        &self,
+    /// A search of a large library takes several rounds, and so `keeps_previous` has the index before stay a while.
+    async fn switch(
+        &mut self,
         catalog: &Catalog,
-        goal: Goal,
-        main: Option<&Main>,
-    ) -> Result<Option<(Built, Option<Main>)>, Error> {
-        let documents = catalog.listing().iter().map(|listed| self.document(listed));
-        let library = Library::new(catalog.snapshot(), documents.collect());
-        let will_do = |header: Header| library.is_indexed_by(&header) && (header.outdated.is_empty() || main.is_some());
-        if goal != Goal::Rebuilt && Header::parse(&catalog.text_index().header).is_ok_and(will_do) {
-            return Ok(None);
+        base: Vec<Stored>,
+        recent: Option<Stored>,
+        keeps_previous: bool,
+    ) -> Result<(), Error> {
+        let (client, mut new) =
+            (&self.maker.client, Own { switched: 0, base, recent, jobs: [None, None], outdated_since: None });
+        self.known = new.parts().map(|part| part.contents.clone()).collect();
+        let &Stored { snapshot, hash: contents, .. } = new.parts().last().expect("it has a main part");
+        let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
+        let parts = new.parts().map(|stored| stored.part.clone()).collect();
+        let header = Header { snapshot, contents, has_records, has_outdated, parts };
+        let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
+
+        // A generation that is listed, with no blocks as yet, stays open for storing.
+        let jobs =
+            self.own.iter().flat_map(|own| own.jobs.iter().flatten()).map(|job| Generation { id: job.id, blocks: 0 });
+        let previous = self.own.iter().filter(|_| keeps_previous && has_records).flat_map(Own::parts);
+        let generations = new.parts().map(|it| it.generation).chain(jobs).chain(previous.map(|it| it.generation));
+        let switch = client.admin().switch_text_index(
+            WriteId::random(),
+            catalog.text_index(),
+            header.into(),
+            generations.collect(),
+        );
+        new.switched = switch.await?.switched;
+
+        if let Some(old) = self.own.take() {
+            let has_same_main = old.base[0].generation == new.base[0].generation;
+            (new.jobs, new.outdated_since) = (old.jobs, old.outdated_since.filter(|_| has_same_main));
         }
-
-        let layout = library.layout(self.client.members().roster.scheme.block_bytes());
-        if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
-            return Err(Error::SmallSlots);
-        }
-        let load = |name: &str| match &self.known[name].reading {
-            reading if self.extent(reading).words == 0 => Ok(Text::new("")),
-            reading => self.cache.get(reading.content).ok_or_else(|| Error::Lost(name.into())),
-        };
-        if let Some(recent) = main.map(|main| library.recent(main, layout, load)).transpose()?.flatten() {
-            return Ok(Some((recent, None)));
-        }
-        library.whole(layout, load).map(|(built, main)| Some((built, Some(main))))
-    }
-
-    fn document<'a>(&'a self, Listed { name, details, serial, .. }: Listed<'a>) -> Document<'a> {
-        let reading = self.known.get(name).map(|known| &known.reading);
-        let (title, court, year) = (details.title(), details.court(), details.date().map(|date| date.year()));
-        let (day, docket) = (details.date().and_then(|date| date.month_and_day()), details.docket());
-        let case = Case { name, title, court, year, day, docket, citations: details.citations().collect() };
-        let read = reading.map(|reading| (reading.content, self.extent(reading).words));
-        let facts = postcard::to_stdvec(&(name, serial, title, court, year, day, docket, &case.citations, read))
-            .expect("a vector grows");
-        let version = u64::from_le_bytes(Digest::of(&facts).0.as_chunks().0[0]);
-        Document { case, serial, version, extent: reading.map(|reading| self.extent(reading)) }
-    }
-
-    fn report(&self, snapshot: u64, blocks: usize) -> Report {
-        let lacking = self.known.iter().filter(|(_, known)| self.extent(&known.reading).lacks_text);
-        let mut without_text: Vec<String> = lacking.map(|(name, _)| name.clone()).collect();
-        without_text.sort();
-        let with_words = self.known.values().filter(|known| self.extent(&known.reading).words > 0).count();
-        Report { snapshot, blocks, with_words, without_text }
-    }
-
-    fn clean_cache(&self) -> Result<(), Error> {
-        let contents = self.known.values().map(|known| known.reading.content);
-        self.cache.keep_only(contents).map_err(|error| Error::Cache(self.cache.folder().into(), error))
+        new.outdated_since = has_outdated.then(|| new.outdated_since.unwrap_or_else(Instant::now));
+        self.changed.retain(|_, at| *at > new.base[0].snapshot);
+        self.changed_since = self.changed_since.max(new.base[0].snapshot);
+        self.own = Some(new);
+        Ok(())
     }
 }
 
-/// How one go at reading a snapshot's changes ended.
-enum Round {
-    Complete,
-    OutOfTime,
-    /// Some stripe could not be read, perhaps because a write has replaced it.
-    Failed {
-        read: usize,
-        error: lanternfold_client::Error,
-    },
+fn changes<'a>(now: &'a Catalog, then: &'a Catalog) -> impl Iterator<Item = Name> + 'a {
+    let collections = BTreeSet::from_iter([now, then].into_iter().flat_map(Catalog::listings).map(|(id, _)| id));
+    collections.into_iter().flat_map(|id| {
+        let changes = now.listing_of(id).changes_since(then.listing_of(id));
+        changes.filter_map(move |(name, _)| Some(Name::new(name).ok()?.within(id)))
+    })
+}
+
+const _: () = assert!(2 * Header::MOST_PARTS + 2 <= TextIndex::MOST_GENERATIONS);
+
+impl Own {
+    fn parts(&self) -> impl Iterator<Item = &Stored> {
+        self.base.iter().chain(&self.recent)
+    }
+}
+
+impl Job {
+    fn start(maker: Arc<Maker>, order: Order) -> Self {
+        let (id, (mut sender, outcome)) = (GenerationId::random(order.catalog.snapshot()), oneshot::channel());
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::spawn(move || {
+            let make = async {
+                let mut draft = maker.read(order).await?;
+                let unread = std::mem::take(&mut draft.unread);
+                Ok((maker.store(draft, id).await?, unread))
+            };
+            runtime.block_on(async {
+                tokio::select! {
+                    outcome = make => drop(sender.send(outcome)),
+                    () = sender.closed() => {}
+                }
+            });
+        });
+        Self { id, outcome }
+    }
+
+    fn poll(&mut self) -> Option<Result<(Stored, Unread), Error>> {
+        let outcome = self.outcome.try_recv();
+        assert!(!matches!(outcome, Err(oneshot::error::TryRecvError::Closed)), "making a part has panicked");
+        outcome.ok()
+    }
 }

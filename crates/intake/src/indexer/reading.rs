@@ -12,7 +12,6 @@ use crate::indexer::cache::Cache;
 use crate::pdf::{self, Sandbox};
 
 /// What one document's bytes came to.
-#[derive(Clone)]
 pub struct Reading {
     /// The hash of its bytes, under which the cache has its text if it has any words.
     pub content: Digest,
@@ -22,19 +21,11 @@ pub struct Reading {
     pub failure: Option<Arc<io::Error>>,
 }
 
-/// `earlier` is what the same name held before. A PDF that was found unreadable is tried again only after a restart.
-pub async fn read(
-    document: Vec<u8>,
-    earlier: Option<Reading>,
-    cache: Arc<Cache>,
-    pdfs: Arc<Sandbox>,
-) -> io::Result<Reading> {
+/// A PDF that was found unreadable is tried again only after a restart.
+pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> io::Result<Reading> {
     let (document, own_cache) = (Bytes::from(document), cache.clone());
     let is_pdf = pdf::may_be(&document);
     let content = Digest::of(&document);
-    if let Some(earlier) = earlier.filter(|earlier| earlier.content == content) {
-        return Ok(earlier);
-    }
     // Tesseract may have been installed since.
     let may_have_more =
         |text: &Text| is_pdf && pdfs.reads_scans() && text.extent().lacks_text && !text.is_machine_read();

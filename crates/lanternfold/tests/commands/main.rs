@@ -8,6 +8,7 @@ mod exit_codes;
 mod folders;
 mod formats;
 mod importing;
+mod large_search;
 mod locks;
 mod long;
 mod losses;

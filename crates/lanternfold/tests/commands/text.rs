@@ -7,7 +7,6 @@ use lanternfold_client::search::SearchRequest;
 use lanternfold_client::{About, Client, Name, Options, Profile};
 use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
-use lanternfold_protocol::catalog::TextIndex;
 use lanternfold_scheme::Settings as Shape;
 use lanternfold_testbed::local::{Library, Plan};
 
@@ -124,17 +123,22 @@ fn a_scanned_page_is_listed_if_two_courts_have_stamped_it_or_it_is_painted_as_a_
 }
 
 /// A library without an indexer, whose blocks are so small that a few documents make a large index.
-struct Small {
+pub struct Small {
     library: Library,
-    writer: Client,
+    pub writer: Client,
     user: User,
 }
 
 impl Small {
     async fn start() -> Self {
+        Self::start_with(None).await
+    }
+
+    pub async fn start_with(large_from: Option<u64>) -> Self {
         let user = User::new();
         let scheme = Shape { slot_bytes: 8192, ..Shape::default() }.try_into().unwrap();
         let plan = Plan { scheme, ..Plan::new(user.path("library"), 0) }.on_free_ports().unwrap();
+        let plan = Plan { large_from, ..plan };
         let library = Library::start(plan, PROGRAM.as_ref()).await.unwrap();
         let writer = Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap();
         let small = Self { library, writer, user };
@@ -149,11 +153,18 @@ impl Small {
         self.library.plan.dir.join("admin.toml").to_str().unwrap().into()
     }
 
-    async fn put(&self, name: String, text: &str) {
+    pub fn indexer(&self, cache: &str, purging: Duration) -> Indexer {
+        let admin = Client::open(&Profile::load(self.admin()).unwrap(), Options::forgetful()).unwrap();
+        let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
+        let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(|_| false) };
+        Indexer::new(admin, &self.user.path(cache), settings).unwrap()
+    }
+
+    pub async fn put(&self, name: String, text: &str) {
         self.writer.put(Name::new(&name).unwrap(), text.to_owned()).await.unwrap();
     }
 
-    async fn found(&self, text: &str) -> Vec<String> {
+    pub async fn found(&self, text: &str) -> Vec<String> {
         let found = self
             .writer
             .search_text(About::Words, SearchRequest { text: text.into(), ..SearchRequest::default() })
@@ -178,17 +189,7 @@ impl Small {
 #[tokio::test(flavor = "multi_thread")]
 async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_they_are_due() {
     let (small, purging) = (Small::start().await, Duration::from_secs(2));
-    let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
-    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
-    let cache = small.user.path("cache");
-    let settings = Settings {
-        pdfs,
-        at_once: 4,
-        purging,
-        header_bytes: TextIndex::MOST_HEADER_BYTES,
-        ignores: Box::new(|_| false),
-    };
-    let mut indexer = Indexer::new(admin, &cache, settings).unwrap();
+    let (mut indexer, cache) = (small.indexer("cache", purging), small.user.path("cache"));
     indexer.update(Goal::Following).await.unwrap();
     let [main] = small.parts().await[..] else { panic!("a new index has one part") };
 
@@ -196,7 +197,7 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
     small.put("new".into(), "eviction").await;
     small.writer.delete(Name::new("case 2").unwrap()).await.unwrap();
     indexer.update(Goal::Following).await.unwrap();
-    assert_eq!(small.parts().await, [main, 2]);
+    assert_eq!(small.parts().await, [main, 1]);
     assert_eq!(small.found("eviction").await, ["new"]);
     assert_eq!(small.found("replaced").await, ["case 1"]);
     assert_eq!(small.found("c1w5 c2w5 c3w5").await, ["case 3"]);
@@ -212,7 +213,8 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
     std::fs::write(damaged, "damaged").unwrap();
     small.writer.delete(Name::new("case 4").unwrap()).await.unwrap();
     _ = indexer.update(Goal::Exact).await;
-    assert_eq!(indexer.update(Goal::Exact).await.unwrap().unwrap().with_words, 49);
+    indexer.update(Goal::Exact).await.unwrap();
+    assert_eq!(indexer.census().unwrap().0, 49);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -240,8 +242,7 @@ async fn a_pdf_whose_reader_is_killed_holds_up_no_other_document_and_is_indexed_
     small.put("new".into(), "eviction").await;
 
     let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
-    let (header_bytes, ignores) = (TextIndex::MOST_HEADER_BYTES, Box::new(|_: &lanternfold_client::Listed| false));
-    let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes, ignores };
+    let settings = Settings { pdfs, at_once: 4, purging: PURGING, ignores: Box::new(|_| false) };
     let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
     let failed = indexer.update(Goal::Following).await.err();
     assert!(matches!(failed, Some(lanternfold_intake::indexer::Error::Unread(name, _)) if name == "a.pdf"));
@@ -256,39 +257,32 @@ async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_t
     let small = Small::start().await;
     let index = ["index", "--profile", &small.admin()];
     small.user.run(&index).succeeds();
-    let (old, before) = (small.writer.steps().text_index().await.unwrap(), small.parts().await);
-    small.put("new".into(), "eviction").await;
 
-    let snapshot = small.writer.refresh().await.unwrap();
-    let running = Running(small.user.command(&index).spawn().unwrap());
-    while small.writer.refresh().await.unwrap() == snapshot {}
-    drop(running);
-    let catalog = small.writer.admin().catalog(None).await.unwrap();
-    assert!(catalog.blocks().count() as u32 > before[0] && catalog.text_index() == &*old, "it was killed halfway");
+    // An indexer that gets to its switch before the signal gets to it shows nothing, so another is started.
+    for number in 0.. {
+        let (old, before) = (small.writer.steps().text_index().await.unwrap(), small.parts().await);
+        small.put("new".into(), "eviction").await;
+        let running = Running(small.user.command(&index).spawn().unwrap());
+        let is_halfway = async || {
+            let catalog = small.writer.admin().catalog(None).await.unwrap();
+            (catalog.text_index() == &*old).then(|| catalog.blocks().count() as u32 > before[0])
+        };
+        while is_halfway().await == Some(false) {}
+        drop(running);
+        // This waits behind any write that it had sent.
+        small.put("other".into(), &number.to_string()).await;
+        if is_halfway().await == Some(true) {
+            break;
+        }
+        assert!(number < 20, "it was never killed halfway");
+        small.put("new".into(), "nothing").await;
+        small.user.run(&index).succeeds();
+    }
     assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 2);
 
     small.user.run(&index).succeeds();
     assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 3);
     assert_eq!(small.parts().await.len(), 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index() {
-    let (small, pdfs) = (Small::start().await, Arc::new(Sandbox::new(Vec::new(), 1)));
-    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::forgetful()).unwrap();
-    let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes: 100, ignores: Box::new(|_| false) };
-    let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
-    small.put("new".into(), "eviction").await;
-    let left_out = indexer.update(Goal::Following).await.unwrap().unwrap().without_text;
-    assert!((1..50).contains(&left_out.len()), "{left_out:?}");
-    assert_eq!(small.found("eviction").await, ["new"]);
-    assert!(left_out.contains(&small.found("is:scan").await[0]));
-
-    // With room again, it is indexed.
-    let names = (0..50).map(|case| format!("case {case}")).filter(|name| *name != left_out[0]);
-    futures::future::join_all(names.map(|name| small.put(name, "short"))).await;
-    assert!(indexer.update(Goal::Exact).await.unwrap().unwrap().without_text.is_empty());
-    assert_eq!(small.found(&format!("{}w7", left_out[0].replace("case ", "c"))).await, left_out[..1]);
 }
 
 #[test]
@@ -328,4 +322,26 @@ fn a_file_is_found_by_its_words_whatever_its_encoding() {
     user.run(&["index", "--profile", &user.library("admin.toml"), "--state", "indexer"]).succeeds();
     let found = ["Nestlé", "\"Peña sued\""].map(|words| user.run(&["search", "--text", words]).lines());
     assert_eq!(found, [["windows"], ["wide"]]);
+}
+
+#[test]
+fn a_search_of_the_text_covers_everybodys_and_the_chosen_collection_with_a_listing_or_without() {
+    for size in [&[][..], &["--large-from", "0"]] {
+        let (mut user, port) = (User::new(), free_ports());
+        let up =
+            ["up", "--documents", "0", "--collections", "A,B", "--no-indexer", "--settling-ms", "0", "--port", &port];
+        user.up = Some(Running::until_ready(&mut user.command(&[&up, size].concat())));
+        let run = |who: &str, words: &str| {
+            let own = ["--profile", &user.library(&format!("{who}.toml")), "--state", who];
+            user.run(&Vec::from_iter(words.split(' ').chain(own)))
+        };
+        ["open", "of-a", "of-b"].iter().for_each(|name| user.write(name, "A notice of eviction."));
+        run("writer", "put open").succeeds();
+        run("writer-A", "put of-a --collection A").succeeds();
+        run("writer-B", "put of-b --collection B").succeeds();
+        run("admin", "index").succeeds();
+        assert_eq!(run("reader-A", "search --text eviction").lines(), ["open"]);
+        assert_eq!(run("reader-A", "search --text eviction --collection A").lines(), ["open", "of-a"]);
+        run("reader-B", "search --text eviction --collection A").fails(6, &["member"]);
+    }
 }

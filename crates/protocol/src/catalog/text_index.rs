@@ -1,4 +1,4 @@
-//! The index of the documents' text, as the library holds it: a small public header, and numbered blocks that readers
+//! The index of the documents' text, as the library holds it: a small header, and numbered blocks that readers
 //! fetch privately. What is in either is the indexer's business.
 //!
 //! A block is seated, coded, repaired and verified as a document is, under a name that no document can have. Its stripe
@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Name;
+use crate::catalog::{Name, WriteId};
 use crate::trust::encoding::at_most;
 
 /// Begins the name of every block.
@@ -84,6 +84,16 @@ impl TextIndex {
 }
 
 impl GenerationId {
+    /// A new one, for blocks that are made from this snapshot.
+    pub fn random(begun: u64) -> Self {
+        Self::of_write(begun, WriteId::random())
+    }
+
+    /// The same, from the id of a write that no other generation has.
+    pub fn of_write(begun: u64, fresh: WriteId) -> Self {
+        Self { begun, nonce: u32::from_le_bytes(fresh.0.as_chunks().0[0]) }
+    }
+
     /// What the catalog calls one of its blocks. All such names are of one length, and sort before any document's.
     pub fn block(self, number: u32) -> Name {
         Name::reserved(format!("{BLOCK_MARK}{:016x}{:08x}{number:08x}", self.begun, self.nonce))

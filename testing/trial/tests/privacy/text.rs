@@ -38,3 +38,30 @@ fn every_planted_leak_of_a_search_is_caught() {
         caught(REUSED_PADS, Pair::CommonAndAbsentWord, Healthy, "reused randomness");
     });
 }
+
+#[test]
+fn nor_can_one_without_a_listing_by_its_round_of_records() {
+    let _turn = turn();
+    let stage = Stage::start_large_with_text(Path::new(TRIAL)).unwrap();
+    let (conditions, pairs) = (vec![Healthy, RelaySpoilsOneSlot], vec![Pair::CommonAndAbsentWord]);
+    let experiment =
+        Experiment { rounds: 48, conditions, pairs, routes: vec![Route::Relayed], ..Experiment::default() };
+    let report = experiment.run(&stage, |comparison| println!("{comparison}")).unwrap();
+    assert!(report.is_conclusive() && report.alarms().is_empty(), "{report}");
+    for comparison @ &Comparison { condition, rounds, attempts, failures, .. } in &report.comparisons {
+        // A first round that is spoiled is followed by the second all the same.
+        assert!(attempts >= 2 * 36 * rounds && (failures > rounds) == (condition != Healthy), "{comparison}");
+    }
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn every_planted_leak_of_the_round_of_records_is_caught() {
+    let _turn = turn();
+    let stage = Stage::start_large_with_text(Path::new(TRIAL)).unwrap();
+    for (bug, feature) in
+        [(RECORDS_ONLY_IF_FOUND, "queries"), (RECORDS_WHEN_RANKED, "time from the first query to the last")]
+    {
+        crate::planted::assert_caught(&stage, bug, Route::Relayed, Pair::CommonAndAbsentWord, Healthy, feature);
+    }
+}

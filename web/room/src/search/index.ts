@@ -1,6 +1,14 @@
 /** What the page asks of a search and what it shows, in terms of the reader's `Finder`. */
 
-import type { Listed, Listing, SearchHit, SearchPage, SearchRequest } from "@lanternfold/reader";
+import {
+  type Hint,
+  type Listed,
+  type Listing,
+  type SearchHit,
+  type SearchPage,
+  type SearchRequest,
+  listedOf,
+} from "@lanternfold/reader";
 
 /** Nobody reads further. */
 const MOST_RESULTS = 1000;
@@ -24,6 +32,8 @@ export interface Page {
   documents: Hit[];
   /** Citations whose reporter or form is not known. */
   notUnderstood?: string[];
+  /** Whether more documents may match than were looked at. */
+  cutShort?: boolean;
 }
 
 export interface Hit extends Listed {
@@ -37,6 +47,8 @@ export interface Hit extends Listed {
   /** Of the listing that it is from. */
   snapshot?: number;
   since?: number;
+  /** In a large library, what opens it in one round trip. */
+  hint?: Hint;
 }
 
 export function requestOf({ text, court, years, after, limit }: Partial<Query> & Pick<Query, "limit">): SearchRequest {
@@ -52,17 +64,19 @@ export function pageOf(page: SearchPage, listing: Listing): Page {
     next: next ?? undefined,
     documents: documents.map((hit) => hitOf(hit, listing)),
     notUnderstood,
+    cutShort: page.cut_short,
   };
 }
 
 /** Sentences to follow a summary, on what a search may have missed. */
-export function gapsOf({ notUnderstood = [], unsearched = 0 }: { notUnderstood?: string[]; unsearched?: number }) {
+export function gapsOf({ notUnderstood = [], unsearched = 0, cutShort }: Partial<Page> & { unsearched?: number }) {
+  const cut = cutShort ? " Cut short: so many documents have one of these words that not all were looked at." : "";
   const unknown = notUnderstood.map((citation) => ` Not a known form of citation, so it may be missed: ${citation}.`);
   const newer = unsearched === 1 ? "1 new document" : `${unsearched.toLocaleString("en")} new documents`;
-  return unknown.join("") + (unsearched > 0 ? ` Not searched until the index is updated: ${newer}.` : "");
+  return unknown.join("") + cut + (unsearched > 0 ? ` Not searched until the index is updated: ${newer}.` : "");
 }
 
 export function hitOf({ text, ...hit }: SearchHit, listing: Listing): Hit {
   const { snapshot, since } = listing;
-  return { ...hit, ...listing.get(hit.name)!, text: text ?? undefined, snapshot, since };
+  return { ...hit, ...listedOf({ ...hit, text }, listing), text: text ?? undefined, snapshot, since };
 }

@@ -12,6 +12,7 @@ import { stemAndEnding } from "./verdicts.ts";
 
 const SHOWN_AT_FIRST = 5;
 const SHOWN_MORE = 20;
+const NO_MATCH = "Nothing matches by name, citation or docket number.";
 
 export function startChanging(library: Library, batch: Batch) {
   let wanted = SHOWN_AT_FIRST;
@@ -19,7 +20,8 @@ export function startChanging(library: Library, batch: Batch) {
 
   async function correction(name: string, typed?: Details): Promise<Change | undefined> {
     await (typed ? library.refresh() : batch.catchUp(name));
-    const [seen, hit] = [listedAt(library), await library.lookUp(name)];
+    const [listed, hit] = [listedAt(library), await library.lookUp(name)];
+    const seen = library.isLarge ? (hit?.snapshot ?? listed) : listed;
     const details = await askForDetails(name, hit?.details ?? {}, typed);
     return details && { name, details, seen };
   }
@@ -56,13 +58,23 @@ export function startChanging(library: Library, batch: Batch) {
     shown = { hits, seen };
   }
 
+  /** Typing sends nothing, so a large library is searched on Enter. */
+  async function findInLarge() {
+    const names = input("change-query").value;
+    const page = await library.searchLarge({ names }, { limit: Infinity });
+    if (names !== input("change-query").value) return;
+    if (page instanceof Error) return setText("change-count", `The library was not searched: ${page.message}.`);
+    setText("change-count", page.total > 0 ? summary(true, page) : NO_MATCH);
+    show(page.documents, page.documents[0]?.snapshot ?? 0);
+  }
+
   async function find() {
+    if (library.isLarge) return (show([], 0), setText("change-count", "Press Enter to search. Nothing is opened."));
     // The search is of this snapshot, or of a later one.
     const [text, limit, seen] = [input("change-query").value, wanted, listedAt(library)];
     const page = text.trim() && library.overview.catalog ? await library.search({ text, limit }) : null;
     if (text !== input("change-query").value || limit !== wanted) return;
-    const found =
-      page && (page.total > 0 ? summary(true, page) : "Nothing matches by name, citation or docket number.");
+    const found = page && (page.total > 0 ? summary(true, page) : NO_MATCH);
     setText("change-count", found ?? "Nothing is opened, and no search leaves this device.");
     show(page?.documents ?? [], seen);
     const left = page ? page.total - page.documents.length : 0;
@@ -70,6 +82,10 @@ export function startChanging(library: Library, batch: Batch) {
     setText("change-more", `Show more (${number(left)} left)`);
   }
   byId("change-query").addEventListener("input", () => ((wanted = SHOWN_AT_FIRST), find()));
+  byId("change-query").addEventListener(
+    "keydown",
+    ({ key, repeat }) => key === "Enter" && !repeat && library.isLarge && findInLarge(),
+  );
   onClick("change-more", () => ((wanted += SHOWN_MORE), find()));
 
   let snapshot: number | undefined = -1;

@@ -1,0 +1,340 @@
+//! The steps of a search of the index between its rounds. Nothing here sends anything, or hides how long it takes.
+//!
+//! Which rounds there are, their sizes and the pauses before them follow from the index and from which directories the
+//! device has kept. So a step that fails asks for no block, the rounds go on, and the failure is told at the end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, TextIndex};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
+use lanternfold_protocol::queries::Span;
+use lanternfold_protocol::runtime::Instant;
+use lanternfold_text::{Address, Directory, Found, Header, Keys, Question, SearchPlan, Unreadable};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::records::{RECORDS, Record, Shortlist, question_by_name};
+use super::{Page, SearchRequest, TextPage, page_of};
+use crate::{Blocks, Error, Outage};
+
+/// Without a listing there are more parts, and longer lists (journal/decisions/search-without-a-listing.md).
+const BLOCKS_OF_LISTS: usize = 24;
+/// No honest index comes near it.
+const MOST_DIRECTORY_BLOCKS: usize = 1024;
+
+/// Each is several times what one core needs for the worst words (the same entry): to choose blocks from so many bytes of
+/// directories, and to rank a few documents.
+const CHOOSING: (Duration, u32) = (Duration::from_millis(3), 20_000);
+pub(crate) const RANKING: Duration = Duration::from_millis(10);
+
+const PURPOSE: &str = "index of the text";
+
+/// What a search of the index looks for. The [`SearchRequest`] gives the filters and the page in each case.
+#[derive(Clone)]
+pub enum About {
+    /// The query's text, in the documents' text: words, `"quoted phrases"` and citations.
+    Words,
+    /// The documents that cite this one.
+    Citing(Name),
+    /// The query's text, in names, titles, citations and docket numbers. Only a large library's index has those.
+    Names,
+}
+
+/// All that a search is about.
+pub struct Subject {
+    /// Which kind it is.
+    pub about: About,
+    /// Those of the document that is cited, as far as they are known.
+    pub citations: Vec<String>,
+    /// The one that is searched beside everybody's.
+    pub collection: CollectionId,
+    /// The words, the filters and the page.
+    pub query: SearchRequest,
+}
+
+/// One fetch of blocks, as far as peers can see.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// The blocks are of the index that was switched to at this snapshot.
+    pub switched: u64,
+    /// The next index still has them all if this is the last generation that it lists.
+    pub last: Option<GenerationId>,
+    /// How many are fetched.
+    pub blocks: usize,
+}
+
+/// The directories that a device has fetched. They are sealed, and the same for every reader.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "ByGeneration", into = "ByGeneration")]
+pub struct Directories(Arc<Mutex<ByGeneration>>);
+
+type ByGeneration = BTreeMap<GenerationId, Bytes>;
+
+/// A keyring, as the index uses it.
+pub struct IndexKeys<'a>(pub &'a Keyring);
+
+/// One search. While there is a [next round](Self::next), take a [step](Self::step), and fetch the blocks that it gives.
+pub struct TextSearch {
+    index: Arc<TextIndex>,
+    header: Header,
+    keyring: Arc<Keyring>,
+    kept: Directories,
+    subject: Subject,
+    shortlisting: Duration,
+    /// What the last step asked for.
+    asked: Option<Wants>,
+    plan: Option<SearchPlan>,
+    shortlist: Shortlist,
+    records: Vec<(Found, Name, Record)>,
+    failure: Option<Error>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wants {
+    Directories,
+    Lists,
+    Records,
+}
+
+impl From<ByGeneration> for Directories {
+    fn from(all: ByGeneration) -> Self {
+        Self(Arc::new(all.into()))
+    }
+}
+
+impl From<Directories> for ByGeneration {
+    fn from(kept: Directories) -> Self {
+        kept.0.lock().clone()
+    }
+}
+
+impl Keys for IndexKeys<'_> {
+    fn seal(&self, collection: u16, context: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
+        Some(self.0.sealer(CollectionId(collection)).ok()?.seal(PURPOSE, context, plain))
+    }
+
+    fn open(&self, collection: u16, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        self.0.open(CollectionId(collection), PURPOSE, context, sealed).ok()
+    }
+}
+
+impl From<Unreadable> for Error {
+    fn from(why: Unreadable) -> Self {
+        Outage::TextIndex(why).into()
+    }
+}
+
+impl Round {
+    /// The one round of a search by a device that holds the listing.
+    pub fn usual(switched: u64) -> Self {
+        Self { switched, last: None, blocks: TextIndex::BLOCKS_IN_A_SEARCH }
+    }
+
+    /// Whether a snapshot with this index has its blocks.
+    pub(crate) fn fits(self, index: &TextIndex) -> bool {
+        self.switched == index.switched || index.generations.last().is_some_and(|last| Some(last.id) == self.last)
+    }
+}
+
+impl TextSearch {
+    /// It fails for nothing that depends on the subject.
+    pub fn new(
+        index: Arc<TextIndex>,
+        keyring: Arc<Keyring>,
+        kept: Directories,
+        subject: Subject,
+    ) -> Result<Self, Error> {
+        let mut header = Header::open(&index.header, &IndexKeys(&keyring))?;
+        for (part, generation) in header.parts.iter_mut().zip(&index.generations) {
+            if let Some(directory) = kept.0.lock().get(&generation.id) {
+                part.directory = Directory::Here(directory.clone());
+            }
+        }
+        let shortlisting = if header.has_records { time_to_shortlist() } else { Duration::ZERO };
+        let (asked, plan, shortlist, records, failure) = Default::default();
+        Ok(Self { index, header, keyring, kept, subject, shortlisting, asked, plan, shortlist, records, failure })
+    }
+
+    /// Whether it ends with [records](Self::take_records). Otherwise it ends with [a listing](Self::rank).
+    pub fn has_records(&self) -> bool {
+        self.header.has_records
+    }
+
+    pub(crate) fn index(&self) -> &TextIndex {
+        &self.index
+    }
+
+    /// Takes the cited document's citations from these listings, if they have it.
+    pub(crate) fn learn_citations(&mut self, listings: &[(CollectionId, Arc<Listing>)]) {
+        let listed = self.cited().and_then(|name| listed_in(listings, name));
+        self.subject.citations = listed.iter().flat_map(|listed| listed.details.citations()).map(Into::into).collect();
+    }
+
+    /// The round that follows the next step, and how long a pause that step needs.
+    pub fn next(&self) -> Option<(Round, Duration)> {
+        let bytes = self.header.parts.iter().map(|part| match &part.directory {
+            Directory::Here(bytes) => bytes.len() as u32,
+            Directory::InBlocks(bytes, _) => *bytes,
+        });
+        let choosing = CHOOSING.0 * bytes.fold(0, u32::saturating_add).max(CHOOSING.1) / CHOOSING.1;
+        let (blocks, pause) = match self.wants()? {
+            Wants::Directories => (self.lacking().count().next_multiple_of(Span::Blocks.slots()), Duration::ZERO),
+            Wants::Lists if self.has_records() => (BLOCKS_OF_LISTS, choosing),
+            Wants::Lists => (TextIndex::BLOCKS_IN_A_SEARCH, choosing),
+            // A filter by court goes through the directory again.
+            Wants::Records => (RECORDS, self.shortlisting + choosing),
+        };
+        let last = self.index.generations.get(self.header.parts.len() - 1).filter(|_| self.has_records());
+        Some((Round { switched: self.index.switched, last: last.map(|generation| generation.id), blocks }, pause))
+    }
+
+    fn wants(&self) -> Option<Wants> {
+        match self.asked {
+            None if self.lacking().next().is_some() => Some(Wants::Directories),
+            None | Some(Wants::Directories) => Some(Wants::Lists),
+            Some(Wants::Lists) if self.has_records() => Some(Wants::Records),
+            Some(_) => None,
+        }
+    }
+
+    /// The blocks of the directories that are not at hand.
+    fn lacking(&self) -> impl Iterator<Item = Address> {
+        let each = self.header.parts.iter().enumerate().flat_map(|(part, it)| {
+            let blocks = if let Directory::InBlocks(_, blocks) = &it.directory { blocks.clone() } else { 0..0 };
+            blocks.map(move |block| Address { part, block })
+        });
+        each.take(MOST_DIRECTORY_BLOCKS)
+    }
+
+    /// Takes what the last round brought, which is nothing at first, and chooses the blocks of the next.
+    pub fn step(&mut self, brought: Result<Blocks, Error>) -> Vec<BlockNumber> {
+        self.asked = self.wants();
+        let chosen = brought.and_then(|blocks| match self.asked {
+            Some(Wants::Lists) => Ok(self.choose_lists(&blocks)?),
+            Some(Wants::Records) => Ok(self.choose_records(&blocks)?),
+            _ => Ok(self.lacking().collect()),
+        });
+        self.noting(chosen).into_iter().map(|at| BlockNumber { generation: at.part, block: at.block }).collect()
+    }
+
+    fn noting<T: Default>(&mut self, outcome: Result<T, Error>) -> T {
+        outcome.map_err(|error| _ = self.failure.get_or_insert(error)).unwrap_or_default()
+    }
+
+    fn choose_lists(&mut self, mut blocks: &[Vec<u8>]) -> Result<Vec<Address>, Unreadable> {
+        let mut directories = Vec::new();
+        for (part, generation) in self.header.parts.iter().zip(&self.index.generations) {
+            directories.push(match &part.directory {
+                Directory::Here(bytes) => bytes.clone(),
+                Directory::InBlocks(_, at) => {
+                    let bytes = Bytes::from(blocks.split_off(..at.len()).ok_or(Unreadable::Format)?.concat());
+                    let mut kept = self.kept.0.lock();
+                    kept.retain(|&id, _| self.index.uses(id));
+                    kept.entry(generation.id).or_insert(bytes).clone()
+                }
+            });
+        }
+        let Subject { about, citations, collection, query } = &self.subject;
+        let question = match about {
+            About::Words => Question::typed(&query.text),
+            About::Names => question_by_name(&query.text),
+            About::Citing(name) => {
+                Question::citing(name.collection().0, name.as_str(), citations.iter().map(|it| &**it))
+            }
+        };
+        let shelves = self.header.shelves(&directories, collection.0, &IndexKeys(&self.keyring))?;
+        let room = if self.has_records() { BLOCKS_OF_LISTS } else { TextIndex::BLOCKS_IN_A_SEARCH };
+        Ok(self.plan.insert(SearchPlan::new(shelves, &question, room)).blocks.clone())
+    }
+
+    fn choose_records(&mut self, blocks: &[Vec<u8>]) -> Result<Vec<Address>, Unreadable> {
+        let Some(plan) = &self.plan else { return Ok(Vec::new()) };
+        let ranking = plan.rank(blocks, &IndexKeys(&self.keyring))?;
+        // As many names are located as records fetched, and the cited document is among them.
+        let most = RECORDS - usize::from(self.cited().is_some());
+        self.shortlist = Shortlist::new(plan, ranking, &self.subject.query, self.is_by_name(), most);
+        self.shortlist.best.iter().map(|found| plan.block_of_record(found)).collect()
+    }
+
+    /// After the last round of a search with records. Returns their names, and then that of the cited document.
+    pub fn take_records(&mut self, brought: Result<Blocks, Error>) -> Vec<Name> {
+        let read = |(found, block): (&Found, Vec<u8>)| {
+            let plan = self.plan.as_ref().expect("it found something");
+            let collection = CollectionId(plan.shelves[usize::from(found.shelf)].collection);
+            let record = Record::parse(&plan.record(found, &block, &IndexKeys(&self.keyring))?);
+            Ok(record.map(|record| record.within(collection)).map(|record| (*found, record.name(), record)))
+        };
+        let records =
+            brought.and_then(|blocks| self.shortlist.best.iter().zip(blocks).map(read).flatten_ok().collect());
+        self.records = self.noting(records);
+        self.records.iter().map(|(_, name, _)| name).chain(self.cited()).cloned().collect()
+    }
+
+    /// The results, given for each of those names whether the library has it at `snapshot`.
+    /// It also says for each result which of the names it has.
+    pub fn page(mut self, snapshot: u64, are_present: &[bool]) -> Result<(TextPage, Vec<usize>), Error> {
+        self.check()?;
+        let all = self.records.iter().map(|(_, name, _)| name.clone()).collect_vec();
+        let (mut are_present, cited) = (are_present.iter(), self.cited().cloned());
+        self.records.retain(|(_, name, _)| are_present.next() == Some(&true) && Some(name) != cited.as_ref());
+        let (page, names) = self.shortlist.page(&self.records, &self.subject.query, self.is_by_name());
+        let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect();
+        Ok((self.text_page(Page { snapshot, ..page }, 0, are_present.next() == Some(&false)), places))
+    }
+
+    /// Fails if any step has. Call it only when no round is left.
+    pub fn check(&mut self) -> Result<(), Error> {
+        self.keyring.holds(self.subject.collection).then_some(()).ok_or(NoKey::NotAMember)?;
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// After the last round of a search without records, and a [check](Self::check). Ranks those wanted documents of
+    /// the `listings` that its blocks name.
+    pub fn rank(
+        &self,
+        blocks: &[Vec<u8>],
+        listings: &[(CollectionId, Arc<Listing>)],
+        is_wanted: impl Fn(&Listed) -> bool,
+    ) -> Result<TextPage, Error> {
+        let plan = self.plan.as_ref().ok_or(Unreadable::Format)?;
+        let cited = self.cited();
+        let is_wanted = |collection, listed: &Listed| {
+            cited.is_none_or(|it| (it.collection(), it.as_str()) != (collection, listed.name)) && is_wanted(listed)
+        };
+        let (page, unsearched) =
+            page_of(plan, plan.rank(blocks, &IndexKeys(&self.keyring))?, listings, is_wanted, &self.subject.query);
+        Ok(self.text_page(page, unsearched, cited.is_some_and(|name| listed_in(listings, name).is_none())))
+    }
+
+    fn text_page(&self, mut page: Page, unsearched: usize, lacks_cited: bool) -> TextPage {
+        let plan = self.plan.as_ref().expect("no step has failed");
+        page.not_understood.extend(plan.not_understood.iter().cloned());
+        let (without_text, left_out) = (plan.without_text() as u32, plan.left_out.clone());
+        TextPage { page, indexed: Some(self.header.snapshot), without_text, unsearched, left_out, lacks_cited }
+    }
+
+    fn cited(&self) -> Option<&Name> {
+        if let About::Citing(name) = &self.subject.about { Some(name) } else { None }
+    }
+
+    fn is_by_name(&self) -> bool {
+        matches!(self.subject.about, About::Names)
+    }
+}
+
+/// A relay sees when the round of records leaves, so on a slow device the pause before it must be long enough from the
+/// start. It is set by timing made-up work before the first round, and never by a real search.
+fn time_to_shortlist() -> Duration {
+    let (rehearse, least) = (SearchPlan::rehearsal(), 8 * RANKING);
+    let timed = |_| (Instant::now(), rehearse()).0.elapsed();
+    let needed = (0..3).map(timed).min().unwrap_or_default() * 3 * BLOCKS_OF_LISTS as u32;
+    least * (needed.div_duration_f64(least).ceil() as u32).next_power_of_two()
+}
+
+fn listed_in<'a>(listings: &'a [(CollectionId, Arc<Listing>)], name: &Name) -> Option<Listed<'a>> {
+    listings.iter().find(|(collection, _)| *collection == name.collection())?.1.get(name.as_str())
+}

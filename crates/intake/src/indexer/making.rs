@@ -1,0 +1,236 @@
+//! Reads the documents of one part, builds it, and stores its blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use futures::StreamExt;
+use lanternfold_client::search::{IndexKeys, Record};
+use lanternfold_client::{Catalog, Client, Listed, Name};
+use lanternfold_protocol::catalog::{Generation, GenerationId, WriteId};
+use lanternfold_protocol::offload;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_text::{Builder, Built, Case, Contents, Document, Layout, Part, Scratch, Source, Text};
+use parking_lot::Mutex;
+
+use super::cache::Cache;
+use super::{Error, Settings, reading};
+
+/// Documents that are read together. A stripe is fetched once for each such batch that has any of its documents.
+const BATCH: usize = 1 << 18;
+/// Blocks that are in memory while they are stored.
+const BLOCKS_AT_ONCE: usize = 24 * 96;
+/// Rounds in a row that may bring no document before an update gives up.
+const FRUITLESS_ROUNDS: u32 = 3;
+
+/// Several parts may be made at once.
+pub struct Maker {
+    pub client: Client,
+    pub settings: Settings,
+    pub cache: Arc<Cache>,
+    /// The contents whose files in the cache were found missing or damaged.
+    pub lost: Mutex<BTreeSet<[u8; 32]>>,
+}
+
+/// What a part is to be made of.
+#[derive(Clone)]
+pub struct Order {
+    pub catalog: Catalog,
+    /// The parts that it follows, and the names that have changed since those. Without any, it has all documents.
+    pub earlier: Vec<Contents>,
+    pub names: Vec<Name>,
+    /// An index whose documents need not be read again.
+    pub known: Vec<Contents>,
+    /// What has not been read by then is left without its text.
+    pub deadline: Option<Instant>,
+}
+
+/// A part whose documents have been read.
+pub struct Draft {
+    pub order: Order,
+    pub builder: Builder,
+    pub has_text: bool,
+    /// Those that are to be read again, with the reason if it was not a lack of time.
+    pub unread: Vec<(Name, Option<Arc<io::Error>>)>,
+    /// How the name of each of its files in the cache begins.
+    cached: Vec<u64>,
+}
+
+/// A part that the library has.
+#[derive(Clone)]
+pub struct Stored {
+    pub snapshot: u64,
+    /// See [`lanternfold_text::Header::contents`].
+    pub hash: [u8; 8],
+    pub part: Part,
+    pub generation: Generation,
+    pub contents: Contents,
+}
+
+impl Maker {
+    pub async fn read(&self, order: Order) -> Result<Draft, Error> {
+        let (catalog, names, began) = (order.catalog.clone(), order.names.clone(), SystemTime::now());
+        let scratch = Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY };
+        let builder = Builder::new(scratch, catalog.is_large());
+        let mut draft = Draft { order, builder, has_text: false, unread: Vec::new(), cached: Vec::new() };
+        let mut batch = BTreeMap::new();
+        if draft.order.earlier.is_empty() {
+            for (_, listing) in catalog.listings() {
+                for listed in listing.iter() {
+                    self.take(&mut draft, &mut batch, listed)?;
+                    if batch.len() == BATCH {
+                        self.read_batch(&mut draft, std::mem::take(&mut batch)).await?;
+                    }
+                }
+            }
+        }
+        for name in &names {
+            match catalog.listed(name) {
+                Some(listed) => self.take(&mut draft, &mut batch, listed)?,
+                None => {
+                    let removed = draft.builder.remove(&mut draft.order.earlier, name.collection().0, name.as_str());
+                    removed.map_err(|error| self.failure(error))?
+                }
+            }
+        }
+        self.read_batch(&mut draft, batch).await?;
+        if draft.order.earlier.is_empty() {
+            self.cache.keep_only(std::mem::take(&mut draft.cached), began).map_err(|error| self.failure(error))?;
+        }
+        Ok(draft)
+    }
+
+    /// Adds a document to the draft, or to the batch if it has to be read first.
+    fn take<'a>(
+        &self,
+        draft: &mut Draft,
+        batch: &mut BTreeMap<Name, Listed<'a>>,
+        listed: Listed<'a>,
+    ) -> Result<(), Error> {
+        let Ok(name) = Name::new(listed.name).map(|name| name.within(listed.collection)) else { return Ok(()) };
+        // A long PDF is found by its own name, not by that of the copy of its text.
+        if listed.is_text || (self.settings.ignores)(&listed) {
+            return self.add(draft, &name, listed, Document::default());
+        }
+        let known =
+            Contents::find(&mut draft.order.known, listed.collection.0, listed.name).map_err(|it| self.failure(it))?;
+        let is_read = |it: &Document| it.content != [0; 32] && !self.lost.lock().contains(&it.content);
+        match known.filter(|known| known.serial == listed.serial && is_read(known)) {
+            Some(known) => self.add(draft, &name, listed, known)?,
+            None => _ = batch.insert(name, listed),
+        }
+        Ok(())
+    }
+
+    async fn read_batch(&self, draft: &mut Draft, mut batch: BTreeMap<Name, Listed<'_>>) -> Result<(), Error> {
+        let (mut catalog, deadline, mut fruitless) = (draft.order.catalog.clone(), draft.order.deadline, 0);
+        let is_late = || deadline.is_some_and(|deadline| Instant::now() > deadline);
+        loop {
+            let (before, mut failure) = (batch.len(), None);
+            // One that has been replaced meanwhile is left to the next update.
+            let still = |(name, then): (&Name, &Listed)| catalog.listed(name).filter(|it| it.serial == then.serial);
+            let wanted = Vec::from_iter(batch.iter().filter_map(still));
+            let readings = self.client.admin().read_openly(&catalog, wanted.into_iter()).map(async |outcome| {
+                let (document, bytes): (Listed, Option<Vec<u8>>) = outcome?;
+                let reading = reading::read(bytes.unwrap_or_default(), self.cache.clone(), self.settings.pdfs.clone());
+                Ok((Name::new(document.name).expect("it is in the batch").within(document.collection), reading.await))
+            });
+            let mut readings = Box::pin(readings.buffer_unordered(self.settings.at_once));
+            while !is_late()
+                && let Some(outcome) = readings.next().await
+            {
+                let Ok((name, reading)) = outcome.map_err(|error| failure = Some(error)) else { continue };
+                let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
+                self.lost.lock().remove(&reading.content.0);
+                draft.has_text |= reading.is_pdf;
+                let content = if reading.failure.is_some() { [0; 32] } else { reading.content.0 };
+                let read = Document { content, extent: Some(reading.extent), ..Document::default() };
+                self.add(draft, &name, listed.expect("each is read once"), read)?;
+                draft.unread.extend(reading.failure.map(|why| (name, Some(why))));
+            }
+            drop(readings);
+            // Some stripe could not be read, perhaps because a write has replaced it.
+            let Some(error) = failure.filter(|_| !is_late()) else { break };
+            fruitless = if batch.len() < before { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                return Err(Error::Library(error));
+            }
+            catalog = self.client.admin().catalog(Some(catalog)).await?;
+        }
+        for (name, listed) in batch {
+            self.add(draft, &name, listed, Document::default())?;
+            draft.unread.push((name, None));
+        }
+        Ok(())
+    }
+
+    /// `read` has its content and its extent, if it has been read.
+    fn add(&self, draft: &mut Draft, name: &Name, listed: Listed, read: Document) -> Result<(), Error> {
+        let (Listed { details, serial, .. }, Order { catalog, earlier, .. }) = (listed, &mut draft.order);
+        let case = Case {
+            name: listed.name.into(),
+            title: details.title().map(Into::into),
+            court: details.court().map(Into::into),
+            year: details.date().map(|date| date.year()),
+            day: details.date().and_then(|date| date.month_and_day()),
+            docket: details.docket().map(Into::into),
+            citations: details.citations().map(Into::into).collect(),
+        };
+        let record = catalog.is_large().then(|| Record::bytes_of(listed, catalog.listing_of(name.collection())));
+        let words = read.extent.as_ref().map(|extent| extent.words);
+        // Every reader learns the sum of these hashes, and the tag keeps it from guessing at another collection's.
+        let facts = (self.client.keyring().tag(name).short(), serial, &case, &record, read.content, words);
+        let version =
+            u64::from_le_bytes(Digest::of(&postcard::to_stdvec(&facts).expect("a vector grows")).0.as_chunks().0[0]);
+        if words > Some(0) {
+            draft.has_text = true;
+            draft.cached.push(Cache::key(Digest(read.content)));
+        }
+        let (collection, record) = (name.collection().0, record.unwrap_or_default().into());
+        let document = Document { collection, case, serial, version, record, ..read };
+        draft.builder.add(earlier, &document).map_err(|error| self.failure(error))
+    }
+
+    /// Builds a draft, and stores its blocks as a new generation.
+    pub async fn store(self: &Arc<Self>, draft: Draft, id: GenerationId) -> Result<Stored, Error> {
+        let Draft { order: Order { catalog, mut earlier, .. }, builder, .. } = draft;
+        let layout = builder.layout(&earlier, self.client.members().roster.scheme.block_bytes());
+        if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
+            return Err(Error::SmallSlots);
+        }
+        // The keyring is no older than the catalog, so no member who was removed before a write can open its words.
+        let (hash, maker, keyring) = (builder.hash(&earlier), self.clone(), self.client.keyring());
+        let salt = id.begun << 32 | u64::from(id.nonce);
+        let built = offload(move || builder.finish(&mut earlier, layout, &*maker, &IndexKeys(&keyring), salt)).await;
+        let Built { part, mut blocks, contents } = built.map_err(|error| self.failure(error))?;
+
+        let count = blocks.count();
+        for first in (0..count).step_by(BLOCKS_AT_ONCE) {
+            let some = (first..count).take(BLOCKS_AT_ONCE).map(|block| blocks.read(block).map(Into::into));
+            let some = some.collect::<io::Result<_>>().map_err(|error| self.failure(error))?;
+            self.client.admin().store_blocks(id, WriteId::random(), first, some).await?;
+        }
+        Ok(Stored { snapshot: catalog.snapshot(), hash, part, generation: Generation { id, blocks: count }, contents })
+    }
+
+    pub fn failure(&self, error: io::Error) -> Error {
+        error.downcast().unwrap_or_else(|error| Error::Cache(self.cache.folder().into(), error))
+    }
+}
+
+impl Source for Maker {
+    fn text(&self, document: &Document) -> io::Result<Text> {
+        if document.extent.as_ref().is_some_and(|extent| extent.words == 0) {
+            return Ok(Text::new(""));
+        }
+        self.cache.get(Digest(document.content)).ok_or_else(|| {
+            self.lost.lock().insert(document.content);
+            io::Error::other(Error::Lost(document.case.name.clone()))
+        })
+    }
+
+    fn labels(&self, document: &Document) -> (Vec<String>, u8) {
+        Record::parse(&document.record).map(|record| record.labels()).unwrap_or_default()
+    }
+}

@@ -1,0 +1,241 @@
+//! Gathers a shelf's lists and pairs, run by run, and makes pages of them.
+
+use std::io;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use super::Layout;
+use super::scratch::{Runs, Scratch};
+use crate::hashes::Term;
+use crate::header::{Shelf, encode};
+use crate::lists::{Posting, Waiting};
+use crate::pairs;
+use crate::text::Text;
+
+/// The work is cut into this many ranges of terms, and of pairs, for the processors to share.
+const SHARDS: usize = 64;
+/// About what a list, and a posting in it, take in memory.
+const LIST_BYTES: usize = 96;
+const POSTING_BYTES: usize = 4;
+
+/// Takes documents in the order of their numbers.
+pub struct Lists {
+    memory: usize,
+    /// The present run, by ranges of terms.
+    shards: Vec<HashMap<Term, Growing>>,
+    postings: usize,
+    runs: Runs,
+}
+
+/// A list while it is gathered: for each document its gap as a varint, and its score.
+#[derive(Default)]
+struct Growing {
+    bytes: Vec<u8>,
+    next: u64,
+}
+
+/// Likewise. A run has one filter for each page, and a page is its runs' filters end to end.
+pub struct Filters {
+    present: Vec<Vec<u8>>,
+    bytes: usize,
+    /// The numbers at which the later runs begin.
+    starts: Vec<u64>,
+    /// How many pairs have been taken, and how many a run is for.
+    pairs: u64,
+    pairs_a_run: u64,
+    runs: Runs,
+}
+
+impl Lists {
+    pub fn new(scratch: &Scratch) -> Self {
+        let shards = (0..SHARDS).map(|_| HashMap::default()).collect();
+        Self { memory: 2 * scratch.memory, shards, postings: 0, runs: scratch.runs() }
+    }
+
+    /// Each document's number, and its terms in ascending order with their scores.
+    pub fn add(&mut self, batch: &[(u64, &[(Term, u8)])]) -> io::Result<()> {
+        self.shards.par_iter_mut().enumerate().for_each(|(shard, lists)| {
+            for &(document, entries) in batch {
+                let from = entries.partition_point(|(term, _)| shard_of(*term) < shard);
+                for &(term, score) in entries[from..].iter().take_while(|(term, _)| shard_of(*term) == shard) {
+                    lists.entry(term).or_default().push(Posting { document, score });
+                }
+            }
+        });
+        self.count(batch.iter().map(|(_, entries)| entries.len()).sum())
+    }
+
+    pub fn add_one(&mut self, term: Term, posting: Posting) -> io::Result<()> {
+        self.shards[shard_of(term)].entry(term).or_default().push(posting);
+        self.count(1)
+    }
+
+    fn count(&mut self, postings: usize) -> io::Result<()> {
+        self.postings += postings;
+        let bytes = self.shards.iter().map(HashMap::len).sum::<usize>() * LIST_BYTES + self.postings * POSTING_BYTES;
+        if bytes > self.memory { self.end_run() } else { Ok(()) }
+    }
+
+    fn end_run(&mut self) -> io::Result<()> {
+        self.postings = 0;
+        let lists = self.shards.iter_mut().flat_map(|lists| lists.drain().sorted_unstable_by_key(|(term, _)| *term));
+        self.runs.push(lists.map(|(term, list)| (term.0, encode(&bytes::Bytes::from(list.bytes)))))
+    }
+
+    /// Passes on each page, and returns the steps between them.
+    pub fn finish(
+        mut self,
+        page_bytes: usize,
+        layout: Layout,
+        documents: u32,
+        mut take: impl FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<Vec<u32>> {
+        self.end_run()?;
+        drop(self.shards);
+        let (mut page, mut steps, mut start) = (Vec::new(), Vec::new(), 0);
+        self.runs.merged()?.process_results(|lists| {
+            let cells = lists.chunk_by(|(term, _)| Term(*term).cell());
+            let cells = cells.into_iter().map(|(cell, lists)| (cell, lists.collect_vec()));
+            let bytes = |(_, lists): &(_, Vec<(_, Vec<u8>)>)| lists.iter().map(|it| it.1.len() + LIST_BYTES).sum();
+            for batch in batches(cells, self.memory / 16, bytes) {
+                let encode = |(cell, lists): (_, Vec<_>)| (cell, encode_cell(&lists, documents, layout, page_bytes));
+                for (cell, pieces) in batch.into_par_iter().map(encode).collect::<Vec<_>>() {
+                    for (at, piece) in pieces.iter().enumerate() {
+                        // Readers know a cell of several pages by all of them beginning at it.
+                        if at > 0 || page.len() + piece.len() > page_bytes || pieces.len() > 1 && start < cell {
+                            steps.push(cell - std::mem::replace(&mut start, cell));
+                            take(std::mem::take(&mut page))?;
+                        }
+                        page.extend(piece);
+                    }
+                }
+            }
+            io::Result::Ok(())
+        })??;
+        take(page)?;
+        Ok(steps)
+    }
+}
+
+/// Each ends with the item that brings its weight to `most`.
+pub fn batches<T>(
+    items: impl Iterator<Item = T>,
+    most: usize,
+    weight: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
+    items.batching(move |items| {
+        let mut sum = 0;
+        let goes_on = |item: &T| {
+            sum += weight(item);
+            sum < most
+        };
+        Some(items.take_while_inclusive(goes_on).collect_vec()).filter(|batch| !batch.is_empty())
+    })
+}
+
+fn shard_of(term: Term) -> usize {
+    ((term.0 * SHARDS as u64) >> (8 * Term::BYTES)) as usize
+}
+
+/// What a cell's lists put into each of its pages. Where several overfill one, the longest are cut until they fit.
+fn encode_cell(lists: &[(u64, Vec<u8>)], documents: u32, layout: Layout, page_bytes: usize) -> Vec<Vec<u8>> {
+    // No posting takes under half a byte.
+    let most = 2 * page_bytes * layout.list_pages;
+    let waiting = lists.iter().map(|(term, runs)| Waiting::new(Term(*term), postings(runs), most, documents));
+    let (mut waiting, mut pieces, mut room) = (waiting.collect_vec(), Vec::new(), page_bytes);
+    while !waiting.is_empty() && pieces.len() < layout.list_pages {
+        let (lists, rest): (Vec<_>, Vec<_>) = waiting.iter().map(|list| list.encode(layout.score_bits, room)).unzip();
+        let bytes = lists.concat();
+        if bytes.len() <= page_bytes {
+            pieces.push(bytes);
+            (waiting, room) = (rest.into_iter().filter(|list| !list.is_empty()).collect(), page_bytes);
+        } else {
+            room = room * page_bytes / bytes.len();
+        }
+    }
+    pieces
+}
+
+/// Of a list's runs, each of which has its length before it.
+fn postings(mut runs: &[u8]) -> impl Iterator<Item = Posting> + Clone {
+    let (mut run, mut next, mut least) = (&[][..], 0, 0);
+    std::iter::from_fn(move || {
+        loop {
+            if run.is_empty() {
+                ((run, runs), next) = (postcard::take_from_bytes(runs).ok()?, 0);
+            }
+            let ((gap, score), rest) = postcard::take_from_bytes::<(u64, u8)>(run).ok()?;
+            (run, next) = (rest, next + gap + 1);
+            if next > least {
+                least = next;
+                return Some(Posting { document: next - 1, score });
+            }
+        }
+    })
+}
+
+impl Growing {
+    fn push(&mut self, Posting { document, score }: Posting) {
+        // A citation may be given twice, and very rarely two terms have one hash.
+        let Some(gap) = document.checked_sub(self.next) else { return };
+        self.bytes = postcard::to_extend(&(gap, score), std::mem::take(&mut self.bytes)).expect("a vector grows");
+        self.next = document + 1;
+    }
+}
+
+impl Filters {
+    /// For so many `pairs` in all.
+    pub fn new(scratch: &Scratch, pairs: u64, layout: Layout, page_bytes: usize) -> Self {
+        let all_bytes = (pairs * layout.bits_per_pair / 8 + 1) as usize;
+        let runs = all_bytes.div_ceil(2 * scratch.memory).min(page_bytes / 8);
+        // A shelf that does not fill one page can afford to be wrong less often.
+        let bytes = (page_bytes / runs).min(4 * all_bytes);
+        let present = vec![vec![0; bytes]; all_bytes.div_ceil(page_bytes)];
+        let pairs_a_run = pairs / runs as u64 + 1;
+        Self { present, bytes, starts: Vec::new(), pairs: 0, pairs_a_run, runs: scratch.runs() }
+    }
+
+    pub fn add(&mut self, batch: &[(u64, &Text)]) -> io::Result<()> {
+        let mut from = 0;
+        for (at, &(number, text)) in batch.iter().enumerate() {
+            if self.pairs / self.pairs_a_run > self.starts.len() as u64 {
+                self.insert(&batch[std::mem::replace(&mut from, at)..at]);
+                self.end_run()?;
+                self.starts.push(number);
+            }
+            self.pairs += u64::from(text.extent().pairs);
+        }
+        self.insert(&batch[from..]);
+        Ok(())
+    }
+
+    /// A document's pairs ascend, so each thread finds its own share of them quickly.
+    fn insert(&mut self, batch: &[(u64, &Text)]) {
+        let count = self.present.len();
+        let each = count.div_ceil(SHARDS);
+        self.present.par_chunks_mut(each).enumerate().for_each(|(shard, filters)| {
+            let page_of = |pair| pairs::page(pair, count as u32) as usize;
+            for &(number, text) in batch {
+                for pair in text.pairs_from(|pair| page_of(pair) < shard * each) {
+                    let Some(filter) = filters.get_mut(page_of(pair) - shard * each) else { break };
+                    pairs::insert(filter, pair, number);
+                }
+            }
+        });
+    }
+
+    fn end_run(&mut self) -> io::Result<()> {
+        self.runs.push((0..).zip(&self.present))?;
+        self.present.iter_mut().for_each(|filter| filter.fill(0));
+        Ok(())
+    }
+
+    /// Passes on each page, and tells the shelf of them.
+    pub fn finish(mut self, shelf: &mut Shelf, mut take: impl FnMut(Vec<u8>) -> io::Result<()>) -> io::Result<()> {
+        self.end_run()?;
+        (shelf.pair_pages, shelf.filter_bytes, shelf.filters) = (self.present.len() as u32, self.bytes, self.starts);
+        self.runs.merged()?.try_for_each(|page| take(page?.1))
+    }
+}

@@ -1,0 +1,110 @@
+//! Chooses the blocks for a question.
+
+use std::hint::black_box;
+
+use itertools::Itertools;
+
+use crate::hashes::Term;
+use crate::header::Shelf;
+use crate::question::{Kind, MOST_NEEDS, Need, Question};
+
+/// Where a block lies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Address {
+    /// 0 for the main part.
+    pub part: usize,
+    /// Its number there.
+    pub block: u32,
+}
+
+/// The blocks of one search. Which they are is as secret as the words.
+pub struct SearchPlan {
+    /// Those that are searched, part by part.
+    pub shelves: Vec<Shelf>,
+    /// No more than were allowed.
+    pub blocks: Vec<Address>,
+    /// The typed words for which no block was left, apart from common ones such as `the`.
+    pub left_out: Vec<String>,
+    /// The citations whose reporter or form is not known.
+    pub not_understood: Vec<String>,
+    /// Each need that is met, and for each shelf the pages that meet it.
+    pub(crate) needs: Vec<(Need, Vec<Vec<u32>>)>,
+}
+
+impl SearchPlan {
+    /// With at most `room` blocks. All but a few microseconds of its work are the same for any question.
+    pub fn new(shelves: Vec<Shelf>, question: &Question, room: usize) -> Self {
+        let pages_of = |kind: Kind| {
+            let pages = |shelf: &Shelf| {
+                let of_list = black_box(shelf.pages_of_term(kind.term().unwrap_or(Term(0))));
+                if let Kind::Pair(pair) = kind { shelf.page_of_pair(pair)..=shelf.page_of_pair(pair) } else { of_list }
+            };
+            shelves.iter().map(pages).collect_vec()
+        };
+        let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
+        let mut all_pages = black_box(kinds.take(MOST_NEEDS).map(pages_of).collect_vec()).into_iter();
+
+        let (not_understood, mut unread) = (question.not_understood.clone(), Vec::new());
+        let mut plan = Self { shelves, blocks: Vec::new(), left_out: Vec::new(), not_understood, needs: Vec::new() };
+        for need in &question.needs {
+            let pages = all_pages.next();
+            match pages.filter(|pages| plan.make_room(pages.iter().map(|it| *it.start()).enumerate(), room)) {
+                Some(mut pages) => {
+                    plan.needs.push((need.clone(), pages.iter_mut().map(|it| it.take(1).collect()).collect()));
+                    unread.push(pages);
+                }
+                None if matches!(need.kind, Kind::Table(_)) || need.label.is_empty() => {}
+                None if crate::words::is_common(&need.label) || plan.left_out.contains(&need.label) => {}
+                None => plan.left_out.push(need.label.clone()),
+            }
+        }
+
+        // The blocks that are left go to the long lists in turn, and to those of words such as `the` last.
+        for is_common in [false, true] {
+            let needs = plan.needs.iter().positions(|(need, _)| crate::words::is_common(&need.label) == is_common);
+            let mut lists = needs.cartesian_product(0..plan.shelves.len()).collect_vec();
+            for _ in 0..room {
+                lists.retain(|&(need, shelf)| {
+                    let page = unread[need][shelf].next().filter(|&it| plan.make_room([(shelf, it)].into_iter(), room));
+                    plan.needs[need].1[shelf].extend(page);
+                    page.is_some()
+                });
+            }
+        }
+        plan
+    }
+
+    /// Adds the blocks of all of these shelves' pages, or of none.
+    fn make_room(&mut self, pages: impl Iterator<Item = (usize, u32)>, room: usize) -> bool {
+        let before = self.blocks.len();
+        for address in pages.map(|(shelf, page)| self.shelves[shelf].address(page)) {
+            if !self.blocks.contains(&address) {
+                self.blocks.push(address);
+            }
+        }
+        let fits = self.blocks.len() <= room;
+        self.blocks.truncate(if fits { room } else { before });
+        fits
+    }
+
+    /// How many of the searched documents lack text.
+    pub fn without_text(&self) -> u64 {
+        self.sum(|shelf| shelf.without_text)
+    }
+
+    /// A document of this collection with a higher serial was written after the index was made, and is not searched.
+    pub fn last_serial(&self, collection: u16) -> u64 {
+        self.shelves.iter().rfind(|shelf| shelf.collection == collection).map_or(0, |shelf| shelf.last_serial)
+    }
+
+    /// Over the latest shelf of each collection.
+    pub(crate) fn sum(&self, count: impl Fn(&Shelf) -> u32) -> u64 {
+        self.shelves.iter().rev().unique_by(|shelf| shelf.collection).map(|shelf| u64::from(count(shelf))).sum()
+    }
+}
+
+impl Shelf {
+    pub(crate) fn address(&self, page: u32) -> Address {
+        Address { part: self.part, block: self.block_of(page) }
+    }
+}

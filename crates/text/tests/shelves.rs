@@ -1,0 +1,114 @@
+//! Collections, records, long lists, and building in little memory.
+
+mod support;
+
+use lanternfold_text::{Case, Contents, Directory, Document, EVERYBODY, Layout, Question, Scratch, Text, Unreadable};
+
+use self::support::{ALL_KEYS, Index, KeysUpTo, Texts, builder};
+
+const LAYOUT: Layout =
+    Layout { block_bytes: 512, score_bits: 8, bits_per_pair: 24, list_pages: 12, directory_bytes: 200 };
+
+/// Its record is its name and its text.
+fn document(collection: u16, serial: u64, name: &str, text: &str) -> Document {
+    let (case, extent) = (Case { name: name.into(), ..Case::default() }, Some(Text::new(text).extent().clone()));
+    Document { collection, case, serial, extent, record: format!("{name}|{text}").into(), ..Document::default() }
+}
+
+fn halves(record: &[u8]) -> (&str, &str) {
+    str::from_utf8(record).unwrap().split_once('|').unwrap()
+}
+
+fn add(index: &mut Index, memory: usize, documents: impl IntoIterator<Item = Document>, removed: &[(u16, &str)]) {
+    let mut builder = builder(memory, true);
+    documents.into_iter().for_each(|document| builder.add(&mut index.contents, &document).unwrap());
+    removed.iter().for_each(|&(collection, name)| builder.remove(&mut index.contents, collection, name).unwrap());
+    index.add_part(builder, LAYOUT, &Texts(|document: &Document| Text::new(halves(&document.record).1)));
+}
+
+fn index_of(documents: impl IntoIterator<Item = Document>) -> Index {
+    let mut index = Index::default();
+    add(&mut index, Scratch::MEMORY, documents, &[]);
+    index
+}
+
+/// The names in the records of the matches, and whether a list was cut short.
+fn ask(index: &Index, question: &Question, chosen: u16, room: usize) -> (Vec<String>, bool) {
+    let plan = index.plan(question, chosen, room, &ALL_KEYS).unwrap();
+    assert!(plan.blocks.len() <= room);
+    let ranking = index.rank(&plan).unwrap();
+    let record = |found| plan.record(found, index.block(plan.block_of_record(found).unwrap()), &ALL_KEYS).unwrap();
+    let matches = ranking.found.iter().filter(|found| found.doubt.is_none());
+    let mut names = Vec::from_iter(matches.map(|found| halves(&record(found)).0.to_owned()));
+    names.sort();
+    (names, ranking.is_cut_short)
+}
+
+fn search(index: &Index, typed: &str, chosen: u16) -> Vec<String> {
+    ask(index, &Question::typed(typed), chosen, 24).0
+}
+
+#[test]
+fn a_search_covers_everybodys_and_the_chosen_collection_and_small_ones_share_blocks() {
+    let index = index_of((0..200).map(|collection| document(collection, 1, &format!("of {collection}"), "A lease.")));
+    assert!(index.parts[0].len() < 50 && matches!(index.header.parts[0].directory, Directory::InBlocks(..)));
+    assert_eq!(search(&index, "lease", EVERYBODY), ["of 0"]);
+    assert_eq!(search(&index, "lease", 137), ["of 0", "of 137"]);
+    assert_eq!(search(&index, "lease", 999), ["of 0"]);
+    assert_eq!(index.plan(&Question::typed("lease"), 137, 24, &KeysUpTo(136)).err(), Some(Unreadable::Key));
+}
+
+#[test]
+fn what_a_collection_cites_shows_on_no_other_shelf() {
+    let case = |collection, title: &str| {
+        let mut document = document(collection, 1, "ruling", "Affirmed.");
+        (document.case.title, document.case.year) = (Some(title.into()), Some(2012));
+        document.case.court = Some("Supreme Court of the United States".into());
+        document
+    };
+    let brief = document(7, 2, "brief", "See Lafler v. Cooper, 566 U. S. 156 (2012).");
+    let index = index_of([case(EVERYBODY, "Lafler v. Cooper"), case(7, "Orr v. Lunt"), brief]);
+    let citing = |of, chosen| ask(&index, &Question::citing(of, "ruling", [].into_iter()), chosen, 24).0;
+    assert_eq!(citing(EVERYBODY, 7), ["brief"]);
+    assert!(citing(7, 7).is_empty() && citing(EVERYBODY, EVERYBODY).is_empty());
+    assert!(search(&index, "566 U.S. 156", EVERYBODY).is_empty());
+}
+
+#[test]
+fn with_records_a_case_is_cited_by_its_citation_though_the_reader_knows_only_its_name() {
+    let mut cited = document(EVERYBODY, 1, "ruling", "Affirmed.");
+    cited.case.citations.push("566 U.S. 156".into());
+    let index = index_of([cited, document(EVERYBODY, 2, "brief", "See 566 U. S. 156.")]);
+    assert_eq!(ask(&index, &Question::citing(EVERYBODY, "ruling", [].into_iter()), EVERYBODY, 24).0, ["brief"]);
+}
+
+#[test]
+fn later_parts_hide_what_was_replaced_or_deleted_without_a_listing() {
+    let mut index =
+        index_of([(0, 1, "a"), (0, 2, "b"), (0, 3, "c"), (5, 1, "a")].map(|it| document(it.0, it.1, it.2, "old")));
+    add(&mut index, Scratch::MEMORY, [document(0, 4, "a", "new"), document(0, 5, "d", "new")], &[(0, "b")]);
+    add(&mut index, Scratch::MEMORY, [document(0, 6, "b", "newest")], &[(0, "d")]);
+    assert_eq!(search(&index, "old", EVERYBODY), ["c"]);
+    assert_eq!(search(&index, "old", 5), ["a", "c"]);
+    assert_eq!(search(&index, "new newest", EVERYBODY), ["a", "b"]);
+    let serials =
+        ["a", "b", "c", "d"].map(|name| Contents::find(&mut index.contents, 0, name).unwrap().map(|it| it.serial));
+    assert_eq!(serials, [Some(4), Some(6), Some(3), None]);
+}
+
+#[test]
+fn in_many_runs_nothing_is_lost_and_a_long_list_is_read_as_far_as_there_are_blocks() {
+    let text = |number| format!("law {} word{number}", ["rare phrase", "phrase rare", "", "", ""][number as usize % 5]);
+    let mut index = Index::default();
+    add(&mut index, 4000, (0..9000).map(|number| document(0, number, &number.to_string(), &text(number))), &[]);
+    for number in (0..9000).step_by(97) {
+        assert_eq!(search(&index, &format!("word{number}"), EVERYBODY), [number.to_string()]);
+    }
+    let ask = |typed, room| ask(&index, &Question::typed(typed), EVERYBODY, room);
+    assert!(matches!(ask("rare", 24), (all, false) if all.len() == 3600));
+    assert!(matches!(ask("rare", 1), (some, true) if (500..3600).contains(&some.len())));
+    let with_phrase = ask("\"rare phrase\"", 24).0;
+    assert!((0..9000).step_by(5).all(|number| with_phrase.binary_search(&number.to_string()).is_ok()));
+    assert_eq!(search(&index, "\"rare word8996\"", EVERYBODY), ["8996"]);
+    assert!(search(&index, "\"phrase word8996\"", EVERYBODY).is_empty());
+}

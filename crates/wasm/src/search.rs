@@ -1,0 +1,108 @@
+//! The steps of a search of the library's index. Nothing here sends anything.
+
+use std::sync::Arc;
+
+use js_sys::{Function, Uint8Array};
+use lanternfold_client::search::{Directories, SearchRequest, Subject, TextPage, TextSearch};
+use lanternfold_client::{About, Blocks, Error, Listed, Mismatch, TextIndex};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use serde::Deserialize;
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+
+use crate::listing::{Listing, plain};
+use crate::values::{Outcome, Problem, from_js, name_of, to_js, with_field};
+
+thread_local! {
+    static DIRECTORIES: Directories = Directories::default();
+}
+
+#[wasm_bindgen]
+pub struct Search(TextSearch);
+
+/// The `Subject` of `types.ts`.
+#[derive(Deserialize)]
+struct Asked {
+    #[serde(default)]
+    text: String,
+    names: Option<String>,
+    citing: Option<String>,
+    #[serde(default)]
+    citations: Vec<String>,
+}
+
+#[wasm_bindgen]
+impl Search {
+    /// `searchable` is the network half's. `directories` are those of another thread, if that has fetched them.
+    #[wasm_bindgen(constructor)]
+    pub fn begin(searchable: &[u8], directories: Option<Vec<u8>>, subject: JsValue, request: JsValue) -> Outcome<Self> {
+        let (index, keyring): (TextIndex, Keyring) = decode(searchable).map_err(Problem::input)?;
+        let kept = directories.map_or(Ok(DIRECTORIES.with(Clone::clone)), |bytes| decode(&bytes));
+        let Asked { text, names, citing, citations } = from_js(&subject)?;
+        let about = match citing {
+            Some(name) => About::Citing(name_of(&name)?),
+            None if names.is_some() => About::Names,
+            None => About::Words,
+        };
+        let query = SearchRequest { text: names.unwrap_or(text), ..from_js(&request)? };
+        let subject = Subject { about, citations, collection: CollectionId::EVERYBODY, query };
+        Ok(Self(TextSearch::new(Arc::new(index), Arc::new(keyring), kept.map_err(Problem::input)?, subject)?))
+    }
+
+    pub fn directories() -> Vec<u8> {
+        DIRECTORIES.with(encode)
+    }
+
+    #[wasm_bindgen(js_name = hasRecords)]
+    pub fn has_records(&self) -> bool {
+        self.0.has_records()
+    }
+
+    pub fn next(&self) -> JsValue {
+        to_js(&self.0.next().map(|(round, pause)| json!({ "round": round, "pauseMs": pause.as_millis() })))
+    }
+
+    /// Without `blocks`, the last round has failed to verify.
+    pub fn step(&mut self, blocks: Option<Vec<Uint8Array>>) -> JsValue {
+        let numbers = self.0.step(brought(blocks)).into_iter();
+        to_js(&Vec::from_iter(numbers.map(|at| json!({ "generation": at.generation, "block": at.block }))))
+    }
+
+    #[wasm_bindgen(js_name = takeRecords)]
+    pub fn take_records(&mut self, blocks: Option<Vec<Uint8Array>>) -> JsValue {
+        to_js(&self.0.take_records(brought(blocks)))
+    }
+
+    /// The `page` that the local API would give, each document's score, and its place among the records.
+    pub fn page(self, snapshot: f64, are_present: JsValue) -> Outcome<JsValue> {
+        let (page, places) = self.0.page(snapshot as u64, &from_js::<Vec<bool>>(&are_present)?)?;
+        Ok(with_field(&json!({ "places": places }), "ranked", with_scores(&page)))
+    }
+
+    /// The same from a listing, for a new search with the subject of one that has fetched these blocks.
+    pub fn rank(mut self, blocks: Vec<Uint8Array>, listing: &Listing, filter: Option<Function>) -> Outcome<JsValue> {
+        let is_wanted = |listed: &Listed| {
+            let passes = |filter: &Function| filter.call1(&JsValue::NULL, &to_js(&plain(*listed)));
+            filter.as_ref().is_none_or(|filter| passes(filter).is_ok_and(|passes| passes.is_truthy()))
+        };
+        self.0.step(Ok(Vec::new()));
+        self.0.check()?;
+        let listings = [(CollectionId::EVERYBODY, listing.0.clone())];
+        Ok(with_scores(&self.0.rank(&brought(Some(blocks))?, &listings, is_wanted)?))
+    }
+
+    /// The same for a library that has no index.
+    #[wasm_bindgen(js_name = withoutIndex)]
+    pub fn without_index(snapshot: f64) -> JsValue {
+        with_scores(&TextPage::without_index(snapshot as u64))
+    }
+}
+
+fn brought(blocks: Option<Vec<Uint8Array>>) -> Result<Blocks, Error> {
+    Ok(blocks.ok_or(Error::Verification(Mismatch::Answers))?.iter().map(Uint8Array::to_vec).collect())
+}
+
+fn with_scores(page: &TextPage) -> JsValue {
+    to_js(&json!({ "page": page, "scores": Vec::from_iter(page.page.documents.iter().map(|hit| hit.score)) }))
+}

@@ -1,0 +1,1 @@
+# Searching without a listing, in a sealed index

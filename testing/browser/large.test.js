@@ -1,0 +1,61 @@
+// Searching a large library, of which the page holds no listing. Writes do not settle, so nothing is sent by the clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { click, fill, linger, sees, settled } from "./support/browser.js";
+import { afterQuestions } from "./support/openings.js";
+import { spoilAnswers } from "./support/proxy.js";
+import { suite } from "./support/suite.js";
+
+const CAPTION = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
+const DOCUMENTS = {
+  ...Object.fromEntries(Array.from({ length: 15 }, (_, at) => [`lease-${at}.txt`, "A notice of eviction."])),
+  "lafler.txt": `${CAPTION}A plea bargain calls for counsel.`,
+  "brief.txt": "His plea was no bargain. See Lafler v. Cooper, 566 U. S. 156 (2012). He was deported.",
+};
+const { library, enter, proxy } = await suite(DOCUMENTS, ["--settling-ms", "0", "--large-from", "0"]);
+await library.index();
+
+const listed = (page) => page.$$eval("[role=option]", (options) => options.map(({ title }) => title));
+
+async function search(page, typed, outcome) {
+  await fill(page, "#query", typed);
+  await page.keyboard.press("Enter");
+  await sees(page, "#count", outcome);
+}
+
+test("typing sends nothing, Enter searches, and a result opens and shows what cites it", async () => {
+  const page = await enter();
+  await settled(page);
+  assert.deepEqual(await proxy.during(async () => (await fill(page, "#query", "Lafler"), linger())), []);
+  await sees(page, "#count", "press Enter");
+
+  await search(page, "lease", "Cut short");
+  assert.equal((await listed(page)).length, 12);
+  await click(page, "Show more");
+  await sees(page, "#count", "15 documents found");
+  assert.equal(new Set(await listed(page)).size, 15);
+
+  await fill(page, "#query", "deportation");
+  await click(page, "Search the text");
+  await sees(page, "#count", "text of 1 document");
+
+  await search(page, "Lafler v. Cooper", "1 document found");
+  await page.keyboard.press("Enter");
+  await sees(page, "main", "calls for counsel");
+  await click(page, "Cited by");
+  await sees(page, "#cases-list", "brief");
+});
+
+test("a search sends the same whether it finds much, nothing, or answers that do not verify", async () => {
+  const page = await enter(library.page("reader"), { isNew: true });
+  await search(page, "brief", "1 document found");
+  const records = [];
+  for (const [typed, outcome] of [["lease", "Cut short"], ["quagga", "Nothing matches"], ["lafler", "was not searched"]]) {
+    proxy.meddle = afterQuestions(outcome.includes("not searched") ? spoilAnswers : undefined);
+    const sent = await proxy.during(async () => (await search(page, typed, outcome), linger()));
+    records.push(sent.filter(({ isRetrieval }) => isRetrieval).length);
+  }
+  assert.ok(records[0] > 9);
+  assert.deepEqual(records, Array(3).fill(records[0]));
+});
