@@ -12,6 +12,8 @@ use lanternfold_protocol::catalog::{Class, Limits};
 use lanternfold_protocol::messages::{ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
+use lanternfold_protocol::runtime::sleep;
+use lanternfold_protocol::timing::RETRY_PAUSE;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -162,13 +164,17 @@ impl Ranges<'_> {
         let parked = (queries.axes == Axes::One).then_some(Queries::Parked(set.id));
         let short = set.has_left.then_some(Queries::Kept(set.id)).or(parked);
         let ways = (short, Queries::ToKeep(set.id, queries.sealed.clone()));
-        let answered = match self.half.send(&attempt.route, &members, queries, ways, attempt.time_left()).await {
-            // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.
-            Err(Refusal::Expired(_)) => {
-                self.has_expired.store(true, Relaxed);
-                return Err(Refusal::Missing);
+        let answered = loop {
+            match self.half.send(&attempt.route, &members, queries.clone(), ways.clone(), attempt.time_left()).await {
+                // A quick line can outrun the credential's allowance. A route that goes on saying so is late, like any other.
+                Err(Refusal::Throttled) => sleep(RETRY_PAUSE).await,
+                // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.
+                Err(Refusal::Expired(_)) => {
+                    self.has_expired.store(true, Relaxed);
+                    return Err(Refusal::Missing);
+                }
+                outcome => break outcome?,
             }
-            outcome => outcome?,
         };
         let replies = match answered.with_spares().await {
             // There is no room for so many spare sums.

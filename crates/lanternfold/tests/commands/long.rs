@@ -121,7 +121,7 @@ fn an_older_export_that_does_not_tell_a_text_from_an_upload_has_it_settled_by_ha
     let index = String::from_utf8(user.read("backup/index.jsonl")).unwrap();
     let older = index.replace("other-texts/", "other/").replace("\"hashed\":true,", "").replace("\"guessed\":[],", "");
     let in_parts = |line: &str| match line.split_once(",\"long\":true") {
-        Some((start, end)) => start.replace("\"stripes\":[", &format!("\"stripes\":[\"{hash}\",")) + end,
+        Some((start, end)) => [start, end].concat().replace("\"stripes\":[", &format!("\"stripes\":[\"{hash}\",")),
         None => line.to_owned(),
     };
     user.write("backup/index.jsonl", String::from_iter(older.split_inclusive('\n').map(in_parts)));
