@@ -55,6 +55,8 @@ test("every operation answers as the description that the room serves says", asy
   const calls = [
     [200, "get", "search?q=housing&limit=2"],
     [400, "get", "search?limit=many"],
+    [200, "get", "search/text?q=housing"],
+    [200, "get", `search/citing?name=${PDF}`],
     [200, "get", `document?name=${PDF}`],
     [404, "get", "document?name=missing"],
     [400, "get", "document?name=%0A"],
@@ -79,7 +81,7 @@ test("every operation answers as the description that the room serves says", asy
     const listed = operation.responses[status] ?? operation.responses.default;
     const { content } = listed.$ref ? description.components.responses[listed.$ref.split("/").pop()] : listed;
     const { schema } = content[reply.headers.get("content-type")];
-    const fits = !schema || ajv.validate({ ...schema, components: description.components }, await reply.json());
+    const fits = !schema || ajv.validate({ ...schema, components: description.components, paths: description.paths }, await reply.json());
     assert.ok(fits, `${method} ${path}: ${ajv.errorsText()}`);
   }
   assert.deepEqual([...untried], []);

@@ -15,8 +15,10 @@ pub fn read(package: &mut Package, body: &mut Prose) -> Option<()> {
         let visit = |step: Step| {
             let prose = if asides > 0 { &mut notes } else { &mut *body };
             match step {
-                // What was deleted, and what is said of a picture or a comment.
-                Step::Open("tracked-changes" | "binary-data" | "desc" | "creator-initials", _) => return Then::Skip,
+                // What was deleted, numbers of pages, and what is said of a picture or a comment.
+                Step::Open("tracked-changes" | "binary-data" | "desc" | "page-number" | "creator-initials", _) => {
+                    return Then::Skip;
+                }
                 Step::Open("creator" | "date", _) if asides > 0 => return Then::Skip,
                 Step::Open("text", _) => is_text = true,
                 Step::Open("p" | "h", _) => paragraphs += 1,
