@@ -68,6 +68,7 @@ paths:
                         docket: { type: string }
                         court: { type: string }
                         date: { type: string, description: "`2012-03-21`, or a year alone" }
+                        custom: { type: array, items: { type: string }, description: "The tenant's own fields" }
                         guessed:
                           type: array
                           items: { enum: [title, citations, docket, court, date] }
@@ -95,7 +96,7 @@ paths:
     get:
       operationId: searchCiting
       summary: Search privately for the documents that cite one
-      description: To the servers it looks like any search of the text. A name that does not exist has no results.
+      description: To the servers it looks like any search of the text. A name that does not exist gives 404.
       parameters:
         - { name: name, in: query, required: true, schema: { type: string } }
         - { $ref: "#/paths/~1v1~1search/get/parameters/1" }
@@ -146,6 +147,7 @@ paths:
         - { name: docket, in: query, schema: { type: string, maxLength: 64 } }
         - { name: court, in: query, schema: { type: string, maxLength: 128 } }
         - { name: date, in: query, schema: { type: string }, description: "`2012-03-21`, or a year alone" }
+        - { name: custom, in: query, schema: { type: string }, description: "Up to 4 fields of your own, as `Matter: 24-117; Client: Ortiz`" }
         - name: clear_details
           in: query
           schema: { type: boolean, default: false }

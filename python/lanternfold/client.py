@@ -1,5 +1,6 @@
 """The reader and the writer."""
 
+import copy
 import dataclasses
 import json
 import os
@@ -28,6 +29,15 @@ class Client:
         """
         self._opened: _native.Client | None = _native.Client(profile, state, direct, SANDBOX)
         self._process = os.getpid()
+
+    def collection(self, title: str | None) -> "Client":
+        """A client for this collection, or with None for everybody's. It shares this one's connections.
+
+        Its searches cover everybody's collection too.
+        """
+        scoped = copy.copy(self)
+        scoped._opened = self._client.collection(title)
+        return scoped
 
     def get(self, name: str, *, long: int | None = None) -> bytes:
         """Retrieves a document privately. `long` is 4, 16, 64, 256 or 1024 slots, and the servers see which."""

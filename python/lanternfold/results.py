@@ -14,6 +14,8 @@ class Details:
     court: str | None = None
     date: str | None = None
     """Such as `2012-03-21`, or `2012`."""
+    custom: Sequence[str] = ()
+    """The tenant's own fields, such as `Matter: 2024-0117`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,6 +23,8 @@ class Hit(Details):
     """A document on a page of results."""
 
     name: str
+    in_collection: bool = False
+    """Whether it is in the client's collection, and not in everybody's."""
     bytes: int
     slots: int
     """With more than one it is a long document."""
@@ -50,6 +54,8 @@ class Page:
     """Give this as `after` for the next page."""
     not_understood: Sequence[str] = ()
     """Citations of an unknown form, whose other spellings are not found."""
+    cut_short: bool = False
+    """Whether a word is so common that more documents may match than are counted."""
 
 
 @dataclass(frozen=True, kw_only=True)

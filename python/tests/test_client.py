@@ -31,7 +31,7 @@ def free_ports() -> int:
 
 
 def setUpModule() -> None:
-    command = [PROGRAM, "up", "--dir", "library", "--port", str(free_ports()), "--long-documents", "--no-indexer"]
+    command = [PROGRAM, "up", "--dir", "library", "--port", str(free_ports()), "--collections=A", "--no-indexer"]
     up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     unittest.addModuleCleanup(up.communicate)
     unittest.addModuleCleanup(up.terminate)
@@ -75,6 +75,15 @@ class Package(unittest.TestCase):
         with Client("library/reader.toml", "later") as reader:
             for page in reader.search_text('"constructive eviction"'), reader.cited_by("lafler.txt"):
                 self.assertEqual([hit.name for hit in page.documents], ["brief.docx"])
+
+    def test_a_collection_is_read_only_by_its_members(self) -> None:
+        with Client("library/writer-A.toml", "member") as member:
+            member.collection("A").put("privileged", b"Settle.")
+            self.assertEqual(member.collection("A").names(), ["privileged"])
+            (hit,) = member.collection("A").search("privileged").documents
+            self.assertEqual(member.collection("A").get(hit.name), b"Settle.")
+            self.assertRaises(NotFound, member.get, "privileged")
+        self.assertRaises(NotAuthorised, self.reader.collection("A").get, "privileged")
 
     def test_mistakes_are_exceptions_that_say_what_is_wrong(self) -> None:
         self.assertRaisesRegex(BadInput, "absent.toml", Client, "absent.toml")

@@ -30,6 +30,7 @@ use self::sending::{Outcome, listing, send_all};
 use self::window::Window;
 use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
+use crate::terminal::with_catalog_bar;
 
 pub const PDFS_AT_ONCE: usize = 8;
 /// What to do with an exported text that cannot go with its document.
@@ -129,11 +130,11 @@ impl Put {
         if files == 0 || !client.can_write() || !self.paths.iter().any(|path| path.is_dir()) {
             return Ok(None);
         }
-        let refreshed = online(client.refresh())?.map_err(anyhow::Error::from);
-        match refreshed.and_then(|_| (!client.is_large()).then(|| listing(client)).transpose()) {
+        let refreshed = online(with_catalog_bar(client, client.refresh_listing_unless_large()))?;
+        match refreshed.map(|snapshot| snapshot.and_then(|_| client.listing())) {
             Ok(Some(listing)) => Ok(Some((Ledger::open(session, client)?, listing))),
             // The writes would wait out the same outage again.
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(Cause::Unavailable(_)))) => Err(error),
+            Err(error @ Error::Refused(Cause::Unavailable(_))) => Err(error.into()),
             _ => Ok(None),
         }
     }

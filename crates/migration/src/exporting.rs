@@ -51,7 +51,14 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
 
 fn described(old::Details { title, date, docket, court, citations, guessed }: old::Details) -> Result<Described> {
     let [title, date, docket, court] = [title, date, docket, court].map(|text| (!text.is_empty()).then_some(text));
-    let fields = Fields { title, citations, docket, court, date: date.map(|date| date.parse()).transpose()? };
+    let fields = Fields {
+        title,
+        citations,
+        docket,
+        court,
+        date: date.map(|date| date.parse()).transpose()?,
+        custom: Vec::new(),
+    };
     Ok(Described { fields, guessed: guessed.into_iter().map(String::from).collect() })
 }
 

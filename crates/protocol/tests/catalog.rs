@@ -49,7 +49,15 @@ fn details() -> impl Strategy<Value = Details> {
     let date = option::of((1000..1003u16).prop_map(|year| Date::new(year, Some((1, 2))).unwrap()));
     (option::of(text()), vec(text(), 0..3), option::of(text()), option::of(text()), date).prop_map(
         |(title, citations, docket, court, date)| {
-            Details::new(&Fields { title, citations, docket, court, date }).unwrap()
+            Details::new(&Fields {
+                custom: Vec::from_iter(docket.iter().map(|it: &String| it.replace(';', ""))),
+                title,
+                citations,
+                docket,
+                court,
+                date,
+            })
+            .unwrap()
         },
     )
 }
@@ -341,11 +349,20 @@ fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
     assert_eq!(cited(7), Err(DetailsError::TooManyCitations(7)));
 
     let [title, docket, court] = [400, 64, 128].map(|bytes| Some("x".repeat(bytes)));
-    let longest = Fields { title, docket, court, citations: vec!["x".repeat(64); 6], date: "2012-02-29".parse().ok() };
+    let longest = Fields {
+        title,
+        docket,
+        court,
+        citations: vec!["x".repeat(64); 6],
+        date: "2012-02-29".parse().ok(),
+        custom: vec!["x".repeat(80); 4],
+    };
     let arrives = |line: &str| decode::<Details>(&encode(&line)).is_ok();
     assert_eq!(decode::<Details>(&encode(&Details::new(&longest).unwrap())).unwrap().view().fields(), longest);
     assert!(["", "a", "\t2012\t\t\tb"].into_iter().all(arrives));
     assert!(!["a\t", "a\n", "a\u{10}", "\t2013-02-29", "\t2012-2-9", &"x".repeat(401)].into_iter().any(arrives));
+    assert!(["\t;Matter: 7", "a\t2012?T;b?D;c"].into_iter().all(arrives));
+    assert!(!["\t;", "\t;a;;b", "\t; a", "\t;a;b;c;d;e"].into_iter().any(arrives));
     assert!(["a\t?T", "a\t2012?TDR\t\t\tb\tc"].into_iter().all(arrives));
     assert!(!["a\t?", "\t?T", "a\t?x", "a\t2012?DT", "a\t?TT", "a\t?T?T"].into_iter().any(arrives));
 }

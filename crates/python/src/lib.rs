@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::NameSearch;
+use lanternfold_client::search::{NameSearch, SearchRequest};
 use lanternfold_client::vetting::Vetted;
 use lanternfold_client::{About, Class, Details, FixedDelay, Listing, Name, Options, Profile, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
@@ -23,9 +23,9 @@ use self::errors::{bad_input, raised, raised_as};
 #[pyclass(frozen)]
 struct Client {
     client: lanternfold_client::Client,
-    sandbox: Sandbox,
+    sandbox: Arc<Sandbox>,
     names: Mutex<Option<Arc<NameSearch>>>,
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
 }
 
 #[pymethods]
@@ -37,10 +37,15 @@ impl Client {
         let client = lanternfold_client::Client::open(&Profile::load(profile).map_err(bad_input)?, options);
         Ok(Self {
             client: client.map_err(raised)?,
-            sandbox: Sandbox::new(sandbox, std::thread::available_parallelism()?.get().min(8)),
+            sandbox: Sandbox::new(sandbox, std::thread::available_parallelism()?.get().min(8)).into(),
             names: Mutex::default(),
-            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
+            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?.into(),
         })
+    }
+
+    fn collection(&self, title: Option<&str>) -> Self {
+        let client = title.map_or_else(|| self.client.everybodys(), |title| self.client.collection(title));
+        Self { client, sandbox: self.sandbox.clone(), names: Mutex::default(), runtime: self.runtime.clone() }
     }
 
     /// For each name its bytes, or the exception to raise.
@@ -57,7 +62,12 @@ impl Client {
     }
 
     fn names(&self, py: Python, prefix: &str) -> PyResult<Vec<String>> {
-        Ok(self.listing(py)?.starting_with(&Name::composed(prefix)).map(|listed| listed.name.into()).collect())
+        let listing =
+            async { self.client.refresh_listing().await.and_then(|_| self.client.listing_of(self.client.scope())) };
+        Ok(present(self.wait(py, listing)?)?
+            .starting_with(&Name::composed(prefix))
+            .map(|listed| listed.name.into())
+            .collect())
     }
 
     fn search(&self, py: Python, request: &str) -> PyResult<String> {
@@ -67,7 +77,13 @@ impl Client {
                 return Ok(json!(found.page).to_string());
             }
         }
-        let (request, listing) = (parse(request)?, self.listing(py)?);
+        let request: SearchRequest = parse(request)?;
+        if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
+            let found = self.wait(py, self.client.search_text(About::Names, request))?;
+            let unindexed = || raised_as("Refused", "this large library's names have not been indexed yet");
+            return found.indexed.map(|_| json!(found.page).to_string()).ok_or_else(unindexed);
+        }
+        let listing = present(py.detach(|| self.client.searched_listing()).map_err(raised)?)?;
         Ok(py.detach(|| {
             let mut names = self.names.lock();
             let index = match names.take() {
@@ -90,7 +106,8 @@ impl Client {
         let request = parse(request)?;
         // So that it sees an index that was stored a moment ago.
         self.wait(py, self.client.refresh())?;
-        Ok(json!(self.wait(py, self.client.search_text(about, request))?).to_string())
+        let found = self.wait(py, self.client.search_text(about, request))?;
+        if found.lacks_cited { Err(raised_as("NotFound", "no such document")) } else { Ok(json!(found).to_string()) }
     }
 
     fn put(&self, py: Python, text: &str, document: &[u8], given: &str, earlier: &str) -> PyResult<String> {
@@ -136,11 +153,10 @@ impl Client {
             }
         }
     }
+}
 
-    fn listing(&self, py: Python) -> PyResult<Arc<Listing>> {
-        let listing = self.wait(py, async { self.client.refresh_listing().await.map(|_| self.client.listing()) })?;
-        listing.ok_or_else(|| raised_as("Refused", "the catalog is being replaced"))
-    }
+fn present(listing: Option<Arc<Listing>>) -> PyResult<Arc<Listing>> {
+    listing.ok_or_else(|| raised_as("Refused", "the catalog is being replaced"))
 }
 
 fn name(text: &str) -> PyResult<Name> {

@@ -84,7 +84,8 @@ struct Cited {
 async fn search_citing(State(backend): State<Arc<Backend>>, cited: Parameters<Cited>) -> Reply {
     let (Cited { name, court, year: years, after, offset, limit }, usual) = (cited.0, SearchRequest::default());
     let query = SearchRequest { court, years, after, offset, limit: limit.unwrap_or(usual.limit), ..usual };
-    Ok(Json(backend.search_text(About::Citing(name), query).await??).into_response())
+    let found = backend.search_text(About::Citing(name), query).await??;
+    if found.lacks_cited { Err(missing(found.page.snapshot)) } else { Ok(Json(found).into_response()) }
 }
 
 /// For `If-Match`. A document has many, since any snapshot from its last write on will do.
@@ -174,6 +175,7 @@ struct Upload {
     docket: Option<String>,
     court: Option<String>,
     date: Option<Date>,
+    custom: Option<String>,
 }
 
 async fn put(
@@ -183,8 +185,9 @@ async fn put(
     _: WholeBody,
     body: Body,
 ) -> Reply {
-    let Upload { name, replace, clear_details, keep_details, title, citations, docket, court, date } = upload.0;
-    let given = Fields { title, citations: split_citations(&citations), docket, court, date };
+    let Upload { name, replace, clear_details, keep_details, title, citations, docket, court, date, custom } = upload.0;
+    let given =
+        Fields { title, citations: split_citations(&citations), docket, court, date, custom: Vec::from_iter(custom) };
     let earlier = match (clear_details, keep_details) {
         (false, false) => EarlierDetails::KeepIfSame,
         (true, false) => EarlierDetails::Clear,

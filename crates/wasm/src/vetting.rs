@@ -17,6 +17,7 @@ struct Form {
     docket: Option<String>,
     court: Option<String>,
     date: String,
+    custom: String,
 }
 
 pub fn told(caution: Option<Caution>) -> JsValue {
@@ -38,9 +39,16 @@ pub fn is_litter(path: &str) -> bool {
 
 #[wasm_bindgen(js_name = readDetails)]
 pub fn read_details(form: JsValue) -> Outcome<JsValue> {
-    let Form { title, citations, docket, court, date } = from_js(&form)?;
+    let Form { title, citations, docket, court, date, custom } = from_js(&form)?;
     let read = |text| Date::as_written(text, DateHabits::default()).map_err(|why| format!("the date “{text}” {why}"));
     let date = Some(date.trim()).filter(|text| !text.is_empty()).map(read).transpose().map_err(Problem::input)?;
-    let details = Details::new(&Fields { title, citations: split_citations(&citations), docket, court, date });
+    let details = Details::new(&Fields {
+        title,
+        citations: split_citations(&citations),
+        docket,
+        court,
+        date,
+        custom: vec![custom],
+    });
     Ok(to_js(&plain_details(details.map_err(Problem::input)?.view())))
 }

@@ -91,8 +91,10 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: (lis
 
 /** A result as a listing has it, or would. */
 export function listedOf(hit: SearchHit, listing: Listing): Listed {
-  const { name, bytes, slots: parts, title, citations, docket, court, date, guessed } = hit;
-  const known = Object.entries({ title, citations, docket, court, date, guessed }).filter(([, value]) => value?.length);
+  const { name, bytes, slots: parts, title, citations, docket, court, date, custom, guessed } = hit;
+  const known = Object.entries({ title, citations, docket, court, date, custom, guessed }).filter(
+    ([, value]) => value?.length,
+  );
   return listing.get(name) ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known) };
 }
 

@@ -81,6 +81,8 @@ export interface Details {
   docket?: string;
   court?: string;
   citations?: string[];
+  /** The tenant's own fields, such as `Matter: 2024-0117`. */
+  custom?: string[];
   /** In a listing: which of these were only guessed from the document, if any were. A write ignores it. */
   guessed?: string[];
 }

@@ -12,7 +12,7 @@ export interface Caption {
 
 /** A document without a title is shown by its name, such as `housing/Reyes-v-Alder-Court_2021_No-20-418.pdf`. */
 export function describe(name: string, details: Details = {}): Caption {
-  const { title, citations = [], docket, court, date } = details;
+  const { title, citations = [], docket, court, date, custom = [] } = details;
   const [, folder, stem, kind = ""] = name.match(/^(?:(.*)\/)?(.*?)(?:\.([a-z][a-z0-9]{1,3}))?$/is)!;
   const [parties, ...rest] = stem.split("_");
   const isCase = /-vs?\.?-/i.test(parties);
@@ -20,8 +20,8 @@ export function describe(name: string, details: Details = {}): Caption {
   const inName = isCase ? rest.map((part) => part.replace(/^No-/, "No. ")) : [];
   return {
     title: title || (isCase ? parties.replaceAll("-", " ").replace(/ vs? /i, " v. ") : stem) || name,
-    facts: [...(known.length > 0 ? known : [folder, ...inName]), guessesIn(details)].filter((fact): fact is string =>
-      Boolean(fact),
+    facts: [...(known.length > 0 ? known : [folder, ...inName]), ...custom, guessesIn(details)].filter(
+      (fact): fact is string => Boolean(fact),
     ),
     kind: kind.toUpperCase(),
   };

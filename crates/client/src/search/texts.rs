@@ -29,7 +29,7 @@ impl Texts {
             // A name such as `Bell-v-Kelly_No-07-1223.txt` tells its docket number too.
             self.push_field([marker::DOCKET]);
         }
-        for field in [details.title(), Some(name), details.docket()].into_iter().flatten() {
+        for field in [details.title(), Some(name), details.docket()].into_iter().flatten().chain(details.custom()) {
             self.push_citations(&find_typed_citations(field));
             for words in find_dockets(field).iter().map(words_of_docket) {
                 self.push_field(&words);
@@ -50,6 +50,7 @@ impl Texts {
                 self.push_text(citation);
             }
         }
+        details.custom().for_each(|field| _ = self.push_text(field));
         if let Some(year) = year {
             self.push(marker::YEAR);
             self.push(&year.to_string());

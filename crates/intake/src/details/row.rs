@@ -121,7 +121,19 @@ pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
         docket: text(Column::Docket),
         court: text(Column::Court),
         date: text(Column::Date).map(date).transpose()?,
+        custom: entry.iter().filter_map(|(heading, value)| custom_field(custom_label(heading)?, value)).collect(),
     })
+}
+
+/// `Matter` for the heading `Custom: Matter`, and nothing for a plain `Custom`, whose cells have their own labels.
+fn custom_label(heading: &str) -> Option<&str> {
+    let (word, label) = heading.split_once(':').unwrap_or((heading, ""));
+    word.trim().eq_ignore_ascii_case("custom").then_some(label.trim())
+}
+
+fn custom_field(label: &str, value: &Value) -> Option<String> {
+    let text = text_of(value).filter(|text| !text.is_empty())?;
+    Some(if label.is_empty() { text } else { format!("{label}: {text}") })
 }
 
 fn text_in(cells: &[(Column, &Value)], wanted: Column) -> Option<String> {
@@ -154,7 +166,9 @@ pub(super) fn unread_columns(entries: &[Entry]) -> Vec<String> {
             let rivals = || cells.iter().filter(|(other, _)| *other == column).map(|&(_, value)| value);
             column != Column::Citations && rivals().next() != Some(value) && rivals().any(|rival| rival == value)
         };
-        let is_unread = |heading, value| Column::headed(heading).is_none_or(|(column, _)| has_lost(column, value));
+        let is_unread = |heading, value| {
+            custom_label(heading).is_none() && Column::headed(heading).is_none_or(|(column, _)| has_lost(column, value))
+        };
         unread.extend(entry.iter().filter(|&(heading, value)| is_unread(heading, value)).map(|(heading, _)| heading));
     }
     unread.into_iter().cloned().collect()

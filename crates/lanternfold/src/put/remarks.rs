@@ -51,7 +51,7 @@ pub fn on_list(list: &List, unlisted: &[&Path], files: usize) {
     if !list.unread_columns().is_empty() {
         eprintln!(
             "lanternfold: these columns of the list are not used: {:?}. Details are taken from title, citations, docket, \
-             court and date",
+             court, date, and headings such as \"Custom: Matter\"",
             list.unread_columns()
         );
     }

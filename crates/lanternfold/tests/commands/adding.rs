@@ -121,3 +121,23 @@ fn the_api_says_when_a_long_pdf_is_stored_without_its_text() {
     ask("PUT", "document?name=taken.pdf.txt", "Somebody's notes.");
     assert_eq!(cautions("taken.pdf", &["Affirmed."]), ["text_has_no_name"]);
 }
+
+#[test]
+fn fields_of_the_tenants_own_are_searched_kept_with_the_same_bytes_and_exported() {
+    let user = User::with_library(0);
+    user.write("in/a.txt", "SUPREME COURT OF OHIO\nMOREAU v. TILDEN\nNo. 10-210\nDecided May 2, 2011\n");
+    user.write("in/b.txt", "Dear landlord,");
+    user.write("list.csv", "name,Custom: Matter,custom:Client\na.txt,2024-0117,Ortiz\nb.txt,2024-0118,\n");
+    user.run(&["put", "in", "--details", "list.csv"]).succeeds();
+    user.run(&["put", "in/a.txt"]).succeeds();
+    user.run(&["export", "backup", "--profile", &user.library("admin.toml")]).succeeds();
+    user.run(&["rm", "a.txt"]).succeeds();
+    user.run(&["put", "backup/documents", "--details", "backup/index.jsonl"]).succeeds();
+
+    for words in ["2024-0117", "matter 2024-0117", "ortiz"] {
+        assert_eq!(user.run(&["search", words]).lines(), ["a.txt"], "{words}");
+    }
+    let found = &user.run(&["search", "ortiz", "--json"]).json()["documents"][0];
+    assert_eq!(found["custom"], serde_json::json!(["Matter: 2024-0117", "Client: Ortiz"]));
+    assert_eq!(found["date"], "2011-05-02");
+}

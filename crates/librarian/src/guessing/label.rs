@@ -33,6 +33,7 @@ pub fn read(label: &str, this_year: u16) -> (Fields, bool) {
         docket: part("docket").map(|docket| docket.replace('–', "-")),
         court: None,
         date: part("date").and_then(|date| numbers::day(date, this_year)),
+        custom: Vec::new(),
     };
     (fields, true)
 }

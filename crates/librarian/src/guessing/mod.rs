@@ -41,6 +41,7 @@ fn of_pages(text: &str, this_year: u16) -> (Fields, bool) {
         docket: numbers::docket(head, court.as_ref()),
         date: numbers::date(head, court.as_ref(), this_year),
         court: court.and_then(|court| court.name),
+        custom: Vec::new(),
     };
     (fields, has_court && versus.or_else(|| parties::matter(head)).is_some())
 }
@@ -72,11 +73,12 @@ fn either(first: Fields, second: Fields) -> Fields {
         docket: first.docket.or(second.docket),
         court: first.court.or(second.court),
         date: first.date.or(second.date),
+        custom: Vec::new(),
     }
 }
 
 /// So that nothing in a document can make its upload fail.
-fn within_limits(Fields { title, citations, docket, court, date }: Fields) -> Fields {
+fn within_limits(Fields { title, citations, docket, court, date, custom }: Fields) -> Fields {
     let cut = |text: String, limit| {
         let text = text.replace(char::is_control, " ");
         text[..text.floor_char_boundary(limit)].to_owned()
@@ -88,5 +90,6 @@ fn within_limits(Fields { title, citations, docket, court, date }: Fields) -> Fi
         docket: docket.map(|docket| cut(docket, Details::MAX_DOCKET_BYTES)),
         court: court.map(|court| cut(court, Details::MAX_COURT_BYTES)),
         date,
+        custom,
     }
 }

@@ -11,7 +11,7 @@ fn of_text(text: &str) -> Fields {
 }
 
 /// Title, docket number, court, date and citations.
-fn shown(Fields { title, citations, docket, court, date }: Fields) -> String {
+fn shown(Fields { title, citations, docket, court, date, .. }: Fields) -> String {
     let parts = [title, docket, court, date.map(String::from), Some(citations.join("; "))];
     parts.map(Option::unwrap_or_default).join(" | ").trim_end_matches([' ', '|']).into()
 }

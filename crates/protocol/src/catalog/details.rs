@@ -18,6 +18,7 @@ const FIELD_NAMES: [&str; 5] = ["title", "date", "docket", "court", "citations"]
 /// [`Listing`](crate::catalog::Listing) lends them as `Details<&str>`. They tell the document, so `Debug` leaves them out.
 ///
 /// If some were only guessed from the document, the date is followed by a question mark and a letter for each of those.
+/// After that come the custom fields, each after a semicolon.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Details<Line = Arc<str>>(pub(crate) Line);
 
@@ -40,6 +41,9 @@ pub struct Fields {
     /// When it was decided or filed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<Date>,
+    /// The tenant's own, such as `Matter: 2024-0117`. A semicolon parts one from the next.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub custom: Vec<String>,
 }
 
 /// What a put does with the details that the name had.
@@ -110,6 +114,9 @@ pub enum DetailsError {
     /// There are this many citations, which is more than [`Details::MAX_CITATIONS`].
     #[error("there are {0} citations, and the limit is {limit}", limit = Details::MAX_CITATIONS)]
     TooManyCitations(usize),
+    /// There are this many custom fields, which is more than [`Details::MAX_CUSTOM_FIELDS`].
+    #[error("there are {0} custom fields, and the limit is {limit}", limit = Details::MAX_CUSTOM_FIELDS)]
+    TooManyCustomFields(usize),
     /// The date is not a year or a day.
     #[error("a date is written as 2012-03-21, or as 2012")]
     Date,
@@ -126,11 +133,15 @@ impl Details {
     pub const MAX_CITATION_BYTES: usize = 64;
     /// The most citations of one document.
     pub const MAX_CITATIONS: usize = 6;
+    /// The longest custom field.
+    pub const MAX_CUSTOM_BYTES: usize = 80;
+    /// The most custom fields of one document.
+    pub const MAX_CUSTOM_FIELDS: usize = 4;
     /// Of the whole line, which the limits above keep within this.
-    pub(crate) const MAX_BYTES: usize = 1024;
+    pub(crate) const MAX_BYTES: usize = 1024 + Self::MAX_CUSTOM_FIELDS * (Self::MAX_CUSTOM_BYTES + 1);
 
     /// Each run of white space becomes one space, and a field that is then empty counts as absent.
-    pub fn new(Fields { title, citations, docket, court, date }: &Fields) -> Result<Self, DetailsError> {
+    pub fn new(Fields { title, citations, docket, court, date, custom }: &Fields) -> Result<Self, DetailsError> {
         let tidy = |field, text: Option<&String>, limit| {
             let text = text.map_or(Vec::new(), |text| text.split_whitespace().collect()).join(" ");
             match text.len() {
@@ -144,9 +155,15 @@ impl Details {
         if citations.len() > Self::MAX_CITATIONS {
             return Err(DetailsError::TooManyCitations(citations.len()));
         }
+        let custom = custom.iter().flat_map(|some| some.split(';'));
+        let custom = custom.map(|one| tidy("custom field", Some(&one.into()), Self::MAX_CUSTOM_BYTES));
+        let custom: Vec<_> = custom.filter(|one| one.as_deref() != Ok("")).collect::<Result<_, _>>()?;
+        if custom.len() > Self::MAX_CUSTOM_FIELDS {
+            return Err(DetailsError::TooManyCustomFields(custom.len()));
+        }
         let fields = [
             tidy("title", title.as_ref(), Self::MAX_TITLE_BYTES)?,
-            date.map_or(String::new(), String::from),
+            [vec![date.map_or(String::new(), String::from)], custom].concat().join(";"),
             tidy("docket number", docket.as_ref(), Self::MAX_DOCKET_BYTES)?,
             tidy("court", court.as_ref(), Self::MAX_COURT_BYTES)?,
             citations.join("\t"),
@@ -182,25 +199,33 @@ impl Details {
         Self::first_of([new.map(Cell::if_given), earlier.map(Cell::if_given), guesses])
     }
 
-    fn cells(&self) -> [Cell<'_>; 5] {
+    /// The custom fields come last, as one. They are never guessed.
+    fn cells(&self) -> [Cell<'_>; 6] {
         let mut texts = self.0.splitn(GUESS_MARKS.len(), '\t');
         let mut texts = GUESS_MARKS.map(|_| texts.next().unwrap_or_default());
-        let (date, marks) = texts[1].split_once('?').unwrap_or((texts[1], ""));
+        let (date, custom) = texts[1].split_at(texts[1].find(';').unwrap_or(texts[1].len()));
+        let (date, marks) = date.split_once('?').unwrap_or((date, ""));
         texts[1] = date;
-        std::array::from_fn(|at| Cell { text: texts[at], is_guess: marks.contains(GUESS_MARKS[at]) })
+        std::array::from_fn(|at| match texts.get(at) {
+            Some(text) => Cell { text, is_guess: marks.contains(GUESS_MARKS[at]) },
+            None => Cell { text: custom, is_guess: false },
+        })
     }
 
     /// Each field from the first of `choices` that has it.
-    fn first_of<const N: usize>(choices: [[Cell; 5]; N]) -> Self {
+    fn first_of<const N: usize>(choices: [[Cell; 6]; N]) -> Self {
         let (mut texts, mut marks) = (Vec::new(), String::new());
+        let first =
+            |at: usize| choices.iter().map(|cells| cells[at]).find(|cell| !cell.text.is_empty()).unwrap_or_default();
         for (at, mark) in GUESS_MARKS.into_iter().enumerate() {
-            let cell = choices.iter().map(|cells| cells[at]).find(|cell| !cell.text.is_empty()).unwrap_or_default();
+            let cell = first(at);
             texts.push(cell.text.to_owned());
             marks.extend(cell.is_guess.then_some(mark));
         }
         if !marks.is_empty() {
             texts[1] += &format!("?{marks}");
         }
+        texts[1] += first(GUESS_MARKS.len()).text;
         Self(texts.join("\t").trim_end_matches('\t').into())
     }
 
@@ -218,7 +243,7 @@ impl<'a> Details<&'a str> {
 
     /// The date, if there is one.
     pub fn date(self) -> Option<Date> {
-        self.field(1)?.split('?').next()?.parse().ok()
+        self.field(1)?.split(['?', ';']).next()?.parse().ok()
     }
 
     /// The docket number, if there is one.
@@ -236,10 +261,17 @@ impl<'a> Details<&'a str> {
         self.0.split('\t').skip(4)
     }
 
+    /// The tenant's own fields, in the order that they were given.
+    pub fn custom(self) -> impl Iterator<Item = &'a str> {
+        self.field(1).unwrap_or_default().split(';').skip(1)
+    }
+
     /// All of them, as they could be given again.
     pub fn fields(self) -> Fields {
         let [title, docket, court] = [self.title(), self.docket(), self.court()].map(|text| text.map(String::from));
-        Fields { title, citations: self.citations().map(String::from).collect(), docket, court, date: self.date() }
+        let (citations, custom) =
+            (self.citations().map(String::from).collect(), self.custom().map(String::from).collect());
+        Fields { title, citations, docket, court, date: self.date(), custom }
     }
 
     /// A copy that borrows nothing.

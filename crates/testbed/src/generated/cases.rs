@@ -66,7 +66,7 @@ pub fn case(index: usize, seed: u64) -> (String, Fields) {
 
     let words = title.replace(['.', ','], "").replace(' ', "-");
     let name = format!("{words}_{year}_No-{docket}.{}", ["pdf", "pdf", "txt"][dice.below(3)]);
-    (name, Fields { title: Some(title), citations, docket: Some(docket), court: Some(court), date })
+    (name, Fields { title: Some(title), citations, docket: Some(docket), court: Some(court), date, custom: Vec::new() })
 }
 
 fn party(dice: &mut Dice) -> String {

@@ -3,7 +3,7 @@
 import { type Details, readDetails } from "@lanternfold/reader";
 import { byId, input, setText } from "../dom.ts";
 
-const FIELDS = ["title", "citations", "docket", "court", "date"] as const;
+const FIELDS = ["title", "citations", "docket", "court", "date", "custom"] as const;
 type Field = (typeof FIELDS)[number];
 const field = (name: Field) => input(`correct-${name}`);
 const textOf = (details: Details, name: Field) => [details[name] ?? []].flat().join("; ");
