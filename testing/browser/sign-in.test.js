@@ -21,6 +21,7 @@ const NO_WARRANT = [0, 0, 0];
 const DELETE = bytes([11], randomBytes(16), [0], string("nothing"), [0], [0], [0], NO_WARRANT);
 /** It costs as much as any retrieval, and is then found to have no queries. Its head is 130 bytes of nothing. */
 const RETRIEVAL = bytes([13], Buffer.alloc(130), [0, 0, 0, 0, 0, 0]);
+const GET_TICKET = bytes([46]);
 const REFUSALS = { 3: "denied", 4: "invalid", 6: "throttled" };
 
 const dir = mkdtempSync(join(tmpdir(), "lanternfold-sign-in-"));
@@ -76,17 +77,29 @@ class Visitor {
     return this;
   }
 
-  pass(node) {
-    const until = varint(Math.floor(Date.now() / 1000) + 86400);
-    const signature = sign(null, bytes(string("lanternfold pass 1"), library, node.key, this.voucher, until), this.secret);
-    return bytes(this.voucher, this.key, until, signature);
+  /** What a librarian gives for the tokens, as a voucher. */
+  async ticket() {
+    const { outcome } = await this.exchange(librarian, GET_TICKET, this.pass(librarian));
+    assert.equal(outcome[0], 1);
+    return bytes([2], outcome.subarray(5));
   }
 
-  async call(node = relay, request = PIN, pass = this.pass(node)) {
+  pass(node, voucher = this.voucher) {
+    const until = varint(Math.floor(Date.now() / 1000) + 86400);
+    const signature = sign(null, bytes(string("lanternfold pass 1"), library, node.key, voucher, until), this.secret);
+    return bytes(voucher, this.key, until, signature);
+  }
+
+  async exchange(node, request, pass) {
     const response = await fetch(`${node.address}/v1/call?wire=6`, { method: "POST", body: bytes(sized(pass), sized(request)) });
     const body = Buffer.from(await response.arrayBuffer());
     const outcome = body.subarray(body.findIndex((byte) => byte !== 0));
     assert.equal(outcome.readUInt32LE(1), outcome.length - 5);
+    return { response, outcome };
+  }
+
+  async call(node = librarian, request = PIN, pass = this.pass(node)) {
+    const { response, outcome } = await this.exchange(node, request, pass);
     const kind = REFUSALS[outcome[5]] ?? `refusal ${outcome[5]}`;
     return `${response.status} ${outcome[0] === 1 ? "served" : `${kind} ${outcome.subarray(7)}`}`;
   }
@@ -97,8 +110,10 @@ test("page.url signs in a test reader, and writer-page.url a writer", async () =
   for (const [file, outcome] of [["page.url", /^200 denied a reader may not/], ["writer-page.url", /^200 served/]]) {
     const fragment = new URLSearchParams(readFileSync(join(dir, "library", file), "utf8").trim().split("#")[1]);
     const visitor = new Visitor(Buffer.from(fragment.get("key"), "hex"));
-    visitor.voucher = Buffer.from(fragment.get("voucher"), "base64url");
-    assert.equal(await visitor.call(), "200 served");
+    // The credential has one byte for its length here, and its signature is followed by the person's keys.
+    const given = Buffer.from(fragment.get("voucher"), "base64url");
+    visitor.voucher = given.subarray(0, 2 + given[1] + 64);
+    assert.equal(await visitor.call(relay), "200 served");
     assert.match(await visitor.call(librarian, DELETE), outcome);
   }
 });
@@ -131,10 +146,12 @@ test("someone who leaves cannot renew, and is out when their token ends", async 
   const [eve, ada] = [await signedIn("eve"), await signedIn("ada")];
   provider.tokenSeconds = 600;
   assert.equal(await eve.call(), "200 served");
+  const ticketed = eve.pass(relay, await eve.ticket());
   provider.people.delete("eve");
   await assert.rejects(eve.renew(), /invalid_grant/);
   await sleep(3100);
   assert.equal(await eve.call(), "401 denied your sign-in has expired");
+  assert.equal(await eve.call(relay, PIN, ticketed), "401 denied your sign-in has expired");
   assert.equal(await ada.call(), "401 denied your sign-in has expired");
   assert.equal(await (await ada.renew()).call(), "200 served");
 });
@@ -151,10 +168,15 @@ test("forged and foreign tokens are refused, each with its reason", async () => 
 
 test("nothing that a relay sees of a writer lets it call another node", async () => {
   const clara = await signedIn("clara");
-  const [seen, { id_token: renewal }] = [clara.pass(relay), await provider.renew(clara.tokens.refresh_token)];
+  const [ticket, { id_token: renewal }] = [await clara.ticket(), await provider.renew(clara.tokens.refresh_token)];
+  const seen = clara.pass(relay, ticket);
+  assert.equal(await clara.call(relay, PIN, seen), "200 served");
+  assert.match(await clara.call(relay), /^403 denied tokens are for librarians/);
+  assert.match(await clara.call(librarian, DELETE, clara.pass(librarian, ticket)), /^403 denied .* tickets for relays/);
   assert.equal(await clara.call(librarian, DELETE), "200 served");
   const thief = await signedIn("ben");
   assert.match(await thief.call(librarian, DELETE, seen), /^403 denied .* another node/);
+  assert.match(await thief.call(relay, PIN, thief.pass(relay, ticket)), /^401 denied this ticket does not count/);
   assert.match(await thief.show(clara.tokens.id_token).call(librarian, DELETE), /^403 denied .* another page's key/);
   assert.match(await thief.show(thief.tokens.id_token, renewal).call(librarian, DELETE), /^403 denied .* another person's/);
 });
@@ -162,7 +184,10 @@ test("nothing that a relay sees of a writer lets it call another node", async ()
 test("a rate applies to each person, however often they sign in", async () => {
   provider.people.set("fay", ["caseworker"]);
   const [first, second, ben] = [await signedIn("fay"), await signedIn("fay"), await signedIn("ben")];
-  const burst = (visitor) => Promise.all(Array.from({ length: 8 }, () => visitor.call(relay, RETRIEVAL)));
+  const burst = async (visitor) => {
+    visitor.ticketed ??= visitor.pass(relay, await visitor.ticket());
+    return Promise.all(Array.from({ length: 8 }, () => visitor.call(relay, RETRIEVAL, visitor.ticketed)));
+  };
   const throttled = (outcomes) => outcomes.filter((outcome) => outcome.startsWith("200 throttled")).length;
   const [third, began, outcomes] = [await signedIn("fay"), performance.now(), []];
   // Ten at once and two a second. A slow machine earns more of them, so it has to send more.

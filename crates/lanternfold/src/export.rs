@@ -41,16 +41,25 @@ struct Copy<'a> {
 }
 
 impl Export {
+    pub fn to(dir: PathBuf) -> Self {
+        Self { dir, from: None }
+    }
+
     pub fn run(self, session: &Session) -> Result<()> {
-        let (profile, shown) = (session.profile()?, self.dir.display());
+        let profile = session.profile()?;
         let role = profile.credential.open(&profile.library)?.role;
         ensure!(
             role == Role::Admin,
             Failure(Code::NotAuthorised, format!("this is a {role}'s profile; exporting takes an admin's"))
         );
+        self.copy(session.reader(true)?)
+    }
+
+    pub fn copy(self, client: Client) -> Result<()> {
+        let shown = self.dir.display();
         require_empty(&self.dir)?;
         let earlier = self.from.as_deref().map(export::Export::documents_in).transpose()?;
-        let (writer, client) = (Writer::create(&self.dir)?, session.reader(true)?);
+        let writer = Writer::create(&self.dir)?;
 
         let (documents, history) = (Documents::new(&client, &writer), History::new(&client, &writer));
         let mut copy = Copy { client: &client, documents, history };
@@ -75,7 +84,7 @@ impl Export {
         let age_ms = catalog.archive().age_ms;
         let mut export = export::Export {
             dir: self.dir.clone(),
-            cover: Cover { library: profile.library, snapshot: id.number, manifest: id.manifest, age_ms },
+            cover: Cover { library: client.members().library, snapshot: id.number, manifest: id.manifest, age_ms },
             documents: documents.lines(&catalog),
             log,
             versions: history.versions(),

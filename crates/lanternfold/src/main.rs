@@ -19,6 +19,7 @@ mod purge;
 mod put;
 mod recover;
 mod reseal;
+mod salvage;
 mod serve;
 mod session;
 mod status;
@@ -85,6 +86,8 @@ enum Command {
     Reseal,
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
+    /// Make an export from servers' data folders and the recovery keys, when nothing else is left
+    Salvage(salvage::Salvage),
     /// Name the documents that too few disks hold, and with --yes go on without them, with an admin's profile
     GiveUp(give_up::GiveUp),
     /// Bring the index of the documents' text up to date, with an indexer's profile or an admin's
@@ -154,6 +157,7 @@ fn main() -> ExitCode {
         Command::Purge(purge) => purge.run(&session),
         Command::Reseal => reseal::run(&session),
         Command::Export(export) => export.run(&session),
+        Command::Salvage(salvage) => salvage.run(),
         Command::GiveUp(give_up) => give_up.run(&session),
         Command::Index(index) => index.run(&session),
         Command::Profile(profile) => profile.run(),

@@ -81,7 +81,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let authority = authority.and_then(|web| web.provider_ca.as_deref());
         let provider = Arc::new(Provider::new(membership.clone(), authority, kept_keys)?);
         // A librarian that no page can reach still checks the writes that pages send to the others.
-        if settings.web.is_some() || role == Role::Librarian {
+        if role == Role::Librarian {
             let provider = provider.clone();
             tokio::spawn(async move { provider.keep_current().await });
         }

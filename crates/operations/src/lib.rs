@@ -6,6 +6,7 @@
 pub mod doctor;
 pub mod invited;
 pub mod operator;
+pub mod salvage;
 pub mod tenant;
 pub mod workers;
 

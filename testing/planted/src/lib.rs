@@ -135,6 +135,10 @@ pub const DELAY_IF_FOUND: &str = "delay-if-found";
 pub const UNCHECKED_BUCKET_FILLER: &str = "unchecked-bucket-filler";
 /// A reader whose hint leads to no document looks the name up.
 pub const LOOK_UP_IF_STALE: &str = "look-up-if-stale";
+/// A reader asks for its keys again when a document does not open.
+pub const KEYS_ON_DEMAND: &str = "keys-on-demand";
+/// A librarian's reply is only as long as the keys in it.
+pub const UNPADDED_KEYS: &str = "unpadded-keys";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 

@@ -1,5 +1,7 @@
 //! Who gets which keys as members, librarians and root keys come and go, and who may write.
 
+mod wiretap;
+
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -8,7 +10,7 @@ use lanternfold_operations::tenant::People;
 use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Right};
 use lanternfold_protocol::messages::{Call, GetKeys, Request};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{PublicKey, Role};
+use lanternfold_protocol::trust::{PublicKey, Role, Signed};
 use lanternfold_server::store::File;
 
 use crate::library::Library;
@@ -106,9 +108,9 @@ fn a_new_device_with_an_old_profile_reads_every_era_while_no_librarian_runs() {
         for text in ["first", "second", "third", "fourth"] {
             assert_reads(&reader, text).await;
         }
-        let keys = &library.roster().keys;
+        let (keys, signed) = (&library.roster().keys, Signed::new(&*library.roster(), &library.root()));
         let is_stored = |files: crate::disk::Files| {
-            files.get(&File::Keys(keys.escrow_id()).to_string()).is_some_and(|file| *file == encode(keys))
+            files.get(&File::Keys(keys.escrow_id()).to_string()).is_some_and(|file| *file == encode(&signed))
         };
         assert!(library.servers().iter().all(|server| is_stored(server.drive.files())));
     });

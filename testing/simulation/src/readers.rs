@@ -176,7 +176,7 @@ pub fn tapped_with(
     load.library.open_at_home(&profile, options, Arc::new(Taps(network, Arc::new(hook))))
 }
 
-struct Taps(Arc<dyn Network>, Hook);
+pub struct Taps(pub Arc<dyn Network>, pub Hook);
 
 struct Tap {
     node: Node,

@@ -100,17 +100,30 @@ test("someone without a role keeps no refresh token", async () => {
   await assert.rejects(provider.renew(provider.issued.at(-1).refresh_token), /invalid_grant/);
 });
 
-test("a librarian is shown a mere reader's token only when no relay will serve it", async () => {
+test("a reader asks a librarian only for its keys and its ticket, unless no relay will serve it", async () => {
   provider.tokenSeconds = 600;
   const { reader, relays, librarians } = await signIn("ada");
   for (const librarian of librarians) librarian.relays = true;
   const shown = () => librarians.flatMap(({ seen }) => seen.map(({ kind }) => kind));
   await reader.get("x");
   await reader.status();
-  assert.deepEqual(shown(), []);
+  assert.deepEqual([...new Set(shown())].sort(), ["GetKeys", "GetTicket"]);
   for (const relay of relays) await relay.close();
   assert.equal((await reader.get("x")).outcome, "missing");
   assert.ok(shown().includes("Retrieve"));
+});
+
+test("a relay sees no token, and a pass of the same length however many groups a person has", async () => {
+  provider.people.set("gus", ["clerk", ...Array.from({ length: 100 }, (_, number) => `office-${number}`)]);
+  const lengths = new Set<number>();
+  for (const { reader, relays, librarians, signedIn } of [await signIn("ada"), await signIn("gus")]) {
+    await reader.get("x");
+    const bodies = (fronts: typeof relays) => fronts.flatMap(({ seen }) => seen.map(({ body }) => Buffer.from(body)));
+    const showsClaims = (body: Buffer) => body.includes(signedIn.idToken.split(".")[1]) || body.includes("office-");
+    assert.deepEqual([bodies(relays).some(showsClaims), bodies(librarians).some(showsClaims)], [false, true]);
+    for (const body of bodies(relays).filter(({ length }) => length > 0)) lengths.add(body.readUInt32LE(0));
+  }
+  assert.equal(lengths.size, 1);
 });
 
 test("after signing out, a reader shows no pass, and the provider renews no more", async () => {
@@ -120,4 +133,15 @@ test("after signing out, a reader shows no pass, and the provider renews no more
   await session.signOut();
   await assert.rejects(provider.renew(signedIn.refreshToken), /invalid_grant/);
   await assert.rejects(reader.get("x"), { name: "ReaderError" });
+});
+
+test("while every librarian is down, those who are signed in read on past their tickets' end", async () => {
+  provider.tokenSeconds = 6;
+  const { reader, session } = await signIn("ada");
+  await reader.get("x");
+  for (const { pid } of library.nodes("librarian")) process.kill(pid, "SIGKILL");
+  const end = Date.now() + 7000;
+  while (Date.now() < end) await once(session, "change");
+  assert.equal((await reader.get("x")).outcome, "missing");
+  await assert.rejects((await signIn("clara")).reader.get("x"), /signing in takes a librarian/);
 });

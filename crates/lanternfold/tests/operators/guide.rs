@@ -28,6 +28,7 @@ const GUIDE: &str = concat!(
 pub const DISASTERS: &str = include_str!("../../../../docs/disasters.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
 const LIBRARIANS: &str = include_str!("../../../../docs/librarians.md");
+const COLLECTIONS: &str = include_str!("../../../../docs/collections.md");
 const UNDOING: &str = include_str!("../../../../docs/undoing.md");
 const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
 const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
@@ -91,7 +92,7 @@ impl Shell {
     }
 
     pub fn commands(title: &str) -> String {
-        [GUIDE, DISASTERS, LIBRARIANS]
+        [GUIDE, DISASTERS, LIBRARIANS, COLLECTIONS]
             .into_iter()
             .flat_map(sections)
             .find(|section| section.0 == title)

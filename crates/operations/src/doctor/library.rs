@@ -23,6 +23,7 @@ pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
         register(status),
         pages(facts, norm),
         own_clock(facts, norm),
+        signing_in(facts),
         provider(facts),
     ];
     all.into_iter().flatten().collect()
@@ -124,6 +125,20 @@ fn pages(facts: &Facts, norm: &Norm) -> Option<Finding> {
         subject: Subject::Pages,
         trouble: "No relay can serve those who read in a browser.".into(),
         nodes,
+        advice: "Mend any one of these. The command does not need them.",
+    })
+}
+
+/// Only librarians check the provider's tokens.
+fn signing_in(facts: &Facts) -> Option<Finding> {
+    let fronts = with_role(&facts.status, Role::Librarian).filter(|it| it.front.is_some() && it.vitals.is_some());
+    let shut =
+        |it: &NodeStatus| Some(Affected::new(it, it.vitals.filter(|it| it.lacks_provider)?.front_trouble()?.into()));
+    Some(Finding {
+        severity: Outage,
+        subject: Subject::Pages,
+        trouble: "No librarian can sign in those who read in a browser.".into(),
+        nodes: fronts.map(shut).collect::<Option<Vec<_>>>().filter(|nodes| !nodes.is_empty())?,
         advice: "Mend any one of these. The command does not need them.",
     })
 }

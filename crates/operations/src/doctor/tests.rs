@@ -132,9 +132,10 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Certificate 40", |it| it.vitals(40).certificate_ends_unix_seconds = Some(NOW + 14 * DAY - 1)),
         ("Certificate 40", |it| it.expire(40)),
         ("!Pages 40 41, Certificate 40 41", |it| RELAYS.into_iter().for_each(|at| it.expire(at))),
-        ("Provider 41", |it| it.vitals(41).lacks_provider = true),
-        ("!Pages 40 41, Provider 40 41 42 43", |it| {
-            (40..44).for_each(|at| (it.node(at).state, it.vitals(at).lacks_provider) = ("no-pages", true))
+        ("Provider 42", |it| it.vitals(42).lacks_provider = true),
+        ("!Pages 42 43, Provider 42 43", |it| {
+            (42..44).for_each(|at| it.node(at).front = it.node(40).front.clone());
+            (42..44).for_each(|at| (it.node(at).state, it.vitals(at).lacks_provider) = ("no-pages", true))
         }),
         ("Provider", |it| it.provider_failure = Some("refused".into())),
         ("Version 5", |it| it.node(5).build = Some("0.9".into())),

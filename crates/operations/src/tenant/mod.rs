@@ -29,6 +29,7 @@ pub use credentials::{Grant, Record, Terms};
 pub use desk::Desk;
 pub(crate) use desk::Papers;
 pub use invitations::{Enrolled, Invitation, Proof};
+pub(crate) use key_file::RecoveryKey;
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;

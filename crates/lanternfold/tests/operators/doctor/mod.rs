@@ -94,12 +94,13 @@ fn the_troubles_of_single_machines_are_named_with_their_remedies() {
 fn nothing_stays_green_while_every_browser_is_locked_out() {
     let mut scene = Scene::start();
     scene.restart("relay 0", |_, _| {});
-    let is_red = |scene: &Scene, why: &str, alert: &str| {
+    scene.restart("librarian 0", |_, _| {});
+    let is_red = |scene: &Scene, (node, shut): (&str, usize), why: &str, alert: &str| {
         let status = scene.run(&["status"]);
-        assert_eq!((status.code, status.out.matches("no-pages").count()), (4, 3), "{status:?}");
-        has(&status.err, &["No relay can serve those who read in a browser", why]);
-        assert_eq!(scene.page("relay 0", "ready"), Some((503, format!("not for pages: {why}\n"))));
-        scene.alerts(&[(alert, "relay 0"), ("NodeNotCatchingUp", "relay 0")]);
+        assert_eq!((status.code, status.out.matches("no-pages").count()), (4, shut), "{status:?}");
+        has(&status.err, &["those who read in a browser", why]);
+        assert_eq!(scene.page(node, "ready"), Some((503, format!("not for pages: {why}\n"))));
+        scene.alerts(&[(alert, node), ("NodeNotCatchingUp", node)]);
         assert_eq!(scene.run(&["get", "doc-000000", "-o", "../got"]).code, 0, "the command needs no front");
     };
     let (outage, fronts) = ("outage pages: relay 0, relay 1", "relay 0, relay 1, librarian 0");
@@ -107,19 +108,19 @@ fn nothing_stays_green_while_every_browser_is_locked_out() {
     scene.certify(-2);
     let (reach, certificate) = (format!("warning reach: {fronts}"), format!("warning certificate: {fronts}"));
     has(&scene.finds(&[], 4, &[outage, &reach, &certificate]), &["expired 2 days ago", "Renew it"]);
-    is_red(&scene, "its certificate has expired", "CertificateExpired");
+    is_red(&scene, ("relay 0", 3), "its certificate has expired", "CertificateExpired");
     scene.certify(90);
     scene.finds(&[], 0, &[]);
 
     // The doctor sees it at once, and the fronts when they next look.
     scene.provider_is_up.store(false, Relaxed);
     has(&scene.run(&["doctor"]).out, &["keys cannot be had from here", "502"]);
-    scene.finds(&[], 4, &[outage, "warning provider", &format!("warning provider: {fronts}")]);
-    is_red(&scene, "it cannot get the sign-in provider's keys", "ProviderUnreachable");
+    scene.finds(&[], 4, &["outage pages: librarian 0", "warning provider", "warning provider: librarian 0"]);
+    is_red(&scene, ("librarian 0", 1), "it cannot get the sign-in provider's keys", "ProviderUnreachable");
 
     scene.provider_is_up.store(true, Relaxed);
-    scene.restart("relay 1", |_, _| {});
-    until(|| Some(scene.run(&["status"])).filter(|ran| ran.code == 0).ok_or("one sound relay ends the outage"));
+    scene.restart("librarian 0", |_, _| {});
+    until(|| Some(scene.run(&["status"])).filter(|ran| ran.code == 0).ok_or("one sound librarian ends the outage"));
 }
 
 #[test]

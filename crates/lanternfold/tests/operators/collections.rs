@@ -1,0 +1,41 @@
+//! The guide to collections, up to the loss of everything but the recovery keys and 30 disks.
+
+use crate::guide::Shell;
+
+#[test]
+fn members_come_and_go_and_the_recovery_keys_and_any_30_disks_give_back_everything() {
+    let mut shell = Shell::with_library();
+    let made = shell.follow("Make a collection");
+    assert!(made.contains("read  holder \"ada\"") && made.contains("no less than the deposit"), "{made}");
+    shell.refuses("--profile ada.toml get advice.txt", 3, "");
+    shell.refuses("--profile ada.toml ls --collection Family", 6, "not a member");
+    for (mistake, words) in [
+        ("create housing", "already"),
+        ("create ' padded'", "no space at either end"),
+        ("add Nowhere ada", "no collection"),
+        ("add Family nobody", "has no credential"),
+        ("add Family ada --write", "no writer's credential"),
+        ("add Family --group staff", "no sign-in provider"),
+        ("remove Housing,Family ada", "not a member"),
+    ] {
+        shell.refuses(&format!("tenant collection {mistake}"), 2, words);
+    }
+    shell.run("lanternfold tenant issue ben --role writer -o ben.toml; lanternfold tenant collection add Housing ben");
+    shell.refuses("--profile ben.toml rm --collection Housing advice.txt", 6, "may not write");
+    shell.prints(&Shell::commands("Remove a member"), "refused, with exit code 6");
+
+    // A second secret, and under it an earlier version, and a write that only 24 of the 30 disks have.
+    shell.follow("Replace a librarian");
+    shell.run(
+        "lanternfold --profile clerk.toml put --collection Housing offer.txt --name advice.txt
+        for node in server-{34..39}; do stop $node; done
+        echo 'The last word.' >last.txt; lanternfold --profile clerk.toml put --collection Family last.txt
+        lanternfold --profile registrar.toml export expected
+        rm -r old-librarian",
+    );
+    shell.follow("If the librarians and the tenant's folder are all gone");
+    shell
+        .run("diff -r expected salvaged; for words in deposit half 'last word'; do grep -rq \"$words\" salvaged; done");
+    shell.refuses("salvage server-*/data --recovery tenant-recovery/1.toml -o more", 2, "it takes 2 different");
+    shell.refuses("salvage server-{0..22}/data --recovery tenant-recovery/* -o more", 2, "takes at least 24");
+}
