@@ -41,8 +41,15 @@ impl Librarian {
             return Ok(vault.clone());
         }
         let vault = members.roster.keys.open(&self.key).ok();
-        let vault = vault.filter(|vault| vault.is_recoverable(&members.roster, &members.library)).map(Arc::new);
-        let why = "the roster's keys are not wrapped for this librarian and for the recovery keys";
+        // A thief of the root key could otherwise have writes acknowledged that nobody can open once it is put out.
+        let continues = |vault: &Vault| {
+            keys.vault.as_ref().is_none_or(|(from, last)| {
+                from.roster.is_draft || from.roster.charters != members.roster.charters || vault.continues(last)
+            })
+        };
+        let vault =
+            vault.filter(|it| it.is_recoverable(&members.roster, &members.library) && continues(it)).map(Arc::new);
+        let why = "the roster's keys lack earlier ones, or are not wrapped for this librarian and the recovery keys";
         let vault = vault.ok_or_else(|| Refusal::Unavailable(why.into()))?;
         keys.vault = Some((members, vault.clone()));
         Ok(vault)

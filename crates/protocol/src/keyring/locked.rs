@@ -48,6 +48,12 @@ impl LockedKeys {
         self.generations.newest
     }
 
+    /// Whether all of it began with this version of the roster or earlier, and in order.
+    pub fn are_no_later_than(&self, version: u64) -> bool {
+        let Generations { later_eras, newest } = &self.generations;
+        later_eras.iter().chain([newest]).map(|start| start.0.into()).chain([self.edition, version]).is_sorted()
+    }
+
     /// Whether there are more secrets than the one that the library began with.
     pub fn has_later_secrets(&self) -> bool {
         !self.generations.later_eras.is_empty()

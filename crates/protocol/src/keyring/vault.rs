@@ -67,14 +67,20 @@ impl Vault {
         encode(&Escrow::new(&self.secrets, &recovery(roster, library))) == encode(&self.locked.escrow)
     }
 
+    /// Whether it derives the same keys as `earlier` for every generation that that has.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        let (ours, theirs) = (&self.locked.generations, &earlier.locked.generations);
+        let further_eras = ours.later_eras.strip_prefix(&theirs.later_eras[..]);
+        further_eras.is_some_and(|starts| starts.iter().all(|&start| start > theirs.newest))
+            && ours.newest >= theirs.newest
+            && self.secrets.iter().zip(&earlier.secrets).all(|(our, their)| our.as_bytes() == their.as_bytes())
+    }
+
     /// Takes on the further secrets and collections of a later roster that is being undone, but not its members. What was
     /// written under it stays in the library, and must still open.
     pub fn absorb(&mut self, later: Self) {
-        let bytes = |secrets: &[Key]| Vec::from_iter(secrets.iter().map(|secret| Digest::of(secret.as_bytes())));
-        let (own_eras, eras) = (&mut self.locked.generations.later_eras, later.locked.generations.later_eras);
-        let are_past = eras.iter().map(|start| start.0.into()).chain([later.locked.edition]).is_sorted();
-        if bytes(&later.secrets).starts_with(&bytes(&self.secrets)) && eras.starts_with(own_eras) && are_past {
-            (self.secrets, *own_eras) = (later.secrets, eras);
+        if later.continues(self) {
+            (self.secrets, self.locked.generations) = (later.secrets, later.locked.generations);
         }
         for (CollectionId(number), title) in later.collections.iter().skip(self.collections.titles.len()) {
             _ = self.collections.create(title).or_else(|_| self.collections.create(&format!("collection {number}")));

@@ -160,7 +160,7 @@ impl Roster {
         require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
         let declared = self.epochs.iter().map(|epoch| epoch.since).chain([self.version]);
         require(declared.is_sorted(), "its epochs are out of order, or a later roster's")?;
-        require(self.keys.edition <= self.version, "its keys are a later roster's")?;
+        require(self.keys.are_no_later_than(self.version), "its keys are a later roster's")?;
         require(encode(self).len() <= Self::MOST_BYTES, "it is longer than 2 MiB")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
         require(self.servers.len() == scheme.servers, "it must list one server for each share")?;

@@ -119,6 +119,18 @@ fn what_was_sealed_under_a_roster_that_is_undone_still_opens() {
 }
 
 #[test]
+fn other_secrets_or_an_era_that_begins_in_the_past_continue_nothing() {
+    let second = revoking(&founded(), ADA);
+    let continues = |forge: fn(&mut Vault)| {
+        let mut third = open(&revoking(&second, LIBRARIANS[0]));
+        forge(&mut third);
+        third.continues(&open(&second))
+    };
+    assert!(continues(|_| {}) && !continues(|vault| vault.secrets[0] = Key::default()));
+    assert!(!continues(|vault| vault.locked.generations.later_eras[0] = Generation(2)));
+}
+
+#[test]
 fn a_device_takes_no_false_key_title_or_edition() {
     let roster = founded();
     let check = |forge: fn(&mut Keyring)| {
