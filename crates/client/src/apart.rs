@@ -49,8 +49,8 @@ impl Apart {
     }
 
     /// Forgets the keys that it holds, and starts from these.
-    pub fn start_from_keys(&self, ring: Keyring) {
-        self.client.network.keys.start_from(ring);
+    pub fn start_from_keys(&self, ring: Keyring, owner: Option<lanternfold_protocol::trust::SigningKey>) {
+        self.client.network.keys.start_from(ring, owner);
     }
 
     /// Whether a relay's news has lately come.

@@ -95,6 +95,12 @@ impl<'a> Steps<'a> {
         _ = self.0.ask(|network| async move { network.note_roster(roster).await }).await;
     }
 
+    /// The client's keys, once it has asked a librarian if its roster has later ones.
+    pub async fn current_keys(self) -> std::sync::Arc<lanternfold_protocol::keyring::Keyring> {
+        _ = self.0.ask(|network| async move { network.keep_keys_current().await }).await;
+        self.0.keyring()
+    }
+
     /// The bytes that the client has sent and received.
     pub fn traffic(self) -> &'a Traffic {
         &self.0.network.traffic

@@ -22,7 +22,7 @@ use lanternfold_front::site::Site;
 use lanternfold_front::site::host::REQUEST_BYTES;
 use lanternfold_front::{Upload, check_version};
 use lanternfold_net::transport::Dialer;
-use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::messages::{Call, GetKeys, GetRoster, Request};
 use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Pass, Role};
@@ -152,6 +152,9 @@ async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>
 impl Forwarder {
     /// The page will call the nodes of any roster that it is sent, so the client takes that up first.
     async fn pass_on(self: Arc<Self>, callee: Callee, request: Bytes) -> Result<Bytes, Refusal> {
+        if let Ok(Request::GetKeys(_)) = Request::decode_from(Role::Writer, &request) {
+            return GetKeys::reply(Ok(encode(&self.client.steps().current_keys().await).into()));
+        }
         let reply = callee.call(self.signed(request.clone()).await).await?;
         if let Ok(Request::GetRoster(_)) = Request::decode_from(Role::Writer, &request)
             && let Ok(Some(roster)) = decode(&reply)

@@ -138,7 +138,7 @@ impl NetworkHalf {
             (Some(new), _) => new.ring.clone(),
             (None, _) => Default::default(),
         };
-        self.half.apart.start_from_keys(ring);
+        self.half.apart.start_from_keys(ring, passes.and_then(|it| it.owner.clone()));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use js_sys::Uint8Array;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::encoding::{Malformed, decode, encode};
-use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Signature, Voucher, unix_seconds};
+use lanternfold_protocol::trust::{Credential, Pass, PublicKey, Signature, SigningKey, Voucher, unix_seconds};
 use lanternfold_protocol::warrant::{Autograph, Intent};
 use serde::Deserialize;
 use serde_json::json;
@@ -51,22 +51,23 @@ pub struct Passes {
     pub ticket: Rc<tokio::sync::Mutex<Option<Voucher>>>,
     /// The keys that came with a credential.
     pub ring: Keyring,
+    pub owner: Option<SigningKey>,
     /// For each node, when its pass was made, and that pass.
     made: RefCell<BTreeMap<PublicKey, (u64, Vec<u8>)>>,
 }
 
 impl Passes {
     pub fn of(identity: &Identity, earlier: Option<&Self>) -> Outcome<Self> {
-        let (voucher, ring) = match identity.voucher().dyn_into::<Uint8Array>() {
+        let (voucher, ring, owner) = match identity.voucher().dyn_into::<Uint8Array>() {
             Ok(encoded) => voucher_and_ring(&encoded.to_vec()).map_err(Problem::input)?,
             Err(tokens) => {
                 let Tokens { id_token, renewal } = from_js(&tokens)?;
-                (Voucher::Provider { id_token, renewal }, Keyring::default())
+                (Voucher::Provider { id_token, renewal }, Keyring::default(), None)
             }
         };
         let key = decode(&identity.public_key()).map_err(Problem::input)?;
         let ticket = earlier.filter(|it| it.key == key).map(|it| it.ticket.clone()).unwrap_or_default();
-        Ok(Self { ticket, secret_key: identity.secret_key(), key, voucher, ring, made: RefCell::default() })
+        Ok(Self { ticket, secret_key: identity.secret_key(), key, voucher, ring, owner, made: RefCell::default() })
     }
 
     /// A node remembers a pass that it has checked, so the same one is shown for as long as it can be.
@@ -96,15 +97,17 @@ impl Passes {
     }
 }
 
-/// A profile's keys may follow its voucher, so that the page needs no librarian.
-fn voucher_and_ring(bytes: &[u8]) -> Result<(Voucher, Keyring), Malformed> {
-    decode(bytes).or_else(|_| Ok((decode(bytes)?, Keyring::default())))
+/// A profile's keys may follow its voucher, so that the page needs no librarian. In Node its secret key follows too.
+fn voucher_and_ring(bytes: &[u8]) -> Result<(Voucher, Keyring, Option<SigningKey>), Malformed> {
+    let whole = decode(bytes).map(|(voucher, ring, owner)| (voucher, ring, Some(owner)));
+    let keyed = whole.or_else(|_| decode(bytes).map(|(voucher, ring)| (voucher, ring, None)));
+    keyed.or_else(|_| Ok((decode(bytes)?, Keyring::default(), None)))
 }
 
 /// What the tenant's credential in an encoded voucher says. It is not checked: the nodes do that.
 #[wasm_bindgen(js_name = readCredential)]
 pub fn read_credential(voucher: &[u8]) -> Option<JsValue> {
-    let Ok((Voucher::Credential(signed), _)) = voucher_and_ring(voucher) else { return None };
+    let Ok((Voucher::Credential(signed), ..)) = voucher_and_ring(voucher) else { return None };
     let Credential { key, role, holder, retrievals_per_second, .. } = signed.unchecked().ok()?;
     Some(to_js(&json!({ "key": key, "role": role, "person": holder, "rate": retrievals_per_second })))
 }

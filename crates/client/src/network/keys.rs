@@ -14,6 +14,7 @@ use lanternfold_protocol::messages::{GetKeys, MayWrite};
 use lanternfold_protocol::runtime::{Instant, sleep_until, timeout, timeout_at};
 use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, POLL_PAUSE, RELAY_SILENCE, USUAL_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::SigningKey;
+use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use parking_lot::Mutex;
 
@@ -24,7 +25,7 @@ use crate::state::State;
 pub struct KeyHolder {
     ring: Mutex<Arc<Keyring>>,
     /// A page has none that it can read, so it stores no keys and takes no spare.
-    owner: Option<SigningKey>,
+    owner: Mutex<Option<SigningKey>>,
     state: State,
     asking: Mutex<Option<Asking>>,
     /// The collection that a librarian last said we may write to, and when. The writes of an import share that.
@@ -45,7 +46,7 @@ impl KeyHolder {
         let ring = Mutex::new(given.keys.clone().into());
         Arc::new(Self {
             ring,
-            owner: given.secret_key.clone(),
+            owner: given.secret_key.clone().into(),
             state,
             asking: Mutex::default(),
             writable: Mutex::default(),
@@ -57,13 +58,17 @@ impl KeyHolder {
     }
 
     /// For a page, when somebody signs in or out.
-    pub fn start_from(&self, ring: Keyring) {
-        (*self.ring.lock(), *self.asking.lock()) = (ring.into(), None);
+    pub fn start_from(&self, ring: Keyring, owner: Option<SigningKey>) {
+        (*self.ring.lock(), *self.owner.lock(), *self.asking.lock()) = (ring.into(), owner, None);
+    }
+
+    fn owner(&self) -> Option<SigningKey> {
+        self.owner.lock().clone()
     }
 
     /// Takes up the stored ring, if that is newer.
     pub async fn resume(&self) {
-        let Some(owner) = &self.owner else { return };
+        let Some(owner) = &self.owner() else { return };
         if let Some(stored) = self.state.keyring(owner).await.filter(|it| it.edition() > self.ring().edition()) {
             *self.ring.lock() = stored.into();
         }
@@ -76,21 +81,30 @@ impl KeyHolder {
     }
 
     fn take_spare(&self, members: &Members) {
-        let owner = self.owner.as_ref().filter(|_| !self.has_everybodys(members));
-        if let Some(ring) = owner.and_then(|owner| members.roster.keys.with_spare(&self.ring(), owner)) {
+        let owner = self.owner().filter(|_| !self.has_everybodys(members));
+        if let Some(ring) = owner.and_then(|owner| members.roster.keys.with_spare(&self.ring(), &owner)) {
             *self.ring.lock() = ring.into();
         }
     }
 
-    async fn ask(self: Arc<Self>, members: Arc<Members>, home: usize, began: Instant) -> Result<(), Refusal> {
+    async fn ask(
+        self: Arc<Self>,
+        members: Arc<Members>,
+        home: usize,
+        began: Instant,
+        is_forwarded: bool,
+    ) -> Result<(), Refusal> {
         let (keys, revoked) = (&members.roster.keys, &members.roster.revoked);
-        let mut librarians = Vec::from_iter(members.librarians.iter().filter(|it| !revoked.contains(&it.node.key)));
+        // The program that passes a page's calls on answers this one itself, with whatever keys it has.
+        let nodes = if is_forwarded { &members.relays } else { &members.librarians };
+        let mut librarians = Vec::from_iter(nodes.iter().filter(|it| !revoked.contains(&it.node.key)));
         let first = home % librarians.len().max(1);
         librarians.rotate_left(first);
         let ask = async |librarian: &Peer| {
             let padded = librarian.call(GetKeys { edition: keys.edition, by: None }).await?;
             // Checking takes longer the more collections the ring has, and our next request would show that.
-            let (checked_by, ring) = (Instant::now() + POLL_PAUSE, keys.check(&padded));
+            let (checked_by, ring) =
+                (Instant::now() + POLL_PAUSE, if is_forwarded { decode(&padded).ok() } else { keys.check(&padded) });
             sleep_until(checked_by).await;
             ring.map(Arc::new).ok_or(Refusal::Malformed)
         };
@@ -98,7 +112,7 @@ impl KeyHolder {
             timeout(NODE_PATIENCE, any_of(librarians, USUAL_CALL, ask)).await.map_err(|_| Refusal::TimedOut)??;
         if self.asking.lock().as_ref().is_some_and(|last| (last.edition, last.began) == (keys.edition, began)) {
             *self.ring.lock() = ring.clone();
-            if let Some(owner) = &self.owner {
+            if let Some(owner) = &self.owner() {
                 self.state.keep_keyring(&ring, owner).await;
             }
         }
@@ -144,7 +158,8 @@ impl NetworkHalf {
             let is_repeat = asking.take_if(is_over).is_some();
             let begin = || {
                 let began = Instant::now();
-                let ask = keys.clone().ask(members.clone(), self.options.home, began);
+                let ask =
+                    keys.clone().ask(members.clone(), self.options.home, began, self.network.stand_in().is_some());
                 Asking { edition, began, is_repeat, outcome: self.rosters.detached(ask).shared() }
             };
             asking.get_or_insert_with(begin).clone()

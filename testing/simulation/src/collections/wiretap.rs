@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use itertools::Itertools;
 use lanternfold_client::Options;
 use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
@@ -78,7 +77,7 @@ fn visits() -> Vec<Seen> {
 
 #[test]
 fn a_readers_calls_are_the_same_whether_or_not_it_is_a_member_or_has_the_key() {
-    visits().iter().tuple_windows().for_each(|(one, other)| assert_eq!(one, other));
+    visits().windows(2).for_each(|pair| assert_eq!(pair[0], pair[1]));
 }
 
 #[test]
@@ -86,6 +85,6 @@ fn a_readers_calls_are_the_same_whether_or_not_it_is_a_member_or_has_the_key() {
 fn keys_that_are_fetched_on_demand_or_not_padded_are_caught() {
     for bug in [planted::KEYS_ON_DEMAND, planted::UNPADDED_KEYS] {
         let _bug = planted::plant(bug);
-        assert!(!visits().iter().all_equal(), "{bug}");
+        assert!(visits().windows(2).any(|pair| pair[0] != pair[1]), "{bug}");
     }
 }

@@ -24,12 +24,14 @@ export async function loadProfile(path: string): Promise<{ config: Config; sessi
     throw new ReaderError("input", `cannot read the profile ${path}: ${error.code}`);
   });
   // A profile is TOML, but only ever as the tenant's command writes it.
-  const field = (name: string) => {
-    const value = text.match(new RegExp(`^${name} *= *"([^"]*)"`, "m"))?.[1];
+  const field = (name: string, otherwise?: string) => {
+    const value = text.match(new RegExp(`^${name} *= *"([^"]*)"`, "m"))?.[1] ?? otherwise;
     if (!value) throw new ReaderError("input", `the profile ${path} has no ${name}; ask the tenant for a new one`);
     return value;
   };
-  const voucher = Buffer.concat([Buffer.of(0), Buffer.from(field("credential"), "base64")]).toString("base64");
+  // A migrated profile has an empty keyring. With the secret key the reader can store newer ones, and take its spare.
+  const given = [field("credential"), field("keys", "AAA=")].map((part) => Buffer.from(part, "base64"));
+  const voucher = Buffer.concat([Buffer.of(0), ...given, Buffer.from(field("secret_key"), "hex")]).toString("base64");
   const session = await Session.ofCredential(field("secret_key"), voucher);
   return { config: { library: field("library"), roster: field("roster") }, session };
 }
