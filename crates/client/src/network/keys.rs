@@ -15,6 +15,7 @@ use lanternfold_protocol::runtime::{Instant, sleep_until, timeout, timeout_at};
 use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, POLL_PAUSE, RELAY_SILENCE, USUAL_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use parking_lot::Mutex;
 
@@ -126,9 +127,10 @@ impl NetworkHalf {
     }
 
     /// Asks before a write leaves, so that its writer is told no and not left in doubt.
-    pub(super) async fn check_may_write(&self, librarian: &Peer, collection: CollectionId) -> Result<(), Refusal> {
+    pub(super) async fn check_may_write(&self, librarian: &Peer, write: &AnyWrite) -> Result<(), Refusal> {
+        let collection = write.collection();
         let is_known = self.keys.writable.lock().is_some_and(|(it, at)| it == collection && at.elapsed() < WATCH_PAUSE);
-        if collection != CollectionId::EVERYBODY && !is_known {
+        if collection != CollectionId::EVERYBODY && (write.is_settled() || !is_known) {
             let reply = timeout(NODE_PATIENCE, librarian.call(MayWrite { collection, by: None })).await;
             reply.unwrap_or(Err(Refusal::Unreachable))?;
             *self.keys.writable.lock() = Some((collection, Instant::now()));

@@ -94,7 +94,6 @@ fn the_troubles_of_single_machines_are_named_with_their_remedies() {
 fn nothing_stays_green_while_every_browser_is_locked_out() {
     let mut scene = Scene::start();
     scene.restart("relay 0", |_, _| {});
-    scene.restart("librarian 0", |_, _| {});
     let is_red = |scene: &Scene, (node, shut): (&str, usize), why: &str, alert: &str| {
         let status = scene.run(&["status"]);
         assert_eq!((status.code, status.out.matches("no-pages").count()), (4, shut), "{status:?}");
@@ -112,7 +111,8 @@ fn nothing_stays_green_while_every_browser_is_locked_out() {
     scene.certify(90);
     scene.finds(&[], 0, &[]);
 
-    // The doctor sees it at once, and the fronts when they next look.
+    scene.restart("librarian 0", |_, _| {});
+    // The doctor sees it at once, and the librarian when it next looks.
     scene.provider_is_up.store(false, Relaxed);
     has(&scene.run(&["doctor"]).out, &["keys cannot be had from here", "502"]);
     scene.finds(&[], 4, &["outage pages: librarian 0", "warning provider", "warning provider: librarian 0"]);
