@@ -176,7 +176,8 @@ impl Opener {
         let (limits, name) =
             (Limits { slot_bytes: self.scheme.slot_bytes }, (self.collection, self.locations[0].name()));
         let opened = seat.map(|seat| Opened::by_key(&self.keyring, limits, name, seat));
-        self.keyring.sealer(self.collection)?;
+        // Any member has the first generation. One that lacks the newest still reads what was written before that.
+        self.keyring.sealer_at(self.collection, Default::default())?;
         opened.transpose()
     }
 
