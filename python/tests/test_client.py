@@ -31,7 +31,17 @@ def free_ports() -> int:
 
 
 def setUpModule() -> None:
-    command = [PROGRAM, "up", "--dir", "library", "--port", str(free_ports()), "--collections=A", "--no-indexer"]
+    command = [
+        PROGRAM,
+        "up",
+        "--dir",
+        "library",
+        "--port",
+        str(free_ports()),
+        "--collections=A",
+        "--long-documents",
+        "--no-indexer",
+    ]
     up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     unittest.addModuleCleanup(up.communicate)
     unittest.addModuleCleanup(up.terminate)
