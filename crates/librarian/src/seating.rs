@@ -158,10 +158,10 @@ impl Put {
 impl Seating {
     pub fn new(scheme: Scheme, catalog: Catalog) -> Self {
         let mut names = vec![Roll::default(); catalog.stripes().len()];
-        for (name, entry) in catalog.iter() {
+        for (collection, name, entry) in catalog.entries() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
             if let Some(roll) = names.get_mut(stripe) {
-                roll.push(&name, Place { seat: seat as u32, stored: entry.stored });
+                roll.push(collection, name, Place { seat: seat as u32, stored: entry.stored });
             }
         }
         names.iter_mut().for_each(Roll::shrink);
@@ -174,8 +174,7 @@ impl Seating {
     fn measure(&mut self, stripes: impl Iterator<Item = usize>) {
         self.space.resize(self.names.len());
         for stripe in stripes.filter(|&stripe| stripe < self.names.len()) {
-            let seated = self.names[stripe].places().map(|(name, place)| (place.seat as usize, place.bulk(&name)));
-            self.space.set(stripe, width_of(&self.scheme, &self.catalog, stripe), seated);
+            self.space.set(stripe, width_of(&self.scheme, &self.catalog, stripe), self.names[stripe].bulks());
         }
     }
 

@@ -3,29 +3,30 @@
 
 use std::collections::BTreeMap;
 
-use lanternfold_protocol::catalog::Name;
+use lanternfold_protocol::catalog::{Bulk, Name};
+use lanternfold_protocol::keyring::CollectionId;
 
 use super::Place;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Roll {
-    /// End to end, as they are stored.
+    /// Their texts, end to end.
     names: String,
-    /// Where each name ends, and its place.
-    places: Vec<(u32, Place)>,
+    /// Where each text ends, and the rest of what is known of it.
+    places: Vec<(u32, CollectionId, Place)>,
 }
 
 impl Roll {
     pub fn pack(places: &BTreeMap<Name, Place>) -> Self {
         let mut roll = Self::default();
-        places.iter().for_each(|(name, &place)| roll.push(name, place));
+        places.iter().for_each(|(name, &place)| roll.push(name.collection(), name.as_str(), place));
         roll.shrink();
         roll
     }
 
-    pub fn push(&mut self, name: &Name, place: Place) {
-        self.names.push_str(&name.to_stored());
-        self.places.push((self.names.len() as u32, place));
+    pub fn push(&mut self, collection: CollectionId, name: &str, place: Place) {
+        self.names.push_str(name);
+        self.places.push((self.names.len() as u32, collection, place));
     }
 
     pub fn shrink(&mut self) {
@@ -34,17 +35,22 @@ impl Roll {
     }
 
     pub fn has(&self, name: &Name) -> bool {
-        let name = name.to_stored();
-        self.iter().any(|(other, _)| other == name)
+        self.iter().any(|(collection, text, _)| (collection, text) == (name.collection(), name.as_str()))
     }
 
     pub fn places(&self) -> impl Iterator<Item = (Name, Place)> {
-        self.iter().map(|(name, place)| (Name::stored(name).expect("it was a name"), place))
+        self.iter()
+            .map(|(collection, text, place)| (Name::stored(text).expect("it was a name").within(collection), place))
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&str, Place)> {
-        self.places.iter().scan(0, |start, &(end, place)| {
-            Some((&self.names[std::mem::replace(start, end as usize)..end as usize], place))
+    /// Each one's seat, and what it takes there.
+    pub fn bulks(&self) -> impl Iterator<Item = (usize, Bulk)> {
+        self.iter().map(|(_, text, place)| (place.seat as usize, Bulk::of_text(text, place.stored as usize)))
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (CollectionId, &str, Place)> {
+        self.places.iter().scan(0, |start, &(end, collection, place)| {
+            Some((collection, &self.names[std::mem::replace(start, end as usize)..end as usize], place))
         })
     }
 }

@@ -33,7 +33,12 @@ pub struct Bulk {
 impl Bulk {
     /// Of so many `stored` bytes under this name.
     pub fn of(name: &Name, stored: usize) -> Self {
-        let (is_block, names) = (GenerationId::of_block(name.as_str()).is_some(), name.as_str().len());
+        Self::of_text(name.as_str(), stored)
+    }
+
+    /// The same from the name's text.
+    pub fn of_text(name: &str, stored: usize) -> Self {
+        let (is_block, names) = (GenerationId::of_block(name).is_some(), name.len());
         Self { bytes: Scheme::RECORD_BYTES + stored, is_block, names: names.div_ceil(NAME_BYTES).max(1) }
     }
 }

@@ -207,6 +207,17 @@ impl Catalog {
         })
     }
 
+    /// The same without a [`Name`] for each, which for ten million takes seconds.
+    pub fn entries(&self) -> impl Iterator<Item = (CollectionId, &str, Entry)> {
+        let is_plain = |name: &str| name.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~'));
+        let is_name = move |name: &str| {
+            (1..=Name::MAX_BYTES).contains(&name.len()) && is_plain(name) || Name::stored(name).is_ok()
+        };
+        self.listings().flat_map(move |(collection, listing)| {
+            listing.rows("").filter(move |row| is_name(row.name)).map(move |row| (collection, row.name, row.entry))
+        })
+    }
+
     /// How many those are.
     pub fn names(&self) -> usize {
         self.listings.values().map(Listing::most_documents).sum()
