@@ -1,31 +1,8 @@
 //! Looking up all that a search has found, so that whichever result is chosen then opens in one round trip.
 
-use std::fmt;
+use lanternfold_protocol::catalog::Name;
 
-use lanternfold_protocol::catalog::{Name, SnapshotId, Whereabouts};
-use lanternfold_protocol::queries::LookUp;
-
-use crate::{Client, Delivery, Error, Retrieved, Wanted};
-
-/// Where a document lay at one snapshot. It is as secret as its name.
-#[derive(Clone)]
-pub struct Hint {
-    pub(crate) name: Name,
-    pub(crate) located: Located,
-}
-
-/// The snapshot, and the whereabouts of the document and of its text.
-pub(crate) type Located = (SnapshotId, [Whereabouts; 2]);
-
-impl Hint {
-    /// The most names that [`Client::locate`] takes.
-    pub const MOST: usize = LookUp::Results.documents();
-
-    /// The document's.
-    pub fn name(&self) -> &Name {
-        &self.name
-    }
-}
+use crate::{Client, Delivery, Error, Hint, Retrieved, Wanted};
 
 impl Client {
     /// Looks up to [`Hint::MOST`] names up privately. `None` stands for one that the library does not have.
@@ -53,11 +30,5 @@ impl Client {
 impl PartialEq for Hint {
     fn eq(&self, other: &Self) -> bool {
         (&self.name, self.located.0) == (&other.name, other.located.0)
-    }
-}
-
-impl fmt::Debug for Hint {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("Hint(..)")
     }
 }

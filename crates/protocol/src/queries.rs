@@ -86,9 +86,12 @@ pub struct Aimed {
 }
 
 impl LookUp {
+    /// The most names that `locate` takes.
+    pub const RESULTS_LOCATED: usize = 12;
+
     /// How many documents it is for, however few are wanted.
     pub const fn documents(self) -> usize {
-        if matches!(self, Self::Document) { 1 } else { 12 }
+        if matches!(self, Self::Document) { 1 } else { Self::RESULTS_LOCATED }
     }
 }
 

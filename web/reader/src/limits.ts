@@ -10,5 +10,7 @@ export const HEADING_BYTES = 16 << 10;
 // A search fetches this many blocks, however few it needs.
 export const BLOCKS_IN_A_SEARCH = 16;
 
-/** The most names that `locate` takes. */
+// From crates/protocol/src/queries.rs.
+
+// The most names that `locate` takes.
 export const RESULTS_LOCATED = 12;

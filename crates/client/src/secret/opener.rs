@@ -12,8 +12,8 @@ use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::{Mask, MaskNonce};
 use lanternfold_scheme::{OfWidth, Scheme};
 
+use super::hint::Located;
 use crate::handover::{Answers, Course, Replies};
-use crate::hints::Located;
 use crate::{Error, Mismatch};
 
 /// What it takes to read the answers to one set of queries.
