@@ -86,6 +86,8 @@ export function startFinder(library: Library, openings: Openings) {
   let inText: TextSearch | undefined;
   let textSearches = 0;
   let sent: SentSearch | undefined;
+  /** What Enter was pressed on before it was known how large the library is. */
+  let askedEarly: string | undefined;
   const isInText = () => Boolean(inText ?? sent?.isInText);
   const asked = () => JSON.stringify([query.value, court.value, years.value, inText?.serial, Boolean(inText?.outcome)]);
 
@@ -266,6 +268,7 @@ export function startFinder(library: Library, openings: Openings) {
       const link = parseLink(query.value.trim());
       await searching;
       if (!link && documents.length === 0 && library.isLarge) return void searchLarge(false);
+      if (!link && !library.overview.catalog) askedEarly = asked();
       // A second Enter then searches. The first must not, or what is sent would depend on what was typed.
       if (!link && documents.length === 0) return byId("in-text").focus();
       if (!link) return open(chosen);
@@ -290,6 +293,7 @@ export function startFinder(library: Library, openings: Openings) {
   library.watch(() => {
     const { catalog } = library.overview;
     showArrival(library);
+    if (library.isLarge && askedEarly === asked()) ((askedEarly = undefined), searchLarge(false), query.focus());
     if (!catalog || catalog.snapshot === shown.snapshot) return;
     byId("courts").replaceChildren(...catalog.courts.slice(0, 2000).map((value) => make("option", { value })));
     search();
