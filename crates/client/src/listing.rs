@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Listing, Part};
+use lanternfold_protocol::catalog::{Listing, Part, SealedListing};
 use lanternfold_protocol::keyring::CollectionId;
 use parking_lot::Mutex;
 
@@ -37,10 +37,9 @@ impl Client {
         self.ask(refresh).await?
     }
 
-    /// The newest listing, to be passed over [page by page](lanternfold_protocol::catalog::SealedListing::pages) in little
+    /// The newest listing, to be passed over [page by page](SealedListing::pages) in little
     /// memory, however large the library is. Each call downloads all of it into a scratch file.
-    #[cfg(not(target_family = "wasm"))]
-    pub async fn spool_listing(&self) -> Result<lanternfold_protocol::catalog::SealedListing, Error> {
+    pub async fn spool_listing(&self) -> Result<SealedListing, Error> {
         let marks = self.marks.clone();
         self.ask(|network| async move { network.spool_listing(&marks).await }).await?
     }

@@ -1,5 +1,7 @@
 //! The log of writes, and working out from it what to restore. No I/O.
 
+mod pages;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Loss, Name, NameTag, Person};
@@ -7,6 +9,7 @@ use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
 
+pub use self::pages::LogPages;
 use crate::Mismatch;
 
 /// Every write since the library began, checked against one snapshot.
@@ -61,6 +64,16 @@ pub enum Since {
     UnixSeconds(u64),
 }
 
+impl Since {
+    /// Whether it is still to come at this entry.
+    pub fn is_after(self, one: &Logged) -> bool {
+        match self {
+            Self::Entry(number) => one.number < number,
+            Self::UnixSeconds(seconds) => one.unix_seconds < seconds,
+        }
+    }
+}
+
 /// What undoing some writes comes to, for one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Undo {
@@ -78,15 +91,30 @@ pub enum Undo {
 
 impl Log {
     /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
-    pub fn verify(archive: &Archive, keyring: &Keyring, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
+    pub fn verify(
+        archive: &Archive,
+        keyring: &Keyring,
+        pages: impl Iterator<Item = Item> + Clone,
+    ) -> Result<Self, Mismatch> {
+        let mut entries = Vec::new();
+        Self::pass_over(archive, keyring, pages, |one| entries.push(one)).map(|log| Self { entries, ..log })
+    }
+
+    /// The same, but it keeps no entries. `each` gets them in order, before the outcome is known.
+    pub fn pass_over(
+        archive: &Archive,
+        keyring: &Keyring,
+        pages: impl Iterator<Item = Item> + Clone,
+        mut each: impl FnMut(Logged),
+    ) -> Result<Self, Mismatch> {
         let versions = archive.volumes().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
         let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
-        let pages = Vec::from_iter(pages.filter(|item| item.entry != Item::AFTER_A_MOVE));
-        let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
+        let pages = pages.filter(|item| item.entry != Item::AFTER_A_MOVE).enumerate();
+        let last_mark = pages.clone().filter(|(_, item)| item.entry == Item::AFTER_A_LOSS).map(|(at, _)| at).max();
         // The manifests hash the sealed pages. What people note down must outlast the keys, so that is of the plain ones.
         let mut committed = LogEnd::default();
-        for (at, ref item @ Item { entry, .. }) in pages.into_iter().enumerate() {
+        for (at, ref item @ Item { entry, .. }) in pages {
             if entry == Item::AFTER_A_LOSS {
                 let Loss { end, .. } = item.open(keyring).map_err(|_| Mismatch::LogPages)?;
                 log.skip_to(end, archive)?;
@@ -111,7 +139,7 @@ impl Log {
                 let is_kept = kept.contains_key(&number);
                 Logged { number, snapshot, unix_seconds, write, is_kept, is_text, is_given_up }
             };
-            log.entries.extend((before.entries + 1..).zip(entries).map(logged));
+            (before.entries + 1..).zip(entries).map(logged).for_each(&mut each);
         }
         if committed == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
     }
@@ -159,10 +187,7 @@ impl Log {
 
     /// The entries of those whom `is_chosen` picks, from some moment on.
     pub fn by(&self, is_chosen: impl Fn(&Person) -> bool, since: Since) -> impl Iterator<Item = &Logged> {
-        self.entries.iter().filter(move |one| is_chosen(&one.write.by)).skip_while(move |one| match since {
-            Since::Entry(number) => one.number < number,
-            Since::UnixSeconds(seconds) => one.unix_seconds < seconds,
-        })
+        self.entries.iter().filter(move |one| is_chosen(&one.write.by)).skip_while(move |one| since.is_after(one))
     }
 
     /// The way back from the last deletion or replacement of `name`. Asking again once that is done changes nothing.

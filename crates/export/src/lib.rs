@@ -19,12 +19,15 @@ mod names;
 mod records;
 mod write;
 
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternfold_node::bad_input;
 use lanternfold_protocol::trust::Digest;
 use serde::de::DeserializeOwned;
+use sha2::{Digest as _, Sha256};
 
 pub use crate::records::{Cover, Deed, Described, Document, LogItem, Saved, Version, Write};
 pub use crate::write::{Lacks, Writer};
@@ -68,8 +71,8 @@ impl Export {
     }
 
     /// The documents of an export, which may be one without a history.
-    pub fn documents_in(dir: &Path) -> Result<Vec<Document>> {
-        read_list(dir, INDEX).map_err(|why| bad_input!("{} is not a whole export: {why:#}", dir.display()).into())
+    pub fn documents_in(dir: &Path) -> Result<impl Iterator<Item = Result<Document>> + use<>> {
+        lines_of(dir, INDEX).map_err(|why| bad_input!("{} is not a whole export: {why:#}", dir.display()).into())
     }
 
     /// Its earlier versions, if it has a sound list of them.
@@ -88,12 +91,24 @@ impl Saved {
     }
 }
 
-fn read_list<T: DeserializeOwned>(dir: &Path, list: &str) -> Result<Vec<T>> {
-    let read = |file: &str| std::fs::read_to_string(dir.join(file)).with_context(|| format!("cannot read {file}"));
-    let (text, hash) = (read(list)?, read(&format!("{list}.sha256"))?);
+fn read_list<T: DeserializeOwned>(dir: &Path, list: &'static str) -> Result<Vec<T>> {
+    lines_of(dir, list)?.collect()
+}
+
+/// The list's hash is checked first.
+fn lines_of<T: DeserializeOwned>(dir: &Path, list: &'static str) -> Result<impl Iterator<Item = Result<T>> + use<T>> {
+    let (unreadable, mut hash) = (|| format!("cannot read {list}"), Sha256::new());
+    let mut file = BufReader::new(File::open(dir.join(list)).with_context(unreadable)?);
+    let due = std::fs::read_to_string(dir.join(format!("{list}.sha256")))
+        .with_context(|| format!("cannot read {list}.sha256"))?;
+    while let bytes @ [_, ..] = file.fill_buf().with_context(unreadable)? {
+        hash.update(bytes);
+        file.consume(file.buffer().len());
+    }
     ensure!(
-        hash.starts_with(&Digest::of(text.as_bytes()).to_string()),
+        due.starts_with(&Digest(hash.finalize().into()).to_string()),
         "{list} does not match {list}.sha256, so the index is damaged"
     );
-    text.lines().map(serde_json::from_str).collect::<Result<_, _>>().with_context(|| format!("cannot use {list}"))
+    file.rewind().with_context(unreadable)?;
+    Ok(file.lines().map(move |line| serde_json::from_str(&line?).with_context(|| format!("cannot use {list}"))))
 }

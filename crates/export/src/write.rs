@@ -1,15 +1,17 @@
 //! Writing an export's files and lists.
 
+use std::borrow::Borrow;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use lanternfold_node::settings::{create_folder, require_empty, write};
 use lanternfold_protocol::trust::Digest;
 use serde::Serialize;
+use sha2::{Digest as _, Sha256};
 
-use crate::{COVER, Export, INDEX, LOG, Saved, VERSIONS};
+use crate::{COVER, Cover, Document, Export, INDEX, LOG, LogItem, Saved, VERSIONS, Version};
 
 /// An export in the making. Many threads may save files at once.
 pub struct Writer {
@@ -84,24 +86,50 @@ impl Lacks {
 }
 
 impl Export {
-    /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` has every document.
+    /// See [`Writer::write_lists`].
     pub fn write_lists(&mut self, lacks: Lacks) -> Result<()> {
         self.documents.sort_by(|one, other| one.name.cmp(&other.name));
         self.versions.sort_by_key(|version| version.entry);
+        let (log, documents) = (self.log.iter().map(Ok), self.documents.iter().map(Ok));
+        Writer { dir: self.dir.clone() }.write_lists(lacks, &self.cover, log, &self.versions, documents)
+    }
+}
+
+impl Writer {
+    /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` has every document.
+    pub fn write_lists(
+        &self,
+        lacks: Lacks,
+        cover: &Cover,
+        log: impl Iterator<Item = Result<impl Borrow<LogItem>>>,
+        versions: &[Version],
+        documents: impl Iterator<Item = Result<impl Borrow<Document>>>,
+    ) -> Result<()> {
         create_folder(&self.dir.join(COVER).with_file_name(""))?;
         lanternfold_disk::sync_everything(&self.dir)?;
-        self.write_list(lacks.cover(), &[&self.cover])?;
-        self.write_list(LOG, &self.log)?;
-        self.write_list(VERSIONS, &self.versions)?;
-        self.write_list(lacks.index(), &self.documents)
+        self.write_list::<Cover>(lacks.cover(), [Ok(cover)])?;
+        self.write_list::<LogItem>(LOG, log)?;
+        self.write_list::<Version>(VERSIONS, versions.iter().map(Ok))?;
+        self.write_list::<Document>(lacks.index(), documents)
     }
 
-    fn write_list(&self, list: &str, lines: &[impl Serialize]) -> Result<()> {
-        // By way of a value, which has its keys in order.
-        let lines = lines.iter().map(|line| Ok(format!("{}\n", serde_json::to_value(line)?)));
-        let (text, path) = (lines.collect::<Result<String>>()?, self.dir.join(list));
-        let hash = format!("{}  {}\n", Digest::of(text.as_bytes()), path.file_name().unwrap_or_default().display());
+    fn write_list<T: Serialize>(
+        &self,
+        list: &str,
+        lines: impl IntoIterator<Item = Result<impl Borrow<T>>>,
+    ) -> Result<()> {
+        let path = self.dir.join(list);
+        let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
+        let (mut file, mut hash) = (BufWriter::new(File::create(&draft).with_context(failed)?), Sha256::new());
+        for line in lines {
+            // By way of a value, which has its keys in order.
+            let line = format!("{}\n", serde_json::to_value(line?.borrow())?);
+            hash.update(&line);
+            file.write_all(line.as_bytes()).with_context(failed)?;
+        }
+        file.flush().and_then(|()| file.get_ref().sync_all()).with_context(failed)?;
+        let hash = format!("{}  {}\n", Digest(hash.finalize().into()), path.file_name().unwrap_or_default().display());
         write(&path.with_added_extension("sha256"), hash.as_bytes())?;
-        write(&path, text.as_bytes())
+        fs::rename(&draft, &path).and_then(|()| File::open(path.with_file_name("."))?.sync_all()).with_context(failed)
     }
 }

@@ -68,8 +68,17 @@ pub struct Search {
 impl Ls {
     pub fn run(self, session: &Session) -> Result<()> {
         let is_shown = |listed: &Listed| !self.long || listed.parts > 1;
-        let (catalog, refreshed) = catalog(session)?;
-        let prefix = Name::composed(self.prefix.as_deref().unwrap_or_default());
+        let (client, prefix) = (session.reader(false)?, Name::composed(self.prefix.as_deref().unwrap_or_default()));
+        let Some(refreshed) = online(with_catalog_bar(&client, client.refresh_listing_unless_large()))?.transpose()
+        else {
+            let listing = online(client.spool_listing())??;
+            client.steps().disconnect();
+            client.keyring().sealer(client.scope()).map_err(Error::from)?;
+            return listing.pages(&client.keyring(), client.scope()).try_for_each(|page| {
+                print(page?.iter().filter(is_shown).map(|listed| listed.name).filter(|name| name.starts_with(&*prefix)))
+            });
+        };
+        let (catalog, refreshed) = kept_catalog(&client, refreshed)?;
         print(catalog.starting_with(&prefix).filter(is_shown).map(|listed| listed.name))?;
         refreshed
     }
@@ -253,12 +262,6 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
 
 /// The newest catalog, or when the library cannot be reached the one that this device has. That may be out of date, so it
 /// comes with the refusal that the command is to end with.
-fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
-    let client = session.reader(false)?;
-    let refreshed = online(with_catalog_bar(&client, client.refresh_listing()))?;
-    kept_catalog(&client, refreshed)
-}
-
 fn kept_catalog(client: &Client, refreshed: Result<u64, Error>) -> Result<(Arc<Listing>, Result<()>)> {
     online(client.steps().tidy())?;
     // How long a search takes would tell of its words.
@@ -272,10 +275,14 @@ fn kept_catalog(client: &Client, refreshed: Result<u64, Error>) -> Result<(Arc<L
     }
 }
 
-/// If whoever reads has seen enough, the command goes on, since its warnings and its exit code are still due.
 pub fn print(mut lines: impl Iterator<Item = impl std::fmt::Display>) -> Result<()> {
     let mut out = BufWriter::new(std::io::stdout().lock());
-    match lines.try_for_each(|line| writeln!(out, "{line}")).and_then(|()| out.flush()) {
+    unless_enough_was_seen(lines.try_for_each(|line| writeln!(out, "{line}")).and_then(|()| out.flush()))
+}
+
+/// If whoever reads has seen enough, the command goes on, since its warnings and its exit code are still due.
+pub fn unless_enough_was_seen(written: std::io::Result<()>) -> Result<()> {
+    match written {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => Ok(written?),
     }

@@ -3,13 +3,14 @@
 
 mod documents;
 mod history;
+mod ledger;
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanternfold_client::Client;
+use lanternfold_client::{Client, SpooledCatalog};
 use lanternfold_export::{self as export, Cover, Lacks, Writer};
 use lanternfold_node::settings::require_empty;
 use lanternfold_protocol::catalog::Catalog;
@@ -17,6 +18,7 @@ use lanternfold_protocol::trust::Role;
 
 use self::documents::Documents;
 use self::history::History;
+use self::ledger::Ledgers;
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
@@ -38,6 +40,8 @@ struct Copy<'a> {
     client: &'a Client,
     documents: Documents<'a>,
     history: History<'a>,
+    /// An earlier export, until what is unchanged has been taken from it.
+    from: Option<&'a Path>,
 }
 
 impl Export {
@@ -61,41 +65,37 @@ impl Export {
         let earlier = self.from.as_deref().map(export::Export::documents_in).transpose()?;
         let writer = Writer::create(&self.dir)?;
 
-        let (documents, history) = (Documents::new(&client, &writer), History::new(&client, &writer));
-        let mut copy = Copy { client: &client, documents, history };
-        let (catalog, failure) = online(async {
-            let catalog = newest_catalog(&client, None).await?;
-            if let Some((from, earlier)) = self.from.as_deref().zip(earlier) {
-                let count = copy.documents.take_over(&catalog, from, earlier)?;
-                println!("{count} documents are as they were in {}.", from.display());
-                copy.history.take_over(&catalog, from)?;
-            }
-            copy.fill(catalog).await
-        })??;
+        let ledgers = Ledgers::within(&self.dir)?;
+        let (mut documents, history) = (Documents::new(&client, &writer, &ledgers)?, History::new(&client, &writer));
+        earlier.into_iter().flatten().try_for_each(|document| documents.note_earlier(document?))?;
+        let mut copy = Copy { client: &client, documents, history, from: self.from.as_deref() };
+        let (spooled, failure) = online(async { copy.fill(newest_catalog(&client, None).await?).await })??;
 
-        let Copy { documents, history, .. } = copy;
-        let (id, missing) = (catalog.id(), Vec::from_iter(documents.missing(&catalog).map(|listed| listed.name)));
+        let (Copy { documents, history, .. }, catalog) = (copy, spooled.excerpt(&BTreeMap::new()));
+        let (id, missing) = (catalog.id(), documents.count_missing()?);
         let (log, lacks_volumes) = (history.log(&catalog), history.missing(&catalog).next().is_some());
-        let lacks = Lacks { documents: !missing.is_empty(), history: lacks_volumes || log.is_err() };
+        let lacks = Lacks { documents: missing > 0, history: lacks_volumes || log.is_err() };
         let (log, failure) = match log {
-            Ok(log) => (log, failure),
-            Err(mismatch) => (Vec::new(), failure.or(Some(lanternfold_client::Error::Verification(mismatch)))),
+            Ok(log) => (Some(log), failure),
+            Err(mismatch) => (None, failure.or(Some(lanternfold_client::Error::Verification(mismatch)))),
         };
         let age_ms = catalog.archive().age_ms;
-        let mut export = export::Export {
-            dir: self.dir.clone(),
-            cover: Cover { library: client.members().library, snapshot: id.number, manifest: id.manifest, age_ms },
-            documents: documents.lines(&catalog),
-            log,
-            versions: history.versions(),
-        };
-        export.write_lists(lacks).with_context(|| format!("cannot write the index in {shown}"))?;
+        let cover = Cover { library: client.members().library, snapshot: id.number, manifest: id.manifest, age_ms };
+        let (versions, slot_bytes, [mut count, mut odd, mut long]) =
+            (history.versions(), client.limits().slot_bytes, [0; 3]);
+        let lines = documents.lines(&spooled)?.inspect(|line| {
+            let Ok(export::Document { saved, .. }) = line else { return };
+            count += 1;
+            odd += usize::from(saved.file.starts_with("other"));
+            long += usize::from(saved.bytes > slot_bytes);
+        });
+        let written = writer.write_lists(lacks, &cover, log.into_iter().flatten(), &versions, lines);
+        written.with_context(|| format!("cannot write the index in {shown}"))?;
 
-        let saved = &export.documents;
         if let Some(failure) = failure {
-            missing.iter().for_each(|name| eprintln!("missing\t{name}"));
-            let (count, seats) = (saved.len(), client.members().roster.scheme.seats);
-            let what = match missing.len() {
+            documents.missing()?.try_for_each(|one| one.map(|(name, _)| eprintln!("missing\t{}", name.as_str())))?;
+            let seats = client.members().roster.scheme.seats;
+            let what = match missing {
                 0 => format!("All {count} documents were saved, but not all of the log and the earlier versions"),
                 lost => {
                     format!("{lost} documents are missing, and {} lists the {count} that were saved", lacks.index())
@@ -104,19 +104,13 @@ impl Export {
             let why = format!("the export is incomplete; it takes {seats} whole servers. {what}");
             return Err(failure).context(why);
         }
-        println!("Exported and verified snapshot {}: {} documents, in {shown}.", id.number, saved.len());
-        println!("Its history has the log, and {} earlier versions.", export.versions.len());
-        match saved.iter().filter(|it| it.saved.file.starts_with("other")).count() {
-            0 => {}
-            odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
+        println!("Exported and verified snapshot {}: {count} documents, in {shown}.", id.number);
+        println!("Its history has the log, and {} earlier versions.", versions.len());
+        if odd > 0 {
+            println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them.");
         }
-        match saved.iter().filter(|it| it.saved.bytes > client.limits().slot_bytes).count() {
-            0 => {}
-            long => {
-                println!(
-                    "{long} are longer than a slot. A library needs `tenant allow-long-documents` to hand them out."
-                )
-            }
+        if long > 0 {
+            println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to hand them out.");
         }
         let damaged = BTreeSet::from_iter(documents.damaged().chain(history.damaged()));
         let why = format!("left out {damaged:?}: as they were uploaded, they do not expand to their declared lengths");
@@ -130,47 +124,60 @@ impl Copy<'_> {
     ///
     /// The servers hold that snapshot for us, so writes cost nothing. A purge ends their holding, as may restarts and full
     /// disks. We then move on to the newest snapshot, and fetch what that has changed.
-    async fn fill(&mut self, mut catalog: Catalog) -> Result<(Catalog, Option<lanternfold_client::Error>)> {
+    async fn fill(
+        &mut self,
+        mut spooled: SpooledCatalog,
+    ) -> Result<(SpooledCatalog, Option<lanternfold_client::Error>)> {
         let (client, mut fewest, mut fruitless) = (self.client, usize::MAX, 0);
         loop {
             // Only the changes, which come quickly enough for the servers still to have all of the snapshot.
-            catalog = newest_catalog(client, Some(catalog)).await?;
-            self.documents.drop_outdated(&catalog)?;
-            self.history.drop_outdated(&catalog)?;
-            let Some(failure) = client.admin().holding(catalog.snapshot(), self.fetch(&catalog)).await?? else {
-                return Ok((catalog, None));
+            spooled = newest_catalog(client, Some(spooled)).await?;
+            let catalog = spooled.excerpt(&BTreeMap::new());
+            let Some(failure) = client.admin().holding(catalog.snapshot(), self.fetch(&spooled, &catalog)).await??
+            else {
+                return Ok((spooled, None));
             };
-            let missing = self.missing(&catalog);
+            let missing = self.missing(&catalog)?;
             (fewest, fruitless) = if missing < fewest { (missing, 0) } else { (fewest, fruitless + 1) };
             if fruitless == FRUITLESS_ROUNDS {
-                self.documents.salvage(&catalog).await?;
-                let is_whole = self.missing(&catalog) == 0;
-                return Ok((catalog, (!is_whole).then_some(failure)));
+                self.documents.salvage(&spooled).await?;
+                let is_whole = self.missing(&catalog)? == 0;
+                return Ok((spooled, (!is_whole).then_some(failure)));
             }
             tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
         }
     }
 
     /// Fetches what is missing of this snapshot, for as long as a pass brings any. Returns why some is left, if any is.
-    async fn fetch(&mut self, catalog: &Catalog) -> Result<Option<lanternfold_client::Error>> {
+    async fn fetch(
+        &mut self,
+        spooled: &SpooledCatalog,
+        catalog: &Catalog,
+    ) -> Result<Option<lanternfold_client::Error>> {
+        let count = self.documents.survey(spooled, self.from).await?;
+        if let Some(from) = self.from.take() {
+            println!("{count} documents are as they were in {}.", from.display());
+            self.history.take_over(catalog, from)?;
+        }
+        self.history.drop_outdated(catalog)?;
         loop {
-            let before = self.missing(catalog);
-            let failure = self.documents.fetch_missing(catalog).await?;
+            let before = self.missing(catalog)?;
+            let failure = self.documents.fetch_missing(spooled).await?;
             let failure = self.history.fetch_missing(catalog).await?.or(failure);
-            if failure.is_none() || self.missing(catalog) == before {
+            if failure.is_none() || self.missing(catalog)? == before {
                 return Ok(failure);
             }
         }
     }
 
     /// How many documents and volumes.
-    fn missing(&self, catalog: &Catalog) -> usize {
-        self.documents.missing(catalog).count() + self.history.missing(catalog).count()
+    fn missing(&self, catalog: &Catalog) -> Result<usize> {
+        Ok(self.documents.count_missing()? + self.history.missing(catalog).count())
     }
 }
 
 /// The servers that this device knows may have been retired and switched off since its last export.
-async fn newest_catalog(client: &Client, earlier: Option<Catalog>) -> Result<Catalog> {
+async fn newest_catalog(client: &Client, earlier: Option<SpooledCatalog>) -> Result<SpooledCatalog> {
     let fetch = || with_catalog_bar(client, client.admin().catalog_to_export(earlier.clone()));
     Ok(match fetch().await {
         Err(_) if client.admin().find_newer_roster().await? => fetch().await,

@@ -1,6 +1,7 @@
 //! An admin's commands: `log` and `restore`. docs/undoing.md is their guide.
 
 use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -10,7 +11,7 @@ use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, Person};
 use lanternfold_protocol::trust::unix_seconds;
 use serde_json::json;
 
-use crate::browse::print;
+use crate::browse::unless_enough_was_seen;
 use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::bar;
@@ -62,14 +63,23 @@ pub struct Restore {
 impl Log {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (self.name.as_deref().map(Name::new).transpose()?, session.reader(false)?);
-        let (log, archive) = online(client.admin().log())??;
+        let (log, archive, pages) = online(client.admin().pass_over_log(drop))??;
         log.continues(self.continues.unwrap_or_default())
             .map_err(|why| Failure(Code::Verification, why.to_string()))?;
 
         let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
-        let chosen = log.by(is_chosen, self.since.unwrap_or(Since::Entry(0)));
-        let chosen = chosen.filter(|one| name.as_ref().is_none_or(|name| one.write.name == *name));
-        print(chosen.map(|one| if self.json { as_json(one) } else { as_line(one) }))?;
+        let (mut out, mut written, mut since) = (BufWriter::new(std::io::stdout().lock()), Ok(()), self.since);
+        let show = |one: Logged| {
+            if is_chosen(&one.write.by) {
+                since.take_if(|since| !since.is_after(&one));
+                if since.is_none() && written.is_ok() && name.as_ref().is_none_or(|name| one.write.name == *name) {
+                    written = writeln!(out, "{}", if self.json { as_json(&one) } else { as_line(&one) });
+                }
+            }
+        };
+        lanternfold_client::Log::pass_over(&archive, &client.keyring(), pages.items(&archive), show)
+            .map_err(Error::Verification)?;
+        unless_enough_was_seen(written.and_then(|()| out.flush()))?;
 
         let (LogEnd { entries, hash }, keeping) = (log.end(), client.members().roster.keeping);
         match log.gap {

@@ -72,7 +72,7 @@ impl IndexWrite {
 /// Erases blocks that nobody will search, until the commit `is_full`. Returns whether there were any.
 pub fn erase_unused(plan: &mut SeatingPlan, is_full: impl Fn(&SeatingPlan) -> bool) -> bool {
     let (catalog, in_use) = (plan.catalog(), plan.text_index().clone());
-    let unused = || catalog.blocks().filter(|&(generation, _)| !in_use.uses(generation));
+    let unused = || catalog.blocks_unused_by(&in_use);
     let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !in_use.has_overtaken(id)).collect();
     let kept: Vec<_> = waiting.into_iter().rev().take(MOST_WAITING).collect();
     let mut has_erased = false;

@@ -31,7 +31,6 @@ mod roster;
 mod roster_fetch;
 mod route;
 mod search_sets;
-#[cfg(not(target_family = "wasm"))]
 mod spooling;
 mod status;
 mod transfers;

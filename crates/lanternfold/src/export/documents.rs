@@ -1,121 +1,216 @@
 //! The documents of an export in the making.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::Result;
 use futures::StreamExt;
-use lanternfold_client::{Client, Error, Name, Remnant};
+use lanternfold_client::{Client, Error, Name, Remnant, SpooledCatalog};
 use lanternfold_export::{Described, Document, Saved, Writer};
-use lanternfold_protocol::catalog::{Catalog, Listed};
+use lanternfold_protocol::catalog::{Details, Entry, Listed, Part, Table};
 use lanternfold_protocol::trust::Digest;
+use serde::{Deserialize, Serialize};
 
+use super::ledger::{Ledger, Ledgers};
 use crate::terminal::bar;
+
+/// So many names are in memory while their documents are read.
+const BATCH: usize = 1 << 16;
 
 pub struct Documents<'a> {
     client: &'a Client,
     writer: &'a Writer,
-    read: BTreeMap<String, Read>,
+    /// By name.
+    read: Ledger<'a, Read>,
+    /// The same, for those that have yet to be found in a newer snapshot.
+    doubted: Ledger<'a, Read>,
+    /// The same, for those of an earlier export.
+    earlier: Ledger<'a, Read>,
+    /// By [place](place_of).
+    missing: Ledger<'a, (Name, Entry)>,
+    /// Those that do not expand.
+    damaged: BTreeSet<Name>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Read {
     /// The digests of the stripes that it was seated in. While those stay, so does the document.
     stripes: Vec<Digest>,
     /// `None` if its writer stored what does not expand.
     saved: Option<Saved>,
+    is_text: bool,
 }
 
 impl<'a> Documents<'a> {
-    pub fn new(client: &'a Client, writer: &'a Writer) -> Self {
-        Self { client, writer, read: BTreeMap::new() }
+    pub fn new(client: &'a Client, writer: &'a Writer, ledgers: &'a Ledgers) -> Result<Self> {
+        let (read, doubted, earlier) = (ledgers.open("read")?, ledgers.open("doubted")?, ledgers.open("earlier")?);
+        Ok(Self { client, writer, read, doubted, earlier, missing: ledgers.open("missing")?, damaged: BTreeSet::new() })
     }
 
-    /// Takes from an earlier export the documents whose stripes are unchanged, and whose files there are still sound.
-    /// Returns how many.
-    pub fn take_over(&mut self, catalog: &Catalog, from: &Path, earlier: Vec<Document>) -> Result<usize> {
-        for Document { name, saved, stripes, .. } in earlier {
-            let Some(listed) = catalog.listing().get(&name) else { continue };
-            if stripes == self.client.admin().stripes_of(catalog, &name)
-                && !self.read.contains_key(&name)
-                && let Ok(bytes) = saved.read(from)
-            {
-                let saved =
-                    Some(self.writer.save_document(&name, listed.is_text, &bytes, Some(&from.join(saved.file)))?);
-                self.read.insert(name, Read { stripes, saved });
+    pub fn note_earlier(&mut self, Document { name, saved, stripes, .. }: Document) -> Result<()> {
+        let Ok(name) = Name::stored(&name) else { return Ok(()) };
+        self.earlier.insert(&key_of(&name), &Read { stripes, saved: Some(saved), is_text: false })
+    }
+
+    /// Finds out what is missing of this snapshot, and takes out what it no longer has. From the earlier export in `from`
+    /// it takes the documents whose stripes are unchanged, and whose files there are still sound. Returns how many.
+    pub async fn survey(&mut self, catalog: &SpooledCatalog, from: Option<&Path>) -> Result<usize> {
+        std::mem::swap(&mut self.read, &mut self.doubted);
+        while self.missing.pop()?.is_some() {}
+        self.damaged.clear();
+        let mut taken = 0;
+        for page in catalog.pages() {
+            for (listed, entry) in page?.entries() {
+                let (name, stripes) = (listed.to_name(), self.stripes_of(catalog, entry));
+                match self.doubted.remove(&key_of(&name))? {
+                    Some(read) if read.stripes == stripes => {
+                        self.note(name, &read)?;
+                        continue;
+                    }
+                    outdated => self.take_out(outdated)?,
+                }
+                let earlier = self.earlier.get(&key_of(&name))?.filter(|earlier| earlier.stripes == stripes);
+                if let Some((from, saved)) = from.zip(earlier.and_then(|earlier| earlier.saved))
+                    && let Ok(bytes) = saved.read(from)
+                {
+                    self.add(catalog, name, entry, Some(bytes), Some(&from.join(saved.file)))?;
+                    taken += 1;
+                } else {
+                    self.missing.insert(&place_of(&name, entry), &(name, entry))?;
+                }
             }
+            // The servers' holding is renewed by this same task.
+            tokio::task::yield_now().await;
         }
-        Ok(self.read.len())
+        while let deleted @ Some(_) = self.doubted.pop()? {
+            self.take_out(deleted)?;
+        }
+        Ok(taken)
     }
 
-    pub fn drop_outdated(&mut self, catalog: &Catalog) -> Result<()> {
-        let is_outdated = |name: &String, old: &mut Read| self.client.admin().stripes_of(catalog, name) != old.stripes;
-        let mut files = self.read.extract_if(.., is_outdated).filter_map(|(_, old)| old.saved);
-        Ok(files.try_for_each(|saved| self.writer.remove(&saved))?)
+    pub fn missing(&self) -> Result<impl Iterator<Item = Result<(Name, Entry)>>> {
+        self.missing.after(&[])
     }
 
-    pub fn missing<'c>(&self, catalog: &'c Catalog) -> impl Iterator<Item = Listed<'c>> {
-        catalog.listing().iter().filter(|listed| !self.read.contains_key(listed.name))
+    pub fn count_missing(&self) -> Result<usize> {
+        self.missing.len()
     }
 
     /// Returns why a stripe could not be read, if any could not.
-    pub async fn fetch_missing(&mut self, catalog: &Catalog) -> Result<Option<Error>> {
-        let missing: Vec<_> = self.missing(catalog).collect();
-        let progress = bar("Exporting", "{percent}%", missing.len() as u64);
-        let (mut documents, mut failure) =
-            (std::pin::pin!(self.client.admin().read_openly(catalog, missing.into_iter())), None);
-        while let Some(outcome) = documents.next().await {
-            match outcome {
-                Ok((listed, bytes)) => self.add(catalog, listed, bytes).map(|()| progress.inc(1))?,
-                Err(error) => failure = Some(error),
+    pub async fn fetch_missing(&mut self, catalog: &SpooledCatalog) -> Result<Option<Error>> {
+        let progress = bar("Exporting", "{percent}%", self.missing.len()? as u64);
+        let (mut reached, mut failure) = (Vec::new(), None);
+        loop {
+            let batch: Vec<_> = self.missing.after(&reached)?.take(BATCH).collect::<Result<_>>()?;
+            let Some((name, entry)) = batch.last() else { return Ok(failure) };
+            reached = place_of(name, *entry);
+            let batch = BTreeMap::from_iter(batch.into_iter().map(|(name, entry)| (name, (entry, Details::default()))));
+            let excerpt = catalog.excerpt(&batch);
+            let wanted = excerpt.listings().flat_map(|(_, listing)| listing.iter());
+            let mut documents = std::pin::pin!(self.client.admin().read_openly(&excerpt, wanted));
+            while let Some(outcome) = documents.next().await {
+                match outcome.map(|(listed, bytes)| (listed.to_name(), bytes)) {
+                    Ok((name, bytes)) => {
+                        let (entry, _) = batch[&name];
+                        self.add(catalog, name, entry, bytes, None).map(|()| progress.inc(1))?
+                    }
+                    Err(error) => failure = Some(error),
+                }
             }
         }
-        Ok(failure)
     }
 
     /// Takes what it can from the stripes that the unreadable ones replaced. An earlier version goes into older/.
-    pub async fn salvage(&mut self, catalog: &Catalog) -> Result<()> {
-        let names = self.missing(catalog).filter_map(|listed| Name::stored(listed.name).ok()).collect();
-        let remnants = self.client.admin().remnants_at_hand(catalog.id(), names).await.unwrap_or_default();
+    pub async fn salvage(&mut self, catalog: &SpooledCatalog) -> Result<()> {
+        let missing: BTreeMap<_, _> = self.missing()?.collect::<Result<_>>()?;
+        let remnants = self.client.admin().remnants_at_hand(catalog.summary.id(), missing.keys().cloned().collect());
         let older = Writer { dir: self.writer.dir.join("older") };
-        for (name, Remnant { bytes, is_current }) in remnants {
-            let Some(listed) = catalog.listing().get(name.as_str()) else { continue };
+        for (name, Remnant { bytes, is_current }) in remnants.await.unwrap_or_default() {
+            let Some(&entry) = missing.get(&name) else { continue };
             match is_current {
-                true => self.add(catalog, listed, Some(bytes))?,
-                false => _ = older.save_document(listed.name, listed.is_text, &bytes, None)?,
+                true => self.add(catalog, name, entry, Some(bytes), None)?,
+                false => _ = older.save_document(&name.to_stored(), entry.is_text, &bytes, None)?,
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, catalog: &Catalog, Listed { name, is_text, .. }: Listed, bytes: Option<Vec<u8>>) -> Result<()> {
-        let saved = bytes.map(|bytes| self.writer.save_document(name, is_text, &bytes, None)).transpose()?;
-        self.read.insert(name.into(), Read { stripes: self.client.admin().stripes_of(catalog, name), saved });
+    /// `same` is a file that has these bytes.
+    fn add(
+        &mut self,
+        catalog: &SpooledCatalog,
+        name: Name,
+        entry: Entry,
+        bytes: Option<Vec<u8>>,
+        same: Option<&Path>,
+    ) -> Result<()> {
+        let saved = bytes.map(|bytes| self.writer.save_document(&name.to_stored(), entry.is_text, &bytes, same));
+        self.missing.remove(&place_of(&name, entry))?;
+        self.note(
+            name,
+            &Read { stripes: self.stripes_of(catalog, entry), saved: saved.transpose()?, is_text: entry.is_text },
+        )
+    }
+
+    fn note(&mut self, name: Name, read: &Read) -> Result<()> {
+        self.read.insert(&key_of(&name), read)?;
+        self.damaged.extend(read.saved.is_none().then_some(name));
         Ok(())
+    }
+
+    fn take_out(&self, read: Option<Read>) -> Result<()> {
+        Ok(read.and_then(|read| read.saved).map_or(Ok(()), |saved| self.writer.remove(&saved))?)
+    }
+
+    fn stripes_of(&self, catalog: &SpooledCatalog, entry: Entry) -> Vec<Digest> {
+        let (stripe, _) = self.client.members().roster.scheme.stripe_and_seat(entry.slot);
+        catalog.summary.stripes().get(stripe).into_iter().flatten().map(|stripe| stripe.digest).collect()
     }
 
     /// The names of those that do not expand.
     pub fn damaged(&self) -> impl Iterator<Item = &str> {
-        self.read.iter().filter(|(_, read)| read.saved.is_none()).map(|(name, _)| &**name)
+        self.damaged.iter().map(Name::as_str)
     }
 
     /// For the index.
-    pub fn lines(&self, catalog: &Catalog) -> Vec<Document> {
-        let (listing, snapshot) = (catalog.listing(), catalog.snapshot());
-        let is_saved = |name: &str| self.read.get(name).is_some_and(|read| read.saved.is_some());
-        let line = |Listed { name, details, parts, .. }: Listed| {
-            let Read { stripes, saved } = self.read.get(name)?;
-            let text = Name::stored(name).ok().and_then(|name| listing.get(name.of_text()?.as_str()));
-            Some(Document {
-                name: name.into(),
-                saved: saved.clone()?,
-                described: Described::from(&details.owned()),
-                stripes: stripes.clone(),
-                snapshot,
+    pub fn lines(&self, catalog: &SpooledCatalog) -> Result<impl Iterator<Item = Result<Document>>> {
+        let texts = self.missing()?.filter(|missing| !matches!(missing, Ok((_, entry)) if !entry.is_text));
+        let missing_texts: BTreeMap<_, _> = texts.collect::<Result<_>>()?;
+        let line = move |listed: Listed| -> Result<Option<Document>> {
+            let name = listed.to_name();
+            let Some(Read { stripes, saved: Some(saved), .. }) = self.read.get(&key_of(&name))? else {
+                return Ok(None);
+            };
+            let text_missing = match name.of_text() {
+                Some(text) if self.damaged.contains(&text) => {
+                    self.read.get(&key_of(&text))?.is_some_and(|it| it.is_text)
+                }
+                text => text.is_some_and(|text| missing_texts.contains_key(&text)),
+            };
+            Ok(Some(Document {
+                name: name.to_stored().into(),
+                saved,
+                described: Described::from(&listed.details.owned()),
+                stripes,
+                snapshot: catalog.summary.id().number,
+                long: listed.parts > 1,
                 hashed: true,
-                long: parts > 1,
-                text_missing: text.is_some_and(|text| text.is_text && !is_saved(text.name)),
-            })
+                text_missing,
+            }))
         };
-        listing.iter().filter_map(line).collect()
+        Ok(catalog.pages().flat_map(move |page: Result<Table, Error>| match page {
+            Ok(page) => page.iter().filter_map(|listed| line(listed).transpose()).collect(),
+            Err(error) => vec![Err(error.into())],
+        }))
     }
+}
+
+fn key_of(name: &Name) -> Vec<u8> {
+    [&name.collection().0.to_be_bytes(), name.as_str().as_bytes()].concat()
+}
+
+/// It brings together the documents of a stripe, and all the long ones.
+fn place_of(name: &Name, entry: Entry) -> Vec<u8> {
+    let slot = if entry.is_long() { u32::MAX } else { entry.slot.0 };
+    [&slot.to_be_bytes(), &key_of(name)[..]].concat()
 }

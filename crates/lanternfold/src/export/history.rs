@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::StreamExt;
-use lanternfold_client::{Client, Error, Log, Mismatch};
+use lanternfold_client::{Client, Error, Log, LogPages, Mismatch};
 use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
 use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, NameTag, Opened, Shelf, Volume};
 use lanternfold_protocol::trust::Digest;
@@ -15,8 +15,7 @@ use crate::terminal::bar;
 pub struct History<'a> {
     client: &'a Client,
     writer: &'a Writer,
-    /// The items of the log's volumes, by their roots.
-    pages: BTreeMap<Digest, Vec<Item>>,
+    pages: LogPages,
     /// By entry.
     versions: BTreeMap<u64, Version>,
     /// What stands for each version that does not expand, by entry.
@@ -30,7 +29,7 @@ impl<'a> History<'a> {
         Self {
             client,
             writer,
-            pages: BTreeMap::new(),
+            pages: LogPages::default(),
             versions: BTreeMap::new(),
             damaged: BTreeMap::new(),
             given_up: BTreeSet::new(),
@@ -69,7 +68,7 @@ impl<'a> History<'a> {
     /// The volumes that are yet to be read.
     pub fn missing<'c>(&self, catalog: &'c Catalog) -> impl Iterator<Item = (Shelf, &'c Volume)> {
         let shelf = |shelf| catalog.archive().shelf(shelf).iter().map(move |volume| (shelf, &**volume));
-        let pages = shelf(Shelf::Log).filter(|(_, volume)| !self.pages.contains_key(&root(volume)));
+        let pages = shelf(Shelf::Log).filter(|(_, volume)| !self.pages.has(&root(volume)));
         pages.chain(shelf(Shelf::Versions).filter(|(_, volume)| volume.versions.iter().any(|it| !self.has(it.entry))))
     }
 
@@ -81,7 +80,7 @@ impl<'a> History<'a> {
         while let Some(((shelf, volume), items)) = volumes.next().await {
             match (shelf, items) {
                 (_, Err(refusal)) => failure = Some(lanternfold_client::Outage::ArchiveUnreadable(refusal).into()),
-                (Shelf::Log, Ok(items)) => _ = self.pages.insert(root(volume), items),
+                (Shelf::Log, Ok(items)) => self.pages.insert(root(volume), &items)?,
                 // A volume may still have the bytes of purged versions, which it no longer lists.
                 (Shelf::Versions, Ok(items)) => {
                     for &kept in &volume.versions {
@@ -159,12 +158,10 @@ impl<'a> History<'a> {
     }
 
     /// The log, if all of it was read and it leads to the hash that the manifests lead to.
-    pub fn log(&self, catalog: &Catalog) -> Result<Vec<LogItem>, Mismatch> {
-        let volumes = || catalog.archive().shelf(Shelf::Log).iter();
-        let items = || volumes().filter_map(|volume| self.pages.get(&root(volume))).flatten();
-        let keyring = self.client.keyring();
-        Log::verify(catalog.archive(), &keyring, items().cloned())?;
-        items().filter_map(|item| LogItem::of(&keyring, item).map_err(|_| Mismatch::LogPages).transpose()).collect()
+    pub fn log(&self, catalog: &Catalog) -> Result<impl Iterator<Item = Result<LogItem>>, Mismatch> {
+        let (items, keyring) = (self.pages.items(catalog.archive()), self.client.keyring());
+        Log::pass_over(catalog.archive(), &keyring, items.clone(), drop)?;
+        Ok(items.filter_map(move |item| LogItem::of(&keyring, &item).map_err(Into::into).transpose()))
     }
 }
 

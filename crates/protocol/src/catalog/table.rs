@@ -144,7 +144,9 @@ impl Table {
         self.stored.push(entry.stored);
     }
 
-    pub(super) fn len(&self) -> usize {
+    /// How many rows it has, those of blocks too.
+    #[allow(clippy::len_without_is_empty, reason = "nobody asks")]
+    pub fn len(&self) -> usize {
         self.ends.len()
     }
 

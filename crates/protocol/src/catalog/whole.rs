@@ -47,10 +47,15 @@ impl Catalog {
 
     /// Snapshot 0 of a library that begins with these.
     pub fn founding(keyring: Arc<Keyring>, documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
-        let (mut catalog, wide) =
-            (Self::empty(keyring), WideRows::founding(documents.values().map(|(entry, _)| *entry)));
-        catalog.public.summary =
-            Summary { stripes: stripes.into_iter().map(Some).collect(), wide, ..Summary::default() };
+        let wide = WideRows::founding(documents.values().map(|(entry, _)| *entry));
+        let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), wide, ..Summary::default() };
+        Self::excerpt(keyring, summary, &documents)
+    }
+
+    /// One that has only these of a snapshot's documents, which is enough to read them. Their serials count from 1.
+    pub fn excerpt(keyring: Arc<Keyring>, summary: Summary, documents: &BTreeMap<Name, (Entry, Details)>) -> Self {
+        let mut catalog = Self::empty(keyring);
+        catalog.public.summary = summary;
         for (collection, documents) in &documents.iter().chunk_by(|(name, _)| name.collection()) {
             let (listing, mut last_serial) = (catalog.listings.entry(collection).or_default(), 0);
             let rows = documents
@@ -231,6 +236,14 @@ impl Catalog {
     /// Every block that is stored, in order, whether or not that index uses it.
     pub fn blocks(&self) -> impl Iterator<Item = (GenerationId, u32)> {
         self.listing().rows(&BLOCK_MARK.to_string()).map_while(|row| GenerationId::of_block(row.name))
+    }
+
+    /// The same without those of the generations that an `index` uses, which it takes no time over.
+    pub fn blocks_unused_by(&self, index: &TextIndex) -> impl Iterator<Item = (GenerationId, u32)> {
+        let from = |first: &str| self.listing().rows(first).map_while(|row| GenerationId::of_block(row.name));
+        let after = move |&(id, _): &(GenerationId, u32)| from(id.block(u32::MAX).as_str()).find(|next| next.0 > id);
+        let unused = std::iter::successors(self.blocks().next(), after).filter(|&(id, _)| !index.uses(id));
+        unused.flat_map(move |(id, first)| from(id.block(first).as_str()).take_while(move |block| block.0 == id))
     }
 
     /// What became of a recent write.
