@@ -95,6 +95,14 @@ impl Disk for Folder {
         .await
     }
 
+    async fn write_again(&self, same: &str, name: String, bytes: Bytes) -> io::Result<()> {
+        let (same, new) = (self.0.path.join(same), self.0.path.join(&name));
+        let is_linked =
+            self.blocking(|held| held.check_in_place().and_then(|()| fs::hard_link(same, new))).await.is_ok();
+        // Either way this syncs the folder.
+        self.write(Vec::from_iter((!is_linked).then_some((name, bytes)))).await
+    }
+
     async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let path = self.0.path.join(name);
         self.blocking(move |held| {

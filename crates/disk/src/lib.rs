@@ -34,6 +34,11 @@ pub trait Disk: Send + Sync {
     /// Creates or replaces files. Each appears whole or not at all, and on success all are durable.
     async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()>;
 
+    /// As `write`, for the `bytes` that the durable file `same` has. Where it can, it takes no more room.
+    async fn write_again(&self, _same: &str, name: String, bytes: Bytes) -> io::Result<()> {
+        self.write(vec![(name, bytes)]).await
+    }
+
     /// Durably writes over the start of a small file. Several times quicker than `write`, as it leaves the file
     /// system's journal alone, but a crash may tear it. The file must exist, and its last `write` must have succeeded:
     /// this does not make its name durable.

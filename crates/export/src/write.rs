@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -120,7 +121,9 @@ impl Writer {
     ) -> Result<()> {
         let path = self.dir.join(list);
         let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
-        let (mut file, mut hash) = (BufWriter::new(File::create(&draft).with_context(failed)?), Sha256::new());
+        let file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft).with_context(failed)?;
+        let (mut file, mut hash) = (BufWriter::new(file), Sha256::new());
         for line in lines {
             // By way of a value, which has its keys in order.
             let line = format!("{}\n", serde_json::to_value(line?.borrow())?);

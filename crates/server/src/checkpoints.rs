@@ -37,7 +37,8 @@ impl Server {
 
         let sealed = Vec::from_iter(runs.blobs());
         let public: PublicCatalog = history::fetch_whole(&self.history(), snapshot).await?;
-        let (built, blobs) = offload(move || public.to_checkpoint(runs).to_blobs()).await;
+        let plain = offload(move || public.to_checkpoint(runs)).await;
+        let (built, blobs) = offload(move || plain.to_blobs()).await;
         if built != checkpoint {
             return Err(Refusal::Invalid("the checkpoint came out differently here".into()));
         }
@@ -54,16 +55,13 @@ impl Server {
     }
 
     async fn take_blob_of_a_run(&self, wanted: GetBlob) -> Result<(), Refusal> {
+        if self.store.reuse_blob(wanted.checkpoint, wanted.digest).await {
+            return Ok(());
+        }
         let (file, members) = (File::Blob(wanted.checkpoint, wanted.digest), self.members());
-        let blob = match self.store.read_any_blob(wanted.digest).await {
-            Some(blob) => blob,
-            None => {
-                let earlier = self.share.checked_sub(1).map(|before| &members.servers[before / FAN_OUT]);
-                let sources = earlier.into_iter().chain(&members.librarians).chain(&members.servers);
-                Peers::new(sources, 0).fetch_blob(wanted).await?.0
-            }
-        };
-        self.store.write(vec![(file, blob.compressed)]).await
+        let earlier = self.share.checked_sub(1).map(|before| &members.servers[before / FAN_OUT]);
+        let sources = Peers::new(earlier.into_iter().chain(&members.librarians).chain(&members.servers), 0);
+        self.store.write(vec![(file, sources.fetch_blob(wanted).await?.0.compressed)]).await
     }
 
     /// Returns once the checkpoint is here, if this manifest is the first to name it. A server that is too far behind to
