@@ -3,7 +3,6 @@
 use std::borrow::Borrow;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -121,8 +120,12 @@ impl Writer {
     ) -> Result<()> {
         let path = self.dir.join(list);
         let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
-        let file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft).with_context(failed)?;
+        let file = lanternfold_disk::options_with_mode(0o600)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .open(&draft)
+            .with_context(failed)?;
         let (mut file, mut hash) = (BufWriter::new(file), Sha256::new());
         for line in lines {
             // By way of a value, which has its keys in order.
@@ -133,6 +136,8 @@ impl Writer {
         file.flush().and_then(|()| file.get_ref().sync_all()).with_context(failed)?;
         let hash = format!("{}  {}\n", Digest(hash.finalize().into()), path.file_name().unwrap_or_default().display());
         write(&path.with_added_extension("sha256"), hash.as_bytes())?;
-        fs::rename(&draft, &path).and_then(|()| File::open(path.with_file_name("."))?.sync_all()).with_context(failed)
+        fs::rename(&draft, &path)
+            .and_then(|()| lanternfold_disk::sync_folder(&path.with_file_name(".")))
+            .with_context(failed)
     }
 }

@@ -3,25 +3,31 @@
 //! A server makes the public sections itself. The runs are the only record of the names once the log has gone, and it can
 //! neither read nor make them. So it keeps a whole copy, and has that before it takes the manifest that names them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lanternfold_net::gather::history::{self, Peers, Source};
-use lanternfold_protocol::catalog::{CheckpointId, Manifest, PublicCatalog, Section};
+use lanternfold_net::gather::history::{self, Source};
+use lanternfold_net::gather::quorum::any_of;
+use lanternfold_protocol::catalog::{Blob, CheckpointId, Manifest, PublicCatalog, Section};
 use lanternfold_protocol::messages::{Compact, GetBlob};
-use lanternfold_protocol::{Refusal, offload};
-use tokio::time::sleep;
+use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL, SEND_LIMIT};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Peer, Refusal, offload};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use crate::Server;
 use crate::store::File;
 
-const BLOBS_AT_ONCE: usize = 4;
-/// Shares begin in turn, and each passes new runs on to so many later ones. That spares the librarian's line.
+const BLOBS_AT_ONCE: usize = 8;
+/// A server passes a new blob on to so many others. That spares the librarian's line.
 const FAN_OUT: usize = 3;
 
 impl Server {
     pub(crate) async fn compact(&self, compact: Compact) -> Result<(), Refusal> {
-        let (Compact { snapshot, checkpoint, runs, signatures }, members) = (compact, self.members());
+        let (Compact { snapshot, checkpoint, runs, signatures, pause_ms }, members) = (compact, self.members());
         let (roster, approval) = (&members.roster, runs.approval(members.library, snapshot));
         if roster.checks_commits() && !roster.two_librarians_signed(&approval, &signatures) {
             return Err(Refusal::Invalid("two librarians must sign a checkpoint's runs".into()));
@@ -35,15 +41,21 @@ impl Server {
             return Ok(());
         }
 
-        let sealed = Vec::from_iter(runs.blobs());
+        let spent = Mutex::default();
+        let take = |digest| self.take_blob_of_a_run(GetBlob { checkpoint: snapshot.number, digest }, &spent);
+        stream::iter(Vec::from_iter(runs.blobs()))
+            .map(take)
+            .buffer_unordered(BLOBS_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+
+        sleep(Duration::from_millis(pause_ms.into())).await;
         let public: PublicCatalog = history::fetch_whole(&self.history(), snapshot).await?;
         let plain = offload(move || public.to_checkpoint(runs)).await;
         let (built, blobs) = offload(move || plain.to_blobs()).await;
         if built != checkpoint {
             return Err(Refusal::Invalid("the checkpoint came out differently here".into()));
         }
-        let take = |digest| self.take_blob_of_a_run(GetBlob { checkpoint: built.number, digest });
-        stream::iter(sealed).map(take).buffered(BLOBS_AT_ONCE).try_collect::<()>().await?;
         self.save_tiles().await?;
         let mut files =
             Vec::from_iter(blobs.into_iter().map(|it| (File::Blob(built.number, it.digest), it.compressed)));
@@ -54,14 +66,23 @@ impl Server {
         Ok(())
     }
 
-    async fn take_blob_of_a_run(&self, wanted: GetBlob) -> Result<(), Refusal> {
-        if self.store.reuse_blob(wanted.checkpoint, wanted.digest).await {
+    /// `spent` has the shares that have kept us waiting in vain.
+    async fn take_blob_of_a_run(&self, wanted: GetBlob, spent: &Mutex<BTreeSet<usize>>) -> Result<(), Refusal> {
+        let (GetBlob { checkpoint, digest }, members) = (wanted.clone(), self.members());
+        if self.store.reuse_blob(checkpoint, digest).await {
             return Ok(());
         }
-        let (file, members) = (File::Blob(wanted.checkpoint, wanted.digest), self.members());
-        let earlier = self.share.checked_sub(1).map(|before| &members.servers[before / FAN_OUT]);
-        let sources = Peers::new(earlier.into_iter().chain(&members.librarians).chain(&members.servers), 0);
-        self.store.write(vec![(file, sources.fetch_blob(wanted).await?.0.compressed)]).await
+        let save = |compressed| self.store.write(vec![(File::Blob(checkpoint, digest), compressed)]);
+        for share in passers_on(self.share, members.servers.len(), digest) {
+            if !spent.lock().contains(&share) {
+                match timeout(LINK_PATIENCE, fetch_once_there(&members.servers[share], &wanted)).await {
+                    Ok(Ok(compressed)) => return save(compressed).await,
+                    _ => spent.lock().insert(share),
+                };
+            }
+        }
+        let sources = Vec::from_iter(members.librarians.iter().chain(&members.servers).cloned());
+        save(any_of(&sources, LINK_PATIENCE, |peer| fetch(peer, &wanted)).await?).await
     }
 
     /// Returns once the checkpoint is here, if this manifest is the first to name it. A server that is too far behind to
@@ -86,5 +107,45 @@ impl Server {
             sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second)).await;
         }
         Ok(())
+    }
+}
+
+/// The shares that a blob comes through on its way from the librarian to `share`, the nearest first. Each blob has a tree of
+/// its own, so that every server's line takes its part.
+fn passers_on(share: usize, servers: usize, blob: Digest) -> Vec<usize> {
+    let root = usize::from(blob.0[0]) % servers;
+    let parent = |place: &usize| Some(place.checked_sub(1)? / FAN_OUT);
+    std::iter::successors(parent(&((share + servers - root) % servers)), parent)
+        .map(|place| (root + place) % servers)
+        .collect()
+}
+
+async fn fetch_once_there(peer: &Peer, wanted: &GetBlob) -> Result<Bytes, Refusal> {
+    loop {
+        match fetch(peer, wanted).await {
+            Err(Refusal::Missing) => sleep(QUICK_CALL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn fetch(peer: &Peer, wanted: &GetBlob) -> Result<Bytes, Refusal> {
+    let compressed = timeout(SEND_LIMIT, peer.call(wanted.clone())).await.unwrap_or(Err(Refusal::Broken))?;
+    let blob = Blob { digest: wanted.digest, compressed };
+    Ok(offload(move || blob.open().map(|_| blob.compressed)).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_server_asks_the_librarian_for_a_blob_and_none_passes_it_on_more_than_three_times() {
+        for first in 0..=255 {
+            let sources =
+                Vec::from_iter((0..40).map(|share| passers_on(share, 40, Digest([first; 32])).first().copied()));
+            let asking = |source| sources.iter().filter(|&&other| other == source).count();
+            assert!(asking(None) == 1 && (0..40).all(|share| asking(Some(share)) <= 3));
+        }
     }
 }

@@ -29,8 +29,13 @@ pub static RECORDING: LazyLock<Vec<Exchange>> = LazyLock::new(|| {
         read(library).await.unwrap();
         write(library).await.unwrap();
         let (snapshot, checkpoint) = (FOUNDING.genesis.head.id, Default::default());
-        send(library, LIBRARIAN, 0, Compact { snapshot, checkpoint, runs: Default::default(), signatures: Vec::new() })
-            .await;
+        send(
+            library,
+            LIBRARIAN,
+            0,
+            Compact { snapshot, checkpoint, runs: Default::default(), signatures: Vec::new(), pause_ms: 0 },
+        )
+        .await;
         send(library, WRITER, 0, OfferRoster(FOUNDING.profile.roster.clone())).await;
     });
     std::mem::take(&mut *recording.lock()).into_values().collect()
@@ -109,6 +114,7 @@ pub fn rogue(input: &[u8]) {
                 checkpoint: manifest.checkpoint,
                 runs: Default::default(),
                 signatures: Vec::new(),
+                pause_ms: 0,
             },
         )
         .await;

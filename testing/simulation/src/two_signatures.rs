@@ -303,7 +303,8 @@ fn a_thief_cannot_have_earlier_versions_expire_or_name_a_checkpoint_of_its_own()
         let is_built = async |runs: &Runs, servers: &[Arc<Machine>]| {
             let own = (thief.key.public(), thief.key.sign(&runs.approval(library.key(), snapshot)));
             let checkpoint = catalog.public().to_checkpoint(runs.clone()).id();
-            let compact = Compact { snapshot, checkpoint, runs: runs.clone(), signatures: vec![own, theirs] };
+            let compact =
+                Compact { snapshot, checkpoint, runs: runs.clone(), signatures: vec![own, theirs], pause_ms: 0 };
             futures::future::join_all(servers.iter().map(|server| call(server, compact.clone())))
                 .await
                 .iter()

@@ -73,6 +73,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
                 checkpoint: Default::default(),
                 runs: Default::default(),
                 signatures: Vec::new(),
+                pause_ms: 0,
             }
             .into(),
             &[Librarian],
