@@ -40,7 +40,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::messages::{CountersignRuns, GetBlob};
+use lanternfold_protocol::messages::{CountersignRuns, GetRun};
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
 use lanternfold_protocol::warrant::{AnyWrite, SignIns};
@@ -257,7 +257,7 @@ impl Service for Librarian {
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),
             Request::CountersignRuns(CountersignRuns(id)) => CountersignRuns::reply(self.countersign_runs(id).await),
-            Request::GetBlob(wanted) => GetBlob::reply(self.blob_of_run(wanted)),
+            Request::GetRun(wanted) => GetRun::reply(self.blob_of_run(wanted)),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(wanted) => GetProof::reply(self.prove(account, wanted).await),
             Request::ReadRegister(_) => ReadRegister::reply(self.reading_for_a_server().await),

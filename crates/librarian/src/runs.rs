@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{NewRun, Runs, SealedListing, SnapshotId};
-use lanternfold_protocol::messages::{CountersignRuns, GetBlob};
+use lanternfold_protocol::messages::{CountersignRuns, GetRun};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::{Digest, PublicKey, Signature};
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -50,8 +50,8 @@ impl Librarian {
         Ok(self.key.sign(&run.runs.approval(members.library, snapshot)))
     }
 
-    pub(crate) fn blob_of_run(&self, wanted: GetBlob) -> Result<Bytes, Refusal> {
-        self.made.lock().1.get(&wanted.digest).cloned().ok_or(Refusal::Missing)
+    pub(crate) fn blob_of_run(&self, GetRun(digest): GetRun) -> Result<Bytes, Refusal> {
+        self.made.lock().1.get(&digest).cloned().ok_or(Refusal::Missing)
     }
 
     /// A manifest has named the checkpoint of this number, so the servers have its runs.

@@ -58,8 +58,6 @@ impl Service for RelayingLibrarian {
                 Err(Refusal::Missing) => self.relay().handle_for(account, request).await,
                 page => page,
             },
-            // Servers fetch the runs that the librarian has made.
-            GetBlob(_) if !account.is_for_people() => librarian.handle_for(account, request).await,
             Pin(_) | Park(_) | Retrieve(_) | GetNews(_) | GetCatchUp(_) | GetOutline(_) | GetBlob(_) | GetFronts(_)
             | GetAncestry(_) | Certify(_) | GetSurvey(_) => self.relay().handle_for(account, request).await,
             request => librarian.handle_for(account, request).await,

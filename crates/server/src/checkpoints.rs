@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lanternfold_net::gather::history::{self, Source};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Blob, CheckpointId, Manifest, PublicCatalog, Section};
-use lanternfold_protocol::messages::{Compact, GetBlob};
+use lanternfold_protocol::messages::{Call, Compact, GetBlob, GetRun};
 use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL, SEND_LIMIT};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Peer, Refusal, offload};
@@ -81,8 +81,12 @@ impl Server {
                 };
             }
         }
-        let sources = Vec::from_iter(members.librarians.iter().chain(&members.servers).cloned());
-        save(any_of(&sources, LINK_PATIENCE, |peer| fetch(peer, &wanted)).await?).await
+        let compressed =
+            match any_of(&members.librarians, LINK_PATIENCE, |peer| fetch(peer, GetRun(digest), digest)).await {
+                Ok(compressed) => compressed,
+                Err(_) => any_of(&members.servers, LINK_PATIENCE, |peer| fetch(peer, wanted.clone(), digest)).await?,
+            };
+        save(compressed).await
     }
 
     /// Returns once the checkpoint is here, if this manifest is the first to name it. A server that is too far behind to
@@ -122,16 +126,16 @@ fn passers_on(share: usize, servers: usize, blob: Digest) -> Vec<usize> {
 
 async fn fetch_once_there(peer: &Peer, wanted: &GetBlob) -> Result<Bytes, Refusal> {
     loop {
-        match fetch(peer, wanted).await {
+        match fetch(peer, wanted.clone(), wanted.digest).await {
             Err(Refusal::Missing) => sleep(QUICK_CALL).await,
             outcome => return outcome,
         }
     }
 }
 
-async fn fetch(peer: &Peer, wanted: &GetBlob) -> Result<Bytes, Refusal> {
-    let compressed = timeout(SEND_LIMIT, peer.call(wanted.clone())).await.unwrap_or(Err(Refusal::Broken))?;
-    let blob = Blob { digest: wanted.digest, compressed };
+async fn fetch(peer: &Peer, call: impl Call<Reply = Bytes>, digest: Digest) -> Result<Bytes, Refusal> {
+    let compressed = timeout(SEND_LIMIT, peer.call(call)).await.unwrap_or(Err(Refusal::Broken))?;
+    let blob = Blob { digest, compressed };
     Ok(offload(move || blob.open().map(|_| blob.compressed)).await?)
 }
 

@@ -10,7 +10,7 @@ use lanternfold_protocol::catalog::{
     Change, CheckpointId, Commit, CommitAttempt, Contents, Head, Manifest, Move, Person, Runs, WriteId,
 };
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::messages::{Compact, CountersignRuns, GetBlob};
+use lanternfold_protocol::messages::{Compact, CountersignRuns, GetRun};
 use lanternfold_protocol::timing::{REFUSAL_DUE, WRITER_CALL_LIMIT};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, Role};
@@ -292,9 +292,9 @@ fn a_thief_cannot_have_earlier_versions_expire_or_name_a_checkpoint_of_its_own()
         let ((sound, blobs), thief) = (made.to_blobs(), library.machine("librarian-0"));
         let runs = Contents::parse(&blobs.last().unwrap().open().unwrap()).unwrap().runs;
         thief.misbehave(move |honest, request| match request {
-            Request::GetBlob(wanted) => {
-                let blob = blobs.iter().find(|blob| blob.digest == wanted.digest);
-                ready(GetBlob::reply(blob.map(|blob| blob.compressed.clone()).ok_or(Refusal::Missing))).boxed()
+            Request::GetRun(GetRun(digest)) => {
+                let blob = blobs.iter().find(|blob| blob.digest == digest);
+                ready(GetRun::reply(blob.map(|blob| blob.compressed.clone()).ok_or(Refusal::Missing))).boxed()
             }
             request => honest.handle(request),
         });

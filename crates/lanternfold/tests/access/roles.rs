@@ -79,6 +79,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
             &[Librarian],
         ),
         (CountersignRuns(head.id).into(), &[Librarian]),
+        (GetRun(Default::default()).into(), &[Server]),
         (write(Change::Delete), &[Writer]),
         (write(Change::Describe(Default::default())), &[Writer]),
         (write(Change::Restore(None)), &[Admin]),
