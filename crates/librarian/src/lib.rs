@@ -106,6 +106,8 @@ pub struct Librarian {
 struct Pending {
     known: Known,
     subject: Subject,
+    /// Whether its writer also waits for it to settle.
+    is_settled: bool,
     /// There are none unless two librarians sign each commit.
     testimonies: Testimonies,
     /// The roster that its writer was checked against.
@@ -219,7 +221,8 @@ impl Librarian {
         let size = subject.long().filter(|long| long.has_company).and_then(|long| long.lodger.stub.size_group());
         let (reply, outcome) = oneshot::channel();
         let (in_doubt, turned_down, seats) = (false, None, let_in_by.roster.scheme.seats);
-        let pending = Pending { known, subject, testimonies, let_in_by, in_doubt, turned_down, place, reply };
+        let pending =
+            Pending { known, subject, is_settled, testimonies, let_in_by, in_doubt, turned_down, place, reply };
         match size {
             Some(size) => self.company.join(size, pending, seats, &self.queue),
             None => _ = self.queue.send(pending),

@@ -196,3 +196,16 @@ fn no_device_is_sent_the_back_of_a_manifest() {
         }
     });
 }
+
+#[test]
+fn a_trickle_of_writes_has_only_as_many_commits_as_there_is_news() {
+    holds(large_from(0), async |load| {
+        let writer = &load.person(Role::Writer).client;
+        let put = async |number| {
+            sleep(SECOND / 10 * number).await;
+            writer.put(name(number as usize), "Noted.").await.map(|receipt| receipt.snapshot)
+        };
+        let snapshots = std::collections::BTreeSet::from_iter(try_join_all((0..50).map(put)).await.unwrap());
+        assert!((8..=12).contains(&snapshots.len()), "{snapshots:?}");
+    });
+}
