@@ -90,6 +90,10 @@ pub const REUSED_PADS: &str = "reused-pads";
 pub const UNBOUND_AIM: &str = "unbound-aim";
 /// A reader sends no query for a name that the catalog lacks.
 pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
+/// A reader sends no query for a collection whose key it lacks.
+pub const NO_QUERY_WITHOUT_THE_KEY: &str = "no-query-without-the-key";
+/// A reader takes longer to aim in any collection but everybody's.
+pub const DELAY_BY_COLLECTION: &str = "delay-by-collection";
 /// Between its pin and its query, a reader takes longer over a name that exists.
 pub const DELAY_BY_NAME: &str = "delay-by-name";
 /// A reader keeps its mark only if it has found the document.

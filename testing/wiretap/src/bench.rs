@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::conditions::Condition;
-use crate::stage::{COALITION, Stage};
+use crate::stage::{COALITION, Stage, TITLES};
 use crate::tap::{Event, Move, Node, Notes, Pool, Post, Script, Tap};
 use crate::words::Words;
 
@@ -163,9 +163,13 @@ impl<'a> Bench<'a> {
     fn fetch_and_leave(&self, client: Client, names: &[Name], class: Class) -> Result<Visit> {
         let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut deliveries = Vec::new();
-            // All are hashed before the first message.
-            let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
-            for wanted in wanted {
+            let scoped = |name: &Name| match usize::from(name.collection().0).checked_sub(1) {
+                Some(at) => client.collection(TITLES[at]),
+                None => client.everybodys(),
+            };
+            // All are made ready before the first message.
+            let wanted: Vec<_> = names.iter().map(|name| (scoped(name), Wanted::new(name, class))).collect();
+            for (client, wanted) in wanted {
                 deliveries.push(client.steps().fetch(wanted).await);
             }
             deliveries

@@ -15,6 +15,7 @@ use lanternfold_client::{Class, Client, Error, Hint, Name, Options, Profile, Ret
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
 use lanternfold_protocol::timing::KEY_PERIOD;
 use lanternfold_protocol::trust::{OpeningKey, Role, Roster, SealingKey, Signed, SigningKey};
@@ -30,6 +31,8 @@ use crate::theft::{files_in, keys_in, memory_of};
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
 
+/// Of the collections from 1 on.
+pub(crate) const TITLES: [&str; 2] = ["A", "B"];
 const DOCUMENTS: usize = 8 * 24;
 
 pub struct Stage {
@@ -74,6 +77,9 @@ pub struct Names {
     /// Of two slots, in a shared row. Each of the others has a row of its own.
     pub sharer: Name,
     pub forty_slots: Name,
+    /// These exist only where it has collections. The reader is a member of the first one's, and not of the second's.
+    pub privileged: Name,
+    pub foreign: Name,
 }
 
 impl Stage {
@@ -105,6 +111,20 @@ impl Stage {
         Self::start_as(program, slot_bytes, long_documents, false, KEY_PERIOD)
     }
 
+    /// With a document in each collection, and a reader who is a member of the first.
+    pub fn start_with_collections(program: &Path) -> Result<Self> {
+        let mut stage = Self::start(program, Self::SMALL_SLOT_BYTES)?;
+        let profile = |name: String| Profile::load(stage.library.plan.dir.join(name + ".toml"));
+        for (title, name) in TITLES.into_iter().zip([&stage.names.privileged, &stage.names.foreign]) {
+            let writer = Client::open(&profile(format!("writer-{title}"))?, Options::forgetful())?;
+            let document = Vec::from_iter(rand::random_iter::<u8>().take(Self::SMALL_SLOT_BYTES));
+            stage.runtime.block_on(patiently(|| writer.put(name.clone(), document.clone())))?;
+            stage.documents.insert(name.clone(), document);
+        }
+        stage.reader = profile(format!("reader-{}", TITLES[0]))?;
+        Ok(stage)
+    }
+
     /// With long documents, and readers who look names up.
     pub fn start_large(program: &Path) -> Result<Self> {
         Self::start_as(program, Self::SMALL_SLOT_BYTES, true, true, KEY_PERIOD)
@@ -127,6 +147,7 @@ impl Stage {
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
         plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
+        plan.collections = TITLES.map(String::from).into();
         plan.long_documents = long_documents;
         plan.large_from = is_large.then_some(0);
         let (scheme, generated) = (plan.scheme, plan.generated);
@@ -155,6 +176,8 @@ impl Stage {
             sixteen_slots: "sixteen slots".parse()?,
             sharer: "sharer 7".parse()?,
             forty_slots: "forty slots".parse()?,
+            privileged: Name::new("brief")?.within(CollectionId(1)),
+            foreign: Name::new("brief")?.within(CollectionId(2)),
         };
         let mut documents: BTreeMap<_, _> =
             (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
@@ -228,6 +251,7 @@ impl Stage {
         match outcome {
             Ok(found) => ensure!(found.bytes.as_deref() == self.document(name), "a retrieval returned wrong bytes"),
             Err(Error::Long { .. }) => ensure!(is_too_long, "a document that was fetched whole was called too long"),
+            Err(Error::NotAuthorised(_)) if *name == self.names.foreign => {}
             Err(_) => return Ok(true),
         }
         Ok(false)

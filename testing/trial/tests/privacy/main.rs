@@ -1,5 +1,6 @@
 //! Promise 1 on the wire, with real readers, nodes and sockets.
 
+mod collections;
 mod history;
 mod long;
 mod look_ups;
