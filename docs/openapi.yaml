@@ -8,6 +8,9 @@ info:
 
     Servers see that a retrieval happened and when, never what for. So do not let what a document says, or whether it
     was found or verified, decide whether or when you ask for another, and keep no cache that spares a retrieval.
+
+    Every route also takes the parameter `collection`, with the title of one of the overview's `collections`. Without it
+    names are everybody's. A search covers both, and marks the collection's results `in_collection`. Others get 403.
 servers:
   - url: http://{host}:{port}/{token}
     variables:
@@ -60,6 +63,7 @@ paths:
                           description: |
                             Why it is only a near miss: a typed word only begins one of its words, or is spelled differently;
                             it does not bear out the typed citation, docket number or year; or it lacks some typed words.
+                        in_collection: { const: true, description: It lies in the chosen collection. }
                         unconfirmed:
                           type: boolean
                           description: It is not known by the typed citation, docket number or year, so it may be another case of that name.
@@ -340,6 +344,7 @@ components:
               refresh_problem:
                 oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
               can_write: { type: boolean }
+              collections: { type: array, items: { type: string } }
               slot_bytes: { type: integer, description: The size of a slot }
               document_bytes: { type: integer, description: "The size of the largest document that may be stored" }
               test: { type: boolean, description: "A test library, whose shares may all belong to one operator" }

@@ -111,9 +111,9 @@ impl Apart {
     }
 
     /// The listing's snapshot, and for [`Listing::updated`] what has changed since the last call. Sends nothing.
-    pub async fn update_of_listing(&self) -> Option<(u64, Vec<u8>)> {
+    pub async fn update_of_listing(&self, scoped: &Client) -> Option<(u64, Vec<u8>)> {
         self.client.network.listing.load().await;
-        let listing = self.client.listing()?;
+        let listing = scoped.searched_listing().ok()??;
         let older = self.posted_listing.lock().replace(Listing::clone(&listing));
         Some((listing.snapshot(), listing.update_from(older.as_ref())))
     }

@@ -36,14 +36,18 @@ impl Client {
         self.scope.id(&self.keyring()).unwrap_or_default()
     }
 
+    /// Fails for somebody who is no member, as of then. Asking before a retrieval would show peers the answer.
+    pub fn require_member(&self) -> Result<(), Error> {
+        if self.scope() == CollectionId::NONE { Err(NoKey::NotAMember.into()) } else { Ok(()) }
+    }
+
     /// `name` within this client's collection, for what is not private. If the device does not know that collection, it
     /// first asks whether the person has become a member.
     pub async fn scoped(&self, name: Name) -> Result<Name, Error> {
         if self.scope() == CollectionId::NONE {
             self.refresh().await?;
         }
-        let name = self.scope.apply(&self.keyring(), &name);
-        if name.collection() == CollectionId::NONE { Err(NoKey::NotAMember.into()) } else { Ok(name) }
+        self.require_member().map(|()| self.scope.apply(&self.keyring(), &name))
     }
 }
 

@@ -20,7 +20,7 @@ const MOST_TRIES: usize = 3;
 /// What came back for a search, its last round still unread. Opening it sends nothing.
 pub struct TextDelivery(Fetched);
 
-type Listings = Vec<(CollectionId, Arc<Listing>)>;
+type Listings = Vec<Arc<Listing>>;
 
 enum Fetched {
     /// At this snapshot the library has no index, or none of names.
@@ -67,7 +67,7 @@ impl Client {
             true => Vec::new(),
             false if is_by_name => return Ok(nothing),
             // How long another collection's takes to open would show its size.
-            false => vec![(CollectionId::EVERYBODY, self.everybodys().current_listing().await?)],
+            false => vec![self.everybodys().current_listing().await?],
         };
 
         let mut last = None;
@@ -91,7 +91,7 @@ impl Client {
             let client = self.clone();
             let all = move || {
                 let chosen = client.listing_of(collection)?.filter(|_| collection != CollectionId::EVERYBODY);
-                Ok(listings.into_iter().chain(chosen.map(|listing| (collection, listing))).collect())
+                Ok(listings.into_iter().chain(chosen).collect())
             };
             // The index has about so many bytes for each.
             let documents = self.network.index.view().map_or(0, |index| index.stored_bytes() / 10);

@@ -39,7 +39,7 @@ pub struct Search {
     /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those not searched in full
     #[arg(long, requires = "words")]
     text: bool,
-    /// Search privately for the documents that cite this one
+    /// Search privately for the documents that cite this one of everybody's
     #[arg(long, value_name = "NAME", conflicts_with = "words")]
     citing: Option<Name>,
     /// Only this court, such as "9th Cir." or "Supreme Court of Ohio"
@@ -78,7 +78,7 @@ impl Ls {
                 print(page?.iter().filter(is_shown).map(|listed| listed.name).filter(|name| name.starts_with(&*prefix)))
             });
         };
-        let (catalog, refreshed) = kept_catalog(&client, refreshed)?;
+        let (catalog, refreshed) = kept_catalog(&client, refreshed, |client| client.listing_of(client.scope()))?;
         print(catalog.starting_with(&prefix).filter(is_shown).map(|listed| listed.name))?;
         refreshed
     }
@@ -111,7 +111,7 @@ impl Search {
                 }
             },
         };
-        let (catalog, refreshed) = kept_catalog(&client, refreshed)?;
+        let (catalog, refreshed) = kept_catalog(&client, refreshed, Client::searched_listing)?;
         let index = NameSearch::new(catalog);
         // A script's next command would show when this one ended, and so how long its words took to find.
         let delay = FixedDelay::for_search_by_name(index.documents());
@@ -262,11 +262,15 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
 
 /// The newest catalog, or when the library cannot be reached the one that this device has. That may be out of date, so it
 /// comes with the refusal that the command is to end with.
-fn kept_catalog(client: &Client, refreshed: Result<u64, Error>) -> Result<(Arc<Listing>, Result<()>)> {
+fn kept_catalog(
+    client: &Client,
+    refreshed: Result<u64, Error>,
+    open: impl Fn(&Client) -> Result<Option<Arc<Listing>>, Error>,
+) -> Result<(Arc<Listing>, Result<()>)> {
     online(client.steps().tidy())?;
     // How long a search takes would tell of its words.
     client.steps().disconnect();
-    match (refreshed, client.listing_of(client.scope())?) {
+    match (refreshed, open(client)?) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
             let why = format!("{error}; that was this device's catalog, of snapshot {}", catalog.snapshot());
             Ok((catalog, Err(Failure(Code::Refused, why).into())))

@@ -46,6 +46,22 @@ impl Recorder {
 
 #[async_trait]
 impl Library for Recorder {
+    fn collection(&self, _: &str) -> Arc<dyn Library> {
+        unreachable!("collections are tested with a real library")
+    }
+
+    fn collections(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn require_member(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn searched_listing(&self) -> Option<Arc<Listing>> {
+        self.listing()
+    }
+
     fn listing(&self) -> Option<Arc<Listing>> {
         let document = |(name, bytes): (_, &[u8])| {
             (

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use axum::extract::DefaultBodyLimit;
 use axum::extract::rejection::{BytesRejection, JsonRejection};
-use axum::extract::{DefaultBodyLimit, State};
 use axum::handler::Handler;
 use axum::http::Method;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, ETAG, HeaderName};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, on};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use lanternfold_client::search::{Cursor, SearchRequest, Years};
@@ -28,11 +28,11 @@ const MAX_NAMES_AT_ONCE: usize = 16;
 /// Enough for the longest list of names, however small a library's slots are.
 const NAMES_LIMIT_BYTES: usize = 64 << 10;
 
-type Route = (Method, &'static str, MethodRouter<Arc<Backend>>);
+type Route = (Method, &'static str, MethodRouter);
 
 /// A list, where a router would do, so that a test can hold the description against it.
 pub fn routes() -> [Route; 11] {
-    fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Arc<Backend>>) -> Route {
+    fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, ()>) -> Route {
         (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
     }
     [
@@ -52,20 +52,24 @@ pub fn routes() -> [Route; 11] {
 
 /// The routes, each below `root`.
 pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
-    let add = |router: Router<Arc<Backend>>, (_, path, handler): Route| router.route(&format!("{root}{path}"), handler);
-    routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(body_bytes)).with_state(backend)
+    let add = |router: Router, (_, path, handler): Route| router.route(&format!("{root}{path}"), handler);
+    routes()
+        .into_iter()
+        .fold(Router::new(), add)
+        .layer(DefaultBodyLimit::max(body_bytes))
+        .route_layer(axum::middleware::from_fn_with_state(backend, crate::scope::choose))
 }
 
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
-async fn search(State(backend): State<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
+async fn search(Extension(backend): Extension<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
     let mut query = query.0;
     query.limit = query.limit.min(MAX_RESULTS);
     Ok(Json(backend.search(query).await?).into_response())
 }
 
-async fn search_text(State(backend): State<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
+async fn search_text(Extension(backend): Extension<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
     Ok(Json(backend.search_text(About::Words, query.0).await??).into_response())
 }
 
@@ -81,7 +85,7 @@ struct Cited {
     limit: Option<usize>,
 }
 
-async fn search_citing(State(backend): State<Arc<Backend>>, cited: Parameters<Cited>) -> Reply {
+async fn search_citing(Extension(backend): Extension<Arc<Backend>>, cited: Parameters<Cited>) -> Reply {
     let (Cited { name, court, year: years, after, offset, limit }, usual) = (cited.0, SearchRequest::default());
     let query = SearchRequest { court, years, after, offset, limit: limit.unwrap_or(usual.limit), ..usual };
     let found = backend.search_text(About::Citing(name), query).await??;
@@ -103,7 +107,7 @@ struct Document {
 }
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
-async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
+async fn get(Extension(backend): Extension<Arc<Backend>>, document: Parameters<Document>) -> Reply {
     let Document { name, long, .. } = document.0;
     let class = long.map_or(Some(Class::Plain), Class::long);
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, Class::CHOICES))?;
@@ -143,7 +147,7 @@ enum Outcome {
 }
 
 async fn get_several(
-    State(backend): State<Arc<Backend>>,
+    Extension(backend): Extension<Arc<Backend>>,
     _: NoParameters,
     names: Result<Json<Names>, JsonRejection>,
 ) -> Reply {
@@ -179,7 +183,7 @@ struct Upload {
 }
 
 async fn put(
-    State(backend): State<Arc<Backend>>,
+    Extension(backend): Extension<Arc<Backend>>,
     upload: Parameters<Upload>,
     Seen(seen): Seen,
     _: WholeBody,
@@ -208,20 +212,24 @@ struct Deletion {
     name: Name,
 }
 
-async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Deletion>, Seen(seen): Seen) -> Reply {
+async fn delete(
+    Extension(backend): Extension<Arc<Backend>>,
+    document: Parameters<Deletion>,
+    Seen(seen): Seen,
+) -> Reply {
     let receipt = backend.delete(document.0.name, seen).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
 }
 
-async fn overview(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
+async fn overview(Extension(backend): Extension<Arc<Backend>>, _: NoParameters) -> Reply {
     Ok(Json(backend.overview()).into_response())
 }
 
-async fn status(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
+async fn status(Extension(backend): Extension<Arc<Backend>>, _: NoParameters) -> Reply {
     Ok(Json(backend.status().await?).into_response())
 }
 
-async fn refresh(State(backend): State<Arc<Backend>>, _: NoParameters) -> Reply {
+async fn refresh(Extension(backend): Extension<Arc<Backend>>, _: NoParameters) -> Reply {
     backend.refresh().await?;
     Ok(Json(backend.overview()).into_response())
 }

@@ -3,6 +3,7 @@
 //! There are three causes: the clock, a request for a status, a refresh or a write, and an opening, which is one
 //! retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,8 +31,15 @@ const NO_CATALOG: &str = "The catalog has not arrived yet. Try again shortly.";
 
 pub struct Backend {
     library: Arc<dyn Library>,
+    search_index: Arc<SearchIndex>,
+    is_of_a_collection: bool,
+    shared: Arc<Shared>,
+}
+
+/// What the backends of all collections have in common.
+struct Shared {
     pdfs: Sandbox,
-    search_index: SearchIndex,
+    search_indexes: Mutex<BTreeMap<String, Arc<SearchIndex>>>,
     last_status: Mutex<Option<(Instant, Status)>>,
     refresh_problem: Mutex<Option<Problem>>,
     /// [`Library::snapshot`] after the last retrieval that was answered. No older list is searched.
@@ -47,6 +55,7 @@ pub struct Overview {
     download: Option<Download>,
     refresh_problem: Option<Problem>,
     can_write: bool,
+    collections: Vec<String>,
     slot_bytes: usize,
     document_bytes: usize,
     test: bool,
@@ -66,9 +75,23 @@ fn changed() -> Problem {
 
 impl Backend {
     pub fn new(library: Arc<dyn Library>, pdfs: Sandbox) -> Arc<Self> {
-        let (search_index, last_status, refresh_problem, retrieved_at) = Default::default();
+        let (search_index, search_indexes, last_status, refresh_problem, retrieved_at) = Default::default();
         let owed = library.newest_seen().into();
-        Arc::new(Self { library, pdfs, search_index, last_status, refresh_problem, retrieved_at, owed })
+        let shared = Shared { pdfs, search_indexes, last_status, refresh_problem, retrieved_at, owed }.into();
+        Arc::new(Self { library, search_index, is_of_a_collection: false, shared })
+    }
+
+    /// The same for the collection with this title.
+    pub fn within(&self, title: String) -> Arc<Self> {
+        let (library, held) = (self.library.collection(&title), self.library.collections());
+        let mut indexes = self.shared.search_indexes.lock();
+        indexes.retain(|title, _| held.contains(title));
+        Arc::new(Self {
+            library,
+            search_index: indexes.entry(title).or_default().clone(),
+            is_of_a_collection: true,
+            shared: self.shared.clone(),
+        })
     }
 
     /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
@@ -105,17 +128,18 @@ impl Backend {
 
     /// The index goes back when a loss is accepted.
     fn least_snapshot(&self) -> Option<u64> {
-        let retrieved_at = *self.retrieved_at.lock();
-        retrieved_at.min(self.library.snapshot()).max(*self.owed.lock())
+        let retrieved_at = *self.shared.retrieved_at.lock();
+        retrieved_at.min(self.library.snapshot()).max(*self.shared.owed.lock())
     }
 
     pub fn overview(&self) -> Overview {
-        let (asked, status) = self.last_status.lock().clone().unzip();
+        let (asked, status) = self.shared.last_status.lock().clone().unzip();
         Overview {
             catalog: self.search_index.indexed(),
             download: self.library.progress().map(|(parts_done, parts)| Download { parts_done, parts }),
-            refresh_problem: self.refresh_problem.lock().clone(),
+            refresh_problem: self.shared.refresh_problem.lock().clone(),
             can_write: self.library.can_write(),
+            collections: self.library.collections(),
             slot_bytes: self.library.limits().slot_bytes,
             document_bytes: self.library.limits().document_bytes(),
             test: self.library.is_test(),
@@ -131,6 +155,7 @@ impl Backend {
             let why = "This large library's names have not been indexed yet.";
             return found.indexed.map(|_| found.page).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
         }
+        self.library.require_member()?;
         let (least, seen) = (self.least_snapshot(), self.library.newest_seen());
         if !self.has_reached(least).await || !self.wait_to_reach(seen).await {
             let why = "The catalog has not caught up with what this device has read or written yet. Try again shortly.";
@@ -144,6 +169,9 @@ impl Backend {
         let is_fresh = || self.search_index.indexed().map(|indexed| indexed.snapshot) >= snapshot;
         if !is_fresh() {
             self.library.level_listing().await;
+        }
+        // The clock keeps only everybody's index up to date.
+        if !is_fresh() || self.is_of_a_collection {
             self.update().await;
         }
         is_fresh()
@@ -153,7 +181,7 @@ impl Backend {
     async fn wait_to_reach(self: &Arc<Self>, snapshot: Option<u64>) -> bool {
         let end = Instant::now() + 2 * CATALOG_RETRY;
         while !self.has_reached(snapshot).await {
-            if self.refresh_problem.lock().is_some() || Instant::now() >= end {
+            if self.shared.refresh_problem.lock().is_some() || Instant::now() >= end {
                 return false;
             }
             sleep(LOOKING).await;
@@ -162,18 +190,18 @@ impl Backend {
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
-        let owed = *self.owed.lock();
+        let owed = *self.shared.owed.lock();
         let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
-        *self.refresh_problem.lock() = outcome.clone().err();
+        *self.shared.refresh_problem.lock() = outcome.clone().err();
         self.update().await;
         // Even if the list is still older, for then the loss of that snapshot has been accepted.
-        self.owed.lock().take_if(|now| outcome.is_ok() && Some(*now) == owed);
+        self.shared.owed.lock().take_if(|now| outcome.is_ok() && Some(*now) == owed);
         outcome
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
         let status = self.library.status().await;
-        *self.last_status.lock() = status.as_ref().ok().map(|status| (Instant::now(), status.clone()));
+        *self.shared.last_status.lock() = status.as_ref().ok().map(|status| (Instant::now(), status.clone()));
         status
     }
 
@@ -187,7 +215,7 @@ impl Backend {
             if outcomes.iter().any(|outcome| !matches!(outcome, Err(Error::Refused(_) | Error::NotAuthorised(_)))) {
                 let snapshot = backend.library.snapshot();
                 backend.library.level_listing().await;
-                let mut retrieved_at = backend.retrieved_at.lock();
+                let mut retrieved_at = backend.shared.retrieved_at.lock();
                 *retrieved_at = snapshot.max(*retrieved_at).min(backend.library.snapshot());
             }
             outcomes
@@ -216,7 +244,7 @@ impl Backend {
         self.check_reached(seen).await?;
         let seen = if may_replace { seen } else { Some(self.free_at(&name).await?) };
         let is_pdf = bytes.starts_with(b"%PDF-");
-        let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.pdfs).await;
+        let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.shared.pdfs).await;
         if matches!(stored, Err(Error::Refused(Cause::Changed))) {
             if may_replace {
                 return Err(changed());
@@ -257,7 +285,7 @@ impl Backend {
     /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.
     async fn show(self: &Arc<Self>, receipt: Receipt) -> Receipt {
         if self.refresh().await.is_err() {
-            let mut owed = self.owed.lock();
+            let mut owed = self.shared.owed.lock();
             *owed = Some(receipt.snapshot).max(*owed);
         }
         receipt

@@ -13,6 +13,7 @@ pub mod forward;
 mod guard;
 mod library;
 mod problem;
+mod scope;
 mod search_index;
 
 use std::convert::Infallible;

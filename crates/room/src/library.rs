@@ -16,6 +16,14 @@ use serde::Serialize;
 /// Only `refresh`, `status`, `get_all`, `search_text`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
+    /// See [`Client::collection`].
+    fn collection(&self, title: &str) -> Arc<dyn Library>;
+    /// See [`Client::collections`].
+    fn collections(&self) -> Vec<String>;
+    /// See [`Client::require_member`].
+    fn require_member(&self) -> Result<(), Error>;
+    /// See [`Client::searched_listing`].
+    fn searched_listing(&self) -> Option<Arc<Listing>>;
     /// See [`Client::listing`].
     fn listing(&self) -> Option<Arc<Listing>>;
     /// See [`lanternfold_client::Steps::seen_snapshot`].
@@ -75,6 +83,22 @@ pub struct Status {
 
 #[async_trait]
 impl Library for Client {
+    fn collection(&self, title: &str) -> Arc<dyn Library> {
+        Arc::new(self.collection(title))
+    }
+
+    fn collections(&self) -> Vec<String> {
+        self.collections()
+    }
+
+    fn require_member(&self) -> Result<(), Error> {
+        self.require_member()
+    }
+
+    fn searched_listing(&self) -> Option<Arc<Listing>> {
+        self.searched_listing().ok()?
+    }
+
     fn listing(&self) -> Option<Arc<Listing>> {
         self.listing()
     }

@@ -32,7 +32,7 @@ impl SearchIndex {
         let (_turn, old) = (self.updating.lock(), self.index());
         // Not only a higher number: the library goes back when a thief's snapshots are disowned.
         let is_new = |listing: &Arc<Listing>| old.as_ref().is_none_or(|old| !old.is_of(listing));
-        let Some(listing) = library.listing().filter(is_new) else { return };
+        let Some(listing) = library.listing().filter(is_new).and_then(|_| library.searched_listing()) else { return };
         let new = match &old {
             Some(old) => old.updated(listing),
             None => NameSearch::new(listing),

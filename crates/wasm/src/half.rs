@@ -18,6 +18,8 @@ use crate::values::{Outcome, Problem, plain_details, to_js};
 pub struct Half {
     pub apart: Arc<Apart>,
     pub line: Rc<Line>,
+    /// The title of the one that is listed and written.
+    pub collection: RefCell<Option<String>>,
     told: RefCell<Told>,
 }
 
@@ -31,11 +33,18 @@ struct Told {
 
 impl Half {
     pub fn new(apart: Arc<Apart>, line: Rc<Line>) -> Self {
-        Self { apart, line, told: RefCell::default() }
+        Self { apart, line, collection: RefCell::default(), told: RefCell::default() }
     }
 
     pub fn client(&self) -> &Client {
         self.apart.client()
+    }
+
+    pub fn scoped(&self) -> Client {
+        self.collection
+            .borrow()
+            .as_deref()
+            .map_or_else(|| self.client().clone(), |title| self.client().collection(title))
     }
 
     /// Runs something that somebody waits for.
@@ -55,7 +64,7 @@ impl Half {
         let (members, limits) = (self.client().members(), self.client().limits());
         let Roster { name, test, .. } = &members.roster;
         let (slot, document, is_large) = (limits.slot_bytes, limits.document_bytes(), self.client().is_large());
-        json!({ "name": name, "test": test, "slotBytes": slot, "documentBytes": document, "isLarge": is_large })
+        json!({ "name": name, "test": test, "collections": self.client().collections(), "slotBytes": slot, "documentBytes": document, "isLarge": is_large })
     }
 
     /// The version of the roster that last set a part of the history aside, or 0.
@@ -79,7 +88,7 @@ impl Half {
         self.line.surroundings.tell(to_js(&news));
     }
 
-    /// Tells the caller what has changed. All of it is public.
+    /// Tells the caller what has changed.
     pub fn report(&self) {
         let now = Told { about: self.about(), since: self.since(), progress: self.apart.progress() };
         let (commits, told) = (self.apart.take_recent(), &mut *self.told.borrow_mut());
@@ -87,7 +96,7 @@ impl Half {
             self.tell(json!({ "about": now.about }));
         }
         if now.since != told.since || !commits.is_empty() {
-            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it, &self.apart.keyring()))) }));
+            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it, &self.apart.keyring(), self.scoped().scope()))) }));
         }
         for ((of, new), old) in
             ["index", "listing", "download", "upload"].into_iter().zip(now.progress).zip(told.progress)
@@ -101,14 +110,19 @@ impl Half {
     }
 }
 
-/// What a commit did to each document of everybody's collection, if the device has the key yet.
-fn commit(manifest: &Manifest, keyring: &Keyring) -> Value {
-    let tables = Vec::from_iter(SealedListing::of(manifest).merged(keyring, CollectionId::EVERYBODY, true).flatten());
+/// What a commit did to each document of everybody's collection and of the `chosen` one, if the device has the key yet.
+fn commit(manifest: &Manifest, keyring: &Keyring, chosen: CollectionId) -> Value {
+    let own = if chosen.is_titled() { changes(manifest, keyring, chosen) } else { Vec::new() };
+    json!({ "snapshot": manifest.number, "changes": changes(manifest, keyring, CollectionId::EVERYBODY), "inCollection": own })
+}
+
+fn changes(manifest: &Manifest, keyring: &Keyring, collection: CollectionId) -> Vec<Value> {
+    let tables = Vec::from_iter(SealedListing::of(manifest).merged(keyring, collection, true).flatten());
     let changes = tables.iter().flat_map(|table| table.changes()).map(|(name, listed)| {
         let details = listed.map_or(json!({}), |listed| plain_details(listed.details));
         json!({ "name": name, "isText": listed.is_some_and(|listed| listed.is_text), "details": details })
     });
-    json!({ "snapshot": manifest.number, "changes": Vec::from_iter(changes) })
+    changes.collect()
 }
 
 /// Fields as JavaScript spells them, without those that are null.

@@ -19,8 +19,13 @@ pub struct Listing(pub(crate) Arc<lanternfold_client::Listing>);
 #[wasm_bindgen]
 pub struct Names(NameSearch);
 
-pub fn plain(Listed { name, bytes, parts, is_text, details, .. }: Listed) -> Value {
-    json!({ "name": name, "bytes": bytes, "parts": parts, "isText": is_text, "details": plain_details(details) })
+pub fn plain(Listed { collection, name, bytes, parts, is_text, details, .. }: Listed) -> Value {
+    let mut plain =
+        json!({ "name": name, "bytes": bytes, "parts": parts, "isText": is_text, "details": plain_details(details) });
+    if collection.is_titled() {
+        plain["inCollection"] = true.into();
+    }
+    plain
 }
 
 #[wasm_bindgen]

@@ -201,6 +201,11 @@ impl NetworkHalf {
         Ok(self.half.run(self.client().accept_loss()).await?.map(|loss| loss.to_string()))
     }
 
+    /// The collection to list and to write in. Sends nothing.
+    pub fn choose(&self, collection: Option<String>) {
+        self.half.collection.replace(collection);
+    }
+
     pub fn follow(&self) {
         self.follows.set(true);
         self.half.line.activity.notify_one();
@@ -226,8 +231,11 @@ impl NetworkHalf {
     pub async fn update_listing(&self, stored: bool) -> Outcome<JsValue> {
         if !stored {
             self.half.run(self.client().refresh_listing()).await?;
+            self.half.scoped().require_member()?;
         }
-        let Some((snapshot, bytes)) = self.half.apart.update_of_listing().await else { return Ok(JsValue::UNDEFINED) };
+        let Some((snapshot, bytes)) = self.half.apart.update_of_listing(&self.half.scoped()).await else {
+            return Ok(JsValue::UNDEFINED);
+        };
         self.half.report();
         let bytes = Uint8Array::from(&bytes[..]);
         let update = with_field(&json!({ "snapshot": snapshot, "since": self.half.since() }), "bytes", &bytes);
@@ -306,7 +314,7 @@ impl NetworkHalf {
     }
 
     fn writer(&self, write: &Write) -> Client {
-        let client = write.seen.map_or_else(|| self.client().clone(), |seen| self.client().having_seen(seen));
+        let client = write.seen.map_or_else(|| self.half.scoped(), |seen| self.half.scoped().having_seen(seen));
         if write.provisional { client.provisional() } else { client }
     }
 

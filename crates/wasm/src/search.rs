@@ -28,6 +28,10 @@ struct Asked {
     text: String,
     names: Option<String>,
     citing: Option<String>,
+    /// Whether that document lies in the `collection`.
+    #[serde(default, rename = "inCollection")]
+    in_collection: bool,
+    collection: Option<String>,
     #[serde(default)]
     citations: Vec<String>,
 }
@@ -39,14 +43,16 @@ impl Search {
     pub fn begin(searchable: &[u8], directories: Option<Vec<u8>>, subject: JsValue, request: JsValue) -> Outcome<Self> {
         let (index, keyring): (TextIndex, Keyring) = decode(searchable).map_err(Problem::input)?;
         let kept = directories.map_or(Ok(DIRECTORIES.with(Clone::clone)), |bytes| decode(&bytes));
-        let Asked { text, names, citing, citations } = from_js(&subject)?;
+        let Asked { text, names, citing, in_collection, collection, citations } = from_js(&subject)?;
+        let collection = collection.map(|title| keyring.find(&title).unwrap_or(CollectionId::NONE)).unwrap_or_default();
         let about = match citing {
+            Some(name) if in_collection => About::Citing(name_of(&name)?.within(collection)),
             Some(name) => About::Citing(name_of(&name)?),
             None if names.is_some() => About::Names,
             None => About::Words,
         };
         let query = SearchRequest { text: names.unwrap_or(text), ..from_js(&request)? };
-        let subject = Subject { about, citations, collection: CollectionId::EVERYBODY, query };
+        let subject = Subject { about, citations, collection, query };
         Ok(Self(TextSearch::new(Arc::new(index), Arc::new(keyring), kept.map_err(Problem::input)?, subject)?))
     }
 
@@ -71,7 +77,8 @@ impl Search {
 
     #[wasm_bindgen(js_name = takeRecords)]
     pub fn take_records(&mut self, blocks: Option<Vec<Uint8Array>>) -> JsValue {
-        to_js(&self.0.take_records(brought(blocks)))
+        let names = self.0.take_records(brought(blocks));
+        to_js(&Vec::from_iter(names.iter().map(|name| (name.as_str(), name.collection().is_titled()))))
     }
 
     /// The `page` that the local API would give, each document's score, and its place among the records.
@@ -88,7 +95,7 @@ impl Search {
         };
         self.0.step(Ok(Vec::new()));
         self.0.check()?;
-        let listings = [(CollectionId::EVERYBODY, listing.0.clone())];
+        let listings = [listing.0.clone()];
         Ok(with_scores(&self.0.rank(&brought(Some(blocks))?, &listings, is_wanted)?))
     }
 

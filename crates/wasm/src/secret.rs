@@ -65,6 +65,11 @@ impl Wish {
         Ok(Self(apart::Wish::results(&names.iter().map(|name| name_of(name)).collect::<Result<Vec<_>, _>>()?)?))
     }
 
+    /// With a title for each document, or `null` for everybody's collection.
+    pub fn within(self, collections: JsValue) -> Outcome<Self> {
+        Ok(Self(self.0.within(&from_js::<Vec<_>>(&collections)?)))
+    }
+
     pub fn blocks(blocks: JsValue) -> Outcome<Self> {
         let Blocks { round, generations, numbers } = from_js(&blocks)?;
         let numbers = Vec::from_iter(numbers.into_iter().map(|(generation, block)| BlockNumber { generation, block }));
@@ -118,7 +123,10 @@ impl Retrieval {
                 let hints = Array::from_iter(hints.iter().map(|hint| JsValue::from(hint.as_ref().map(parts))));
                 with_field(&json!({ "outcome": "hints" }), "hints", hints)
             }
-            Err(error) => to_js(&json!({ "outcome": "failed", "why": Problem::from(error).message })),
+            Err(error) => {
+                let Problem { kind, message } = error.into();
+                to_js(&json!({ "outcome": "failed", "kind": kind, "why": message }))
+            }
         }
     }
 }

@@ -85,7 +85,9 @@ export class Reader {
   #about!: About;
   #retrievals = 0;
   #onCheck?: (check: Check) => void;
+  #collection: string | null = null;
   #recent = new RecentCommits();
+  #recentInCollection = new RecentCommits();
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
@@ -119,8 +121,13 @@ export class Reader {
     this.#network = connect<NetworkHalf, News>(toNetwork.port1, signal, (news) => {
       if ("about" in news) this.#about = news.about;
       if ("check" in news) this.#onCheck?.(news.check);
-      if ("since" in news && news.since !== this.#recent.since) this.#recent = new RecentCommits(news.since);
-      if ("commits" in news) for (const commit of news.commits) this.#recent.note(commit);
+      if ("since" in news && news.since !== this.#recent.since) {
+        [this.#recent, this.#recentInCollection] = [new RecentCommits(news.since), new RecentCommits(news.since)];
+      }
+      for (const { snapshot, changes, inCollection = [] } of "commits" in news ? news.commits : []) {
+        this.#recent.note({ snapshot, changes });
+        this.#recentInCollection.note({ snapshot, changes: inCollection });
+      }
       if ("progress" in news) onProgress?.(news.progress);
       if ("renewed" in news) session.note(config, news.renewed);
       if ("wantsText" in news) this.#texts.get(news.wantsText)?.();
@@ -147,6 +154,22 @@ export class Reader {
     return this.#about;
   }
 
+  /** The title of the collection that is chosen, or `null` for everybody's. */
+  get collection(): string | null {
+    return this.#collection;
+  }
+
+  /**
+   * Later calls read and write in this collection, and their listings and searches cover it and everybody's. It sends
+   * nothing. The reads of somebody who is no member go out like any others, and then fail as `not-authorised`.
+   */
+  async choose(collection: string | null): Promise<void> {
+    checkTitle(collection);
+    this.#collection = collection;
+    await this.#network.choose(collection);
+    this.#recentInCollection = new RecentCommits(this.#recent.since);
+  }
+
   get canWrite(): boolean {
     return this.#session.role === "writer";
   }
@@ -158,8 +181,10 @@ export class Reader {
    * settles at a moment that was set before decoding began. Peers see every call and its `slots`, so never retry,
    * prefetch, skip or lengthen one because of what an earlier one brought.
    */
-  async get(name: string, { slots = 1, orText = false, hint }: GetOptions = {}): Promise<Retrieved> {
+  async get(name: string, { slots = 1, orText = false, hint, ...rest }: GetOptions = {}): Promise<Retrieved> {
+    const { collection = this.#collection } = hint ?? rest;
     checkName(name);
+    checkTitle(collection);
     if (![1, 4, 16, 64, 256, 1024].includes(slots)) {
       throw new ReaderError("input", "a retrieval fetches 1, 4, 16, 64, 256 or 1024 slots");
     }
@@ -168,9 +193,9 @@ export class Reader {
     const [number, parts] = [this.#retrievals++, slots === 1 ? hint?.parts : undefined];
     const [, { opened }] = await Promise.all([
       this.#network.retrieve(number, slots, parts?.[0]),
-      this.#secret.want(number, { name, slots, orText, hint: parts }),
+      this.#secret.want(number, { name, slots, orText, hint: parts, collection }),
     ]);
-    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    if (opened!.outcome === "failed") throw new ReaderError(opened!.kind, opened!.why);
     return opened as Retrieved;
   }
 
@@ -180,13 +205,20 @@ export class Reader {
    * nothing else. The promise settles as that of `get` does.
    */
   async locate(names: string[]): Promise<(Hint | undefined)[]> {
+    return this.#locate(names, Array(names.length).fill(this.#collection));
+  }
+
+  async #locate(names: string[], collections: (string | null)[]): Promise<(Hint | undefined)[]> {
     if (names.length > RESULTS_LOCATED) throw new ReaderError("input", "at most 12 names can be located at once");
     for (const name of names) checkName(name);
     const number = this.#retrievals++;
-    const [, { opened }] = await Promise.all([this.#network.locate(number), this.#secret.want(number, { names })]);
+    const [, { opened }] = await Promise.all([
+      this.#network.locate(number),
+      this.#secret.want(number, { names, collections }),
+    ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     const hints = opened!.outcome === "hints" ? opened!.hints : [];
-    return names.map((name, at) => hints[at] && { name, parts: hints[at] });
+    return names.map((name, at) => hints[at] && { name, collection: collections[at], parts: hints[at] });
   }
 
   /**
@@ -201,16 +233,21 @@ export class Reader {
    * The details that a document had in the snapshot that `get` found it in, given those in a listing of any snapshot, where
    * the name may have been another case's. It sends nothing, and gives `undefined` if the two are too far apart to tell.
    */
-  detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
-    return this.#recent.detailsAt(name.normalize(), snapshot, listed);
+  detailsAt(name: string, snapshot: number, listed?: DetailsAt, collection = this.#collection): Details | undefined {
+    return this.#recentIn(collection)?.detailsAt(name.normalize(), snapshot, listed);
   }
 
   /**
    * Likewise, whether a `NAME.txt` that was `listed` as a long PDF's text still was that in the snapshot that `get` found
    * it in. `orText` goes by the name alone, and another upload may have taken that.
    */
-  isTextAt(name: string, snapshot: number, listed?: ListedAt): boolean | undefined {
-    return this.#recent.isTextAt(name.normalize(), snapshot, listed);
+  isTextAt(name: string, snapshot: number, listed?: ListedAt, collection = this.#collection): boolean | undefined {
+    return this.#recentIn(collection)?.isTextAt(name.normalize(), snapshot, listed);
+  }
+
+  #recentIn(collection: string | null): RecentCommits | undefined {
+    if (collection === null) return this.#recent;
+    return collection === this.#collection ? this.#recentInCollection : undefined;
   }
 
   /**
@@ -229,16 +266,17 @@ export class Reader {
    * large library it brings the one page of `request`, and other filters or a further page take another search.
    */
   async fetchText(subject: Subject, request: SearchRequest = {}): Promise<TextDelivery> {
+    const within = { ...subject, collection: this.#collection };
     for (let tries = 1; ; tries++) {
       try {
-        return await this.#fetchRounds(subject, request);
+        return await this.#fetchRounds(within, request);
       } catch (error) {
         if (!(error instanceof ReaderError && error.kind === "superseded") || tries === MOST_SEARCH_TRIES) throw error;
       }
     }
   }
 
-  async #fetchRounds(subject: Subject, request: SearchRequest): Promise<TextDelivery> {
+  async #fetchRounds(subject: Subject & { collection: string | null }, request: SearchRequest): Promise<TextDelivery> {
     // Step 2 of a search: learn the header.
     const [index, searchable]: [TextIndex, Bytes] = await this.#network.textIndex();
     const { switched } = index;
@@ -264,11 +302,14 @@ export class Reader {
       return { subject, switched, fetched: { searchable, directories: wasm.Search.directories(), blocks: blocks! } };
     }
     const { names, padded } = await withinPause(CHOOSING_MS, () => {
-      const names: string[] = search.takeRecords(blocks);
-      return { names, padded: Array.from({ length: RESULTS_LOCATED }, (_, at) => names[at] ?? "no result") };
+      const names: [name: string, isInCollection: boolean][] = search.takeRecords(blocks);
+      return { names, padded: Array.from({ length: RESULTS_LOCATED }, (_, at) => names[at] ?? ["no result", false]) };
     });
     // The index may not know yet that one of them has been deleted.
-    const located = await this.locate(padded);
+    const located = await this.#locate(
+      padded.map(([name]) => name),
+      padded.map(([, isInCollection]) => (isInCollection ? subject.collection : null)),
+    );
     return withinPause(RANKING_MS, () => {
       if (failure) throw failure;
       const { ranked, places } = inModule(() => search.page(switched, located.slice(0, names.length).map(Boolean)));
@@ -424,6 +465,11 @@ export class Reader {
     checkName(name);
     if (!this.canWrite) throw new ReaderError("not-authorised", "this is a reader's sign-in; writing takes a writer's");
   }
+}
+
+function checkTitle(title: string | null) {
+  const isValid = title === null || (typeof title === "string" && title.isWellFormed());
+  if (!isValid) throw new ReaderError("input", "a collection is given by its title, or as null");
 }
 
 function checkName(name: string) {

@@ -9,6 +9,8 @@ const MOST_CHANGES = 50_000;
 export interface Commit {
   snapshot: number;
   changes: Change[];
+  /** The same for the collection that is chosen. */
+  inCollection?: Change[];
 }
 
 interface Change {

@@ -46,6 +46,7 @@ export interface SearchPage {
 }
 
 export interface SearchHit extends Details {
+  in_collection?: true;
   name: string;
   near: "beginning" | "spelling" | "details" | "words" | null;
   unconfirmed: boolean;
@@ -95,7 +96,8 @@ export function listedOf(hit: SearchHit, listing: Listing): Listed {
   const known = Object.entries({ title, citations, docket, court, date, custom, guessed }).filter(
     ([, value]) => value?.length,
   );
-  return listing.get(name) ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known) };
+  const place = hit.in_collection && { inCollection: hit.in_collection };
+  return listing.get(name) ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known), ...place };
 }
 
 function rank(

@@ -6,6 +6,7 @@
  */
 
 import type { Bytes } from "./bytes.ts";
+import type { ErrorKind } from "./error.ts";
 import { wasm } from "./module.ts";
 import { now } from "./network/waiting.ts";
 import type { Hint, Retrieved, Round, Slots, TextIndex } from "./types.ts";
@@ -29,11 +30,11 @@ export type Opened =
   | Retrieved
   | { outcome: "blocks"; blocks: Bytes[] }
   | { outcome: "hints"; hints: (Hint["parts"] | undefined)[] }
-  | { outcome: "failed"; why: string };
+  | { outcome: "failed"; kind: ErrorKind; why: string };
 
 export type Wanted =
-  | { name: string; slots: Slots; orText: boolean; hint?: Hint["parts"] }
-  | { names: string[] }
+  | { name: string; slots: Slots; orText: boolean; hint?: Hint["parts"]; collection?: string | null }
+  | { names: string[]; collections: (string | null)[] }
   | (Pick<TextIndex, "generations"> & { round: Round; numbers: [number, number][] });
 
 /** Where a keystream's counter starts. */
@@ -112,8 +113,9 @@ export class SecretHalf implements Handover {
 }
 
 function wishFor(wanted: Wanted): wasm.Wish {
-  if ("names" in wanted) return wasm.Wish.results(wanted.names);
+  if ("names" in wanted) return wasm.Wish.results(wanted.names).within(wanted.collections);
   if (!("name" in wanted)) return wasm.Wish.blocks(wanted);
-  const { name, slots, orText, hint } = wanted;
-  return hint ? wasm.Wish.hinted(name, ...hint, orText) : wasm.Wish.document(name, slots, orText);
+  const { name, slots, orText, hint, collection = null } = wanted;
+  const wish = hint ? wasm.Wish.hinted(name, ...hint, orText) : wasm.Wish.document(name, slots, orText);
+  return wish.within([collection]);
 }

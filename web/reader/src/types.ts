@@ -89,6 +89,8 @@ export interface Details {
 
 /** One document of a listing. */
 export interface Listed {
+  /** It is there if the document lies in the collection that is chosen, and not in everybody's. */
+  inCollection?: true;
   name: string;
   /** Its length before compression. */
   bytes: number;
@@ -106,7 +108,7 @@ export type Subject =
   /** Names, titles, citations and docket numbers, which only the index of a large library has. */
   | { names: string }
   /** The documents that cite the one of this name, by its parties or by any of these citations. */
-  | { citing: string; citations?: string[] };
+  | { citing: string; citations?: string[]; inCollection?: boolean };
 
 export interface TextResults {
   /** How many documents were found. */
@@ -130,6 +132,8 @@ export interface TextResults {
 }
 
 export interface GetOptions {
+  /** Where to look, if not in the collection that is chosen. `null` is everybody's. A `hint` knows its own. */
+  collection?: string | null;
   slots?: Slots;
   /**
    * Brings `NAME.txt` instead if the document is long at the pinned snapshot and there is such a name. Set it if the
@@ -143,6 +147,7 @@ export interface GetOptions {
 /** Where a document lay at one snapshot. It is as secret as the name. */
 export interface Hint {
   readonly name: string;
+  readonly collection: string | null;
   readonly parts: readonly [snapshot: Uint8Array, rest: Uint8Array];
 }
 
@@ -197,6 +202,8 @@ export interface Receipt {
 
 /** What the newest roster that the reader knows says of the library. */
 export interface About {
+  /** The titles of this person's collections. They may be known only after the first call. */
+  collections: string[];
   name: string;
   /** Marks a library that makes no claim to privacy, such as one whose shares are all on one machine. */
   test: boolean;

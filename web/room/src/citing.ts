@@ -105,7 +105,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   };
 
   onClick("cited-by", async () => {
-    const { name, details = {} } = openings.choice!;
+    const { name, collection, details = {} } = openings.choice!;
     const title = `What cites ${describe(name, details).title}`;
     // A document opens where it cites this one, and Back returns to the list.
     const parties = describe(name, details).title;
@@ -120,7 +120,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
       const list = (): void => show(title, detail + gapsOf(found), found.hits, more, onChoice);
       list();
     };
-    await fetchAndList(() => library.citedBy({ name, details }));
+    await fetchAndList(() => library.citedBy({ name, collection, details }));
   });
 }
 

@@ -89,7 +89,15 @@ export function startFinder(library: Library, openings: Openings) {
   /** What Enter was pressed on before it was known how large the library is. */
   let askedEarly: string | undefined;
   const isInText = () => Boolean(inText ?? sent?.isInText);
-  const asked = () => JSON.stringify([query.value, court.value, years.value, inText?.serial, Boolean(inText?.outcome)]);
+  const asked = () =>
+    JSON.stringify([
+      library.overview.collection,
+      query.value,
+      court.value,
+      years.value,
+      inText?.serial,
+      Boolean(inText?.outcome),
+    ]);
 
   /** Only Enter and the buttons lead here. */
   async function searchLarge(isInText: boolean, after?: string) {
@@ -209,7 +217,16 @@ export function startFinder(library: Library, openings: Openings) {
       { id: `result-${position}`, role: "option", title: hit.name },
       make("span", { class: "title" }, title),
       kind && make("span", { class: "kind" }, kind),
-      make("span", { class: "details" }, [...facts, size(hit.bytes), ...(hit.parts > 1 ? ["long"] : [])].join(" · ")),
+      make(
+        "span",
+        { class: "details" },
+        [
+          ...(hit.inCollection ? [`In ${library.collection}`] : []),
+          ...facts,
+          size(hit.bytes),
+          ...(hit.parts > 1 ? ["long"] : []),
+        ].join(" · "),
+      ),
       near && make("span", { class: "near" }, near),
       isUnconfirmed && make("span", { class: "near" }, UNCONFIRMED),
       hit.inferred && make("span", { class: "near" }, INFERRED),

@@ -11,7 +11,6 @@ import {
   type Config,
   type Details,
   type Fetch,
-  type Hint,
   type LibraryStatus,
   type ListingUpdate,
   type Options,
@@ -61,6 +60,8 @@ const IS_WEBKIT = navigator.vendor.startsWith("Apple");
 /** What the page knows without asking anyone. */
 export interface Overview {
   catalog?: Awaited<ReturnType<Catalog["update"]>>;
+  /** The one that the catalog covers beside everybody's. */
+  collection?: string | null;
   download?: Progress;
   refreshProblem?: ReaderError;
   status?: LibraryStatus & { asked: number };
@@ -79,7 +80,16 @@ export class Library {
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
   readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
   /** In a large library it asks the library, in a way that shows whether the name exists. That is for writers. */
-  readonly lookUp = async (name: string) => (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name));
+  readonly lookUp = async (name: string, collection = this.collection) => {
+    const hit = await (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name));
+    return hit && this.collectionOf(hit) === collection ? hit : undefined;
+  };
+  readonly collectionOf = ({ inCollection, collection = inCollection ? this.collection : null }: Partial<Hit>) =>
+    collection;
+  /** A search also finds everybody's documents, which cannot be changed from another collection. */
+  readonly isChangeable = (hit: Hit) => this.collectionOf(hit) === this.collection;
+  /** The title of the one that is chosen, or `null` for everybody's. */
+  collection: string | null = null;
   readonly displacedText = async (name: string) => (await this.refresh(), (await this.#catalog).displacedText(name));
   /** Calls to a worker that has failed are never answered. */
   readonly searchFailed: Promise<unknown>;
@@ -135,6 +145,17 @@ export class Library {
     return this.#reader.canWrite;
   }
 
+  /** It sends nothing. */
+  choose(collection: string | null): Promise<void> {
+    this.collection = collection;
+    const chosen = this.#reader.choose(collection);
+    return this.#inTurn(async () => {
+      await Promise.all([chosen, (await this.#catalog).keepNoMore()]);
+      await this.#index(await this.#stored());
+      this.#note({ collection });
+    });
+  }
+
   /** Calls `watcher` now, and whenever the overview changes. */
   watch(watcher: () => void) {
     this.#watchers.push(watcher);
@@ -156,24 +177,34 @@ export class Library {
     return this.#reader.classes();
   }
 
-  async retrieve(name: string, slots: Slots, orText: boolean, hint?: Hint): Promise<Retrieved | ReaderError> {
+  async retrieve(
+    { name, collection, hint }: Pick<Hit, "name" | "collection" | "hint">,
+    slots: Slots,
+    orText: boolean,
+  ): Promise<Retrieved | ReaderError> {
     const { objection } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
-    const outcome = await this.#attempt(this.#reader.get(name, { slots, orText, hint }));
+    const outcome = await this.#attempt(this.#reader.get(name, { slots, orText, hint, collection }));
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
     return outcome;
   }
 
   /** Those of the document that was retrieved at `at`, if they are known. It sends nothing, and waits for nothing. */
-  detailsAt({ name, snapshot, since, details }: Pick<Hit, "name"> & Partial<Hit>, at: number): Details | undefined {
+  detailsAt(
+    { name, snapshot, since, details, collection }: Pick<Hit, "name"> & Partial<Hit>,
+    at: number,
+  ): Details | undefined {
     if (this.isLarge) return details ?? {};
     const listed = details && snapshot !== undefined ? { snapshot, since, details } : undefined;
-    return this.#reader.detailsAt(name, at, listed);
+    return this.#reader.detailsAt(name, at, listed, collection ?? null);
   }
 
   /** Whether what was listed as a long PDF's text still was that at `at`, if that is known. It sends nothing either. */
-  isTextAt({ text, snapshot, since }: Partial<Hit>, at: number): boolean | undefined {
-    return this.isLarge || this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since });
+  isTextAt({ text, snapshot, since, collection }: Partial<Hit>, at: number): boolean | undefined {
+    return (
+      this.isLarge ||
+      this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since }, collection ?? null)
+    );
   }
 
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
@@ -217,13 +248,28 @@ export class Library {
     const located = await this.#attempt(this.#reader.locate([name]));
     if (!(located instanceof ReaderError || located[0])) return;
     const found = await this.searchLarge({ names: name }, { limit: Infinity });
-    const hit = found instanceof ReaderError ? undefined : found.documents.find((hit) => hit.name === name.normalize());
-    return hit ?? { name, bytes: 0, parts: 1, isText: false, details: {}, near: null, unconfirmed: false, snapshot: 0 };
+    const hit =
+      found instanceof ReaderError
+        ? undefined
+        : found.documents.find((hit) => hit.name === name.normalize() && this.isChangeable(hit));
+    return (
+      hit ?? {
+        name,
+        collection: this.collection,
+        bytes: 0,
+        parts: 1,
+        isText: false,
+        details: {},
+        near: null,
+        unconfirmed: false,
+        snapshot: 0,
+      }
+    );
   }
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
-  citedBy({ name, details }: Pick<Hit, "name" | "details">): Promise<Found | ReaderError> {
-    return this.#found({ citing: name, citations: details.citations });
+  citedBy({ name, collection, details }: Pick<Hit, "name" | "collection" | "details">): Promise<Found | ReaderError> {
+    return this.#found({ citing: name, citations: details.citations, inCollection: Boolean(collection) });
   }
 
   /** In a large library, the cases of this name or citation. It takes one search. */

@@ -1,14 +1,16 @@
-/** A link to a document keeps its name in the fragment, which a browser never sends: `#document=NAME&page=3`. */
+/** A link to a document keeps its name in the fragment, which a browser never sends: `#document=NAME&collection=A&page=3`. */
 
 export interface Link {
   name: string;
+  collection: string | null;
   page?: number;
 }
 
 const here = () => location.origin + location.pathname;
 
-export function linkTo({ name, page = 1 }: Link): string {
-  return `${here()}#${new URLSearchParams(page > 1 ? { document: name, page: `${page}` } : { document: name })}`;
+export function linkTo({ name, collection, page = 1 }: Link): string {
+  const parts = { document: name, ...(collection && { collection }), ...(page > 1 && { page: `${page}` }) };
+  return `${here()}#${new URLSearchParams(parts)}`;
 }
 
 /** Reads an address of this page, or gives `undefined` for any other text. */
@@ -16,7 +18,7 @@ export function parseLink(address: string): Link | undefined {
   if (!address.startsWith(`${here()}#`)) return;
   const parts = new URLSearchParams(address.slice(here().length + 1));
   const name = parts.get("document");
-  return name ? { name, page: Number(parts.get("page")) || undefined } : undefined;
+  return name ? { name, collection: parts.get("collection"), page: Number(parts.get("page")) || undefined } : undefined;
 }
 
 /** The link that led here, if any. It is taken out of the address, so that going back or reloading opens nothing. */

@@ -3,6 +3,7 @@
 import { type Config, Session, loadConfig } from "@lanternfold/reader";
 import { OLDEST_BROWSERS, isTooOld } from "./browsers.ts";
 import { startCiting } from "./citing.ts";
+import { startCollections } from "./collections.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
@@ -72,6 +73,7 @@ async function enter(config: Config, session: Session, programs: Programs) {
   await library.connected;
   startStatus(library);
   startLoss(library);
+  startCollections(library);
   if (!config.via) startAccount(config, session, library);
   startWriter(library, session, viewer);
 

@@ -129,18 +129,18 @@ export class Openings {
   }
 
   /** Waits for the catalog, which knows the title and whether the document is long. */
-  async follow({ name, page }: Link, isInAddress: boolean) {
+  async follow({ name, collection, page }: Link, isInAddress: boolean) {
     showView("read");
-    const opening: Opening = { choice: { name }, slots: 1, page };
+    const opening: Opening = { choice: { name, collection }, slots: 1, page };
     // The browser has already made an entry for a link in the address.
     if (isInAddress) this.#trail.replace(opening);
     else this.#trail.add(opening);
     const signal = this.#begin(opening);
     this.#showWaiting();
     await Promise.all([this.#viewer, this.#library.refresh()]);
-    const lookingUp = this.#library.isLarge ? undefined : this.#library.lookUp(name);
+    const lookingUp = this.#library.isLarge ? undefined : this.#library.lookUp(name, collection);
     const [listed] = await Promise.all([lookingUp, sleep(LINK_DELAY_MS)]);
-    opening.choice = listed ?? opening.choice;
+    opening.choice = { ...listed, ...opening.choice };
     if (!signal.aborted) this.#retrieve(opening);
   }
 
@@ -151,13 +151,14 @@ export class Openings {
   }
 
   async #retrieve(opening: Opening) {
+    opening.choice = { ...opening.choice, collection: this.#library.collectionOf(opening.choice) };
     const { choice, slots } = opening;
     const signal = this.#begin(opening);
     this.#showWaiting();
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
     await Promise.all([this.#viewer, this.#deskNoted]);
     if (signal.aborted) return;
-    opening.outcome = this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text), choice.hint);
+    opening.outcome = this.#library.retrieve(choice, slots, slots === 1 && Boolean(choice.text));
     await this.#present(opening, signal);
   }
 
@@ -216,7 +217,14 @@ export class Openings {
       this.#forms[kind] = form;
       this.#present(opening, this.#begin(opening));
     };
-    this.#toolbar.hold({ linked: choice.name, details: choice.details, name, bytes, onForm });
+    this.#toolbar.hold({
+      linked: choice.name,
+      collection: choice.collection ?? null,
+      details: choice.details,
+      name,
+      bytes,
+      onForm,
+    });
     const onTrouble = () => {
       if (signal.aborted) return;
       this.#toolbar.attach(undefined);

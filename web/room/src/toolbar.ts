@@ -15,6 +15,7 @@ const COPIED_MS = 4000;
 interface Held {
   name: string;
   linked: string;
+  collection: string | null;
   details?: Details;
   bytes: Uint8Array<ArrayBuffer>;
   /** Shows it again in another form. */
@@ -76,7 +77,7 @@ export class Toolbar {
     byId("quote").addEventListener("mousedown", (event) => event.preventDefault());
     onClick("quote", () => this.#quote());
     onClick("link", () => {
-      const link = linkTo({ name: this.#held!.linked, page: this.page });
+      const link = linkTo({ name: this.#held!.linked, collection: this.#held!.collection, page: this.page });
       this.#copy(link, "Link copied. Anyone who sees it can tell which document it is.");
     });
     onClick("save", () => this.#save());

@@ -57,6 +57,9 @@ pub struct Page {
 /// A document on a page of results.
 #[derive(Serialize, PartialEq)]
 pub struct Hit {
+    /// Whether it lies in the collection that was chosen. Otherwise it is everybody's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub in_collection: bool,
     /// What to retrieve it by.
     pub name: String,
     /// Why it is only a near miss. `None` if it matches.
@@ -97,7 +100,7 @@ impl Hit {
 
     pub(super) fn text_of(listed: Listed, listing: &Listing) -> Option<Name> {
         let name = (listed.parts > 1).then(|| Name::new(listed.name).ok()?.of_text())??;
-        listing.get(name.as_str())?.is_text.then_some(name)
+        listing.get(name.as_str()).filter(|text| text.is_text && text.collection == listed.collection).map(|_| name)
     }
 
     pub(super) fn of(listed: Listed, text: Option<Name>) -> Self {
@@ -105,6 +108,7 @@ impl Hit {
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
         let guessed = listed.details.owned().guessed();
         Self {
+            in_collection: listed.collection.is_titled(),
             name: name.into(),
             near,
             unconfirmed,

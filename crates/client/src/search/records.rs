@@ -82,7 +82,7 @@ impl Record {
     }
 
     fn hit(&self) -> Hit {
-        Hit::of(self.listed(), self.name().of_text().filter(|_| self.has_text))
+        Hit::of(self.listed(), self.name().within(CollectionId::EVERYBODY).of_text().filter(|_| self.has_text))
     }
 }
 

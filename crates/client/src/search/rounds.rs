@@ -38,7 +38,7 @@ const PURPOSE: &str = "index of the text";
 pub enum About {
     /// The query's text, in the documents' text: words, `"quoted phrases"` and citations.
     Words,
-    /// The documents that cite this one.
+    /// The documents that cite this one, which is everybody's unless its name is [within](Name::within) another collection.
     Citing(Name),
     /// The query's text, in names, titles, citations and docket numbers. Only a large library's index has those.
     Names,
@@ -169,7 +169,7 @@ impl TextSearch {
     }
 
     /// Takes the cited document's citations from these listings, if they have it.
-    pub(crate) fn learn_citations(&mut self, listings: &[(CollectionId, Arc<Listing>)]) {
+    pub(crate) fn learn_citations(&mut self, listings: &[Arc<Listing>]) {
         let listed = self.cited().and_then(|name| listed_in(listings, name));
         self.subject.citations = listed.iter().flat_map(|listed| listed.details.citations()).map(Into::into).collect();
     }
@@ -297,7 +297,7 @@ impl TextSearch {
     pub fn rank(
         &self,
         blocks: &[Vec<u8>],
-        listings: &[(CollectionId, Arc<Listing>)],
+        listings: &[Arc<Listing>],
         is_wanted: impl Fn(&Listed) -> bool,
     ) -> Result<TextPage, Error> {
         let plan = self.plan.as_ref().ok_or(Unreadable::Format)?;
@@ -335,6 +335,6 @@ fn time_to_shortlist() -> Duration {
     least * (needed.div_duration_f64(least).ceil() as u32).next_power_of_two()
 }
 
-fn listed_in<'a>(listings: &'a [(CollectionId, Arc<Listing>)], name: &Name) -> Option<Listed<'a>> {
-    listings.iter().find(|(collection, _)| *collection == name.collection())?.1.get(name.as_str())
+fn listed_in<'a>(listings: &'a [Arc<Listing>], name: &Name) -> Option<Listed<'a>> {
+    listings.iter().filter_map(|listing| listing.get(name.as_str())).find(|it| it.collection == name.collection())
 }

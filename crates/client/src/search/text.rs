@@ -51,17 +51,17 @@ impl TextPage {
 pub(super) fn page_of(
     plan: &SearchPlan,
     Ranking { mut found, is_cut_short: cut_short }: Ranking,
-    listings: &[(CollectionId, Arc<Listing>)],
+    listings: &[Arc<Listing>],
     is_wanted: impl Fn(CollectionId, &Listed) -> bool,
     query: &SearchRequest,
 ) -> (Page, usize) {
-    let documents = listings.iter().flat_map(|of| of.1.iter().map(move |listed| (of, listed))).collect_vec();
-    let is_newer = |(of, listed): &&(&(CollectionId, _), Listed)| listed.serial > plan.last_serial(of.0.0);
+    let documents = listings.iter().flat_map(|of| of.iter().map(move |listed| (of, listed))).collect_vec();
+    let is_newer = |(_, listed): &&(_, Listed)| listed.serial > plan.last_serial(listed.collection.0);
     let unsearched = documents.iter().filter(is_newer).filter(|(_, listed)| !listed.is_text).count();
 
     // Serials are never given twice, so whatever has come and gone, each means the document that it meant, or none.
     // From here on a document's number is its position.
-    let serials = documents.iter().zip(0_u32..).map(|((of, listed), at)| (listed.serial, of.0.0, at));
+    let serials = documents.iter().zip(0_u32..).map(|((_, listed), at)| (listed.serial, listed.collection.0, at));
     let serials = serials.sorted_unstable().collect_vec();
     found.retain_mut(|found| {
         let wanted = (found.number, plan.shelves[usize::from(found.shelf)].collection);
@@ -93,8 +93,8 @@ pub(super) fn page_of(
 
     // Every write changes the scores, so no place in their order lasts. A cursor lists the results so far instead.
     let mark = |found: &Found| {
-        let (of, listed) = documents[found.number as usize];
-        mark(of.0, listed.name)
+        let (_, listed) = documents[found.number as usize];
+        mark(listed.collection, listed.name)
     };
     let mut marks = query.after.as_ref().map_or(String::new(), |after| after.name.clone());
     let shown: HashSet<&[u8]> = marks.as_bytes().chunks(MARK_DIGITS).collect();
@@ -102,13 +102,13 @@ pub(super) fn page_of(
 
     let hit = |found: &Found| {
         let (of, listed) = documents[found.number as usize];
-        marked(Hit::of(listed, Hit::text_of(listed, &of.1)), found)
+        marked(Hit::of(listed, Hit::text_of(listed, of)), found)
     };
     let hits: Vec<Hit> = found.iter().skip(query.offset).take(query.limit).map(hit).collect();
     let end = query.offset.saturating_add(hits.len());
     found.iter().take(end).for_each(|found| marks += &mark(found));
     let next = (!hits.is_empty() && end < found.len()).then_some(Cursor { rank: 0, name: marks });
-    let (snapshot, not_understood) = (listings[0].1.snapshot(), Vec::new());
+    let (snapshot, not_understood) = (listings[0].snapshot(), Vec::new());
     (Page { snapshot, total, found: matches, next, documents: hits, not_understood, cut_short }, unsearched)
 }
 

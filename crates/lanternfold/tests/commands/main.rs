@@ -3,6 +3,7 @@
 mod adding;
 mod api;
 mod bad_input;
+mod collections;
 mod documents;
 mod exit_codes;
 mod folders;

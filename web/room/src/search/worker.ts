@@ -25,9 +25,11 @@ const catalog = {
     keptAs = label;
     if (kept) finder.restore(kept);
   },
+  /** A collection's names are not left on the device. */
+  keepNoMore: () => void (keptAs = undefined),
   update(update: ListingUpdate) {
     if (finder.update(update) && keptAs && finder.documents >= FEWEST_DOCUMENTS_KEPT) {
-      setTimeout(() => keep(keptAs!, finder.data!), AFTER_RESULTS_MS);
+      setTimeout(() => keptAs && keep(keptAs, finder.data!), AFTER_RESULTS_MS);
     }
     return { snapshot: finder.listing.snapshot, documents: finder.documents, courts: finder.courts };
   },

@@ -52,7 +52,9 @@ export class Batch {
   }
 
   submit(changes: Change[]) {
-    const entries = changes.map((change) => ({ ...change, row: make("li", { tabindex: "-1" }) }));
+    const { collection } = this.#library;
+    const placed = (change: Change): Change => ({ collection, ...change, next: change.next && placed(change.next) });
+    const entries = changes.map((change) => ({ ...placed(change), row: make("li", { tabindex: "-1" }) }));
     this.#show(entries.map(({ row }) => row));
     this.#tally.changes += entries.length;
     for (const entry of entries) this.#enqueue(entry);

@@ -47,7 +47,8 @@ export function startChanging(library: Library, batch: Batch) {
   }
 
   /** A row that is there stays, or a refresh would take the button from under a finger. */
-  function show(hits: Hit[], seen: number) {
+  function show(found: Hit[], seen: number) {
+    const hits = found.filter(library.isChangeable);
     const list = byId("changeable");
     hits.forEach(({ name, details }, at) => {
       if (at >= list.children.length) list.append(row(name));

@@ -12,6 +12,8 @@ const HEADING_PAGES = 4;
 /** One with neither a file nor details is a deletion. */
 export interface Change {
   name: string;
+  /** The one that was chosen when it was asked for. */
+  collection?: string | null;
   file?: File;
   /** The folder that the file came in, which is no part of its name. */
   folder?: string;
@@ -35,11 +37,14 @@ export type Outcome =
 
 export const failed = (error: ReaderError): Outcome => ({ is: "failed", error });
 
+const leftBehind = () => new ReaderError("input", "another collection has been chosen since; go back to its own");
+
 /** The snapshot that names are looked up in, or an earlier one. */
 export const listedAt = (library: Library) => library.overview.catalog?.snapshot ?? 0;
 
 export async function send(library: Library, viewer: Promise<Viewer>, change: Change): Promise<Outcome> {
   const { name, file, details, seen } = change;
+  if (change.collection !== library.collection) return failed(leftBehind());
   if (file) return store(library, await viewer, file, change);
   const receipt = await (details ? library.describe(name, details, seen) : library.delete(name, seen));
   return receipt instanceof ReaderError ? failed(receipt) : { is: "made", receipt, cautions: [] };
@@ -64,6 +69,7 @@ async function store(library: Library, viewer: Viewer, file: File, change: Chang
   };
   // Only the librarian can tell whether a name holds the same bytes, since an opening here would not be private.
   const condition = holder ? { onlyIfSame: true } : { keepDetails, seen: seen ?? listed };
+  if (change.collection !== library.collection) return failed(leftBehind());
   const stored = await library.put(name, bytes, { details, heading, text, provisional: true, ...condition });
   if (!(stored instanceof ReaderError)) {
     const cautions = [caution, stored.lacksText].filter((one) => one !== undefined);

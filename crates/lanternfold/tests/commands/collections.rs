@@ -1,0 +1,76 @@
+//! `--collection`, for members, strangers and the admin.
+
+use super::*;
+
+/// Runs a line of words with that person's profile, and a state of their own.
+fn run(user: &User, who: &str, line: &str) -> Ran {
+    let own = ["--profile", &user.library(&format!("{who}.toml")), "--state", &format!("state-{who}")];
+    user.run(&Vec::from_iter(line.split(' ').chain(own)))
+}
+
+/// `brief.txt` is another document in each collection.
+fn with_briefs() -> User {
+    let mut user = User::new();
+    user.up(&["--documents", "0", "--collections", "A,B", "--port", &free_ports()]);
+    for (who, scope, name, text) in [
+        ("writer", "", "brief.txt", "A public form."),
+        ("writer", "", "ruling.txt", "The eviction is void."),
+        ("writer-A", " --collection A", "brief.txt", "A first draft."),
+        ("writer-A", " --collection A", "brief.txt", "Her eviction was retaliation."),
+        ("writer-B", " --collection B", "brief.txt", "His eviction was lawful."),
+    ] {
+        user.write(name, text);
+        run(&user, who, &format!("put {name}{scope}")).succeeds();
+    }
+    user
+}
+
+#[test]
+fn only_members_read_list_search_and_write_a_collection() {
+    let user = with_briefs();
+    let (member, admin) = (|line| run(&user, "reader-A", line), |line| run(&user, "admin", line));
+    admin("index").succeeds();
+    admin("reseal --collection A").succeeds();
+    assert_eq!(member("get brief.txt").bytes(), b"A public form.");
+    assert_eq!(member("get brief.txt --collection A").bytes(), b"Her eviction was retaliation.");
+    assert_eq!(member("ls --collection A").lines(), ["brief.txt"]);
+    assert_eq!(member("search ruling --collection A").lines(), ["ruling.txt"]);
+    assert_eq!(member("search brief --collection A --json").json()["documents"][0]["in_collection"], true);
+    assert_eq!(member("search --text eviction --collection A --json").json()["total"], 2);
+    assert_eq!(member("search --text eviction").lines(), ["ruling.txt"]);
+    for line in ["get brief.txt", "ls", "search brief", "search --text eviction", "put brief.txt", "rm brief.txt"] {
+        run(&user, "writer-B", &format!("{line} --collection A")).fails(6, &["not a member"]);
+    }
+    admin("export all --collection A").fails(2, &["no --collection"]);
+
+    run(&user, "writer-A", "rm brief.txt --collection A").succeeds();
+    assert_eq!((admin("log --collection A").lines().len(), admin("log").lines().len()), (3, 6));
+    admin("restore brief.txt --collection A").succeeds();
+    assert_eq!(member("get brief.txt --collection A").bytes(), b"Her eviction was retaliation.");
+    admin("purge brief.txt --collection A").succeeds();
+    assert!(member("ls --collection A").lines().is_empty());
+    assert_eq!(member("get brief.txt").bytes(), b"A public form.");
+    assert_eq!(run(&user, "reader-B", "get brief.txt --collection B").bytes(), b"His eviction was lawful.");
+}
+
+#[test]
+fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
+    let (old, mut new) = (with_briefs(), User::new());
+    run(&old, "admin", "export first").succeeds();
+    assert_eq!(run(&old, "admin", "export backup --from first").lines()[0], "4 documents are as they were in first.");
+    assert_eq!(old.read("backup/documents/brief.txt"), b"A public form.");
+    assert_eq!(old.read("backup/collections/2-B/documents/brief.txt"), b"His eviction was lawful.");
+    let log = run(&old, "admin", "log").lines();
+    run(&old, "writer", "put backup").succeeds();
+    assert!(
+        run(&old, "reader", "ls").lines().iter().all(|name| !name.contains("collections") && !name.contains("history"))
+    );
+    drop(old.up);
+
+    new.up(&["--from", old.home.path().join("backup").to_str().unwrap(), "--port", &free_ports()]);
+    assert_eq!(run(&new, "admin", "log").lines(), log);
+    assert_eq!(run(&new, "reader-B", "get brief.txt --collection B").bytes(), b"His eviction was lawful.");
+    run(&new, "admin", "restore brief.txt --collection A").succeeds();
+    assert_eq!(run(&new, "reader-A", "get brief.txt --collection A").bytes(), b"A first draft.");
+    assert_eq!(run(&new, "reader", "get brief.txt").bytes(), b"A public form.");
+}
