@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, lists, open, sees, texts, until } from "./support/browser.js";
+import { assertAccessible, click, fill, lists, open, sees, until } from "./support/browser.js";
 import { choose } from "./support/clerk.js";
 import { suite } from "./support/suite.js";
 
@@ -33,7 +33,7 @@ test("the page finds and opens both the chosen collection's documents and everyb
   const page = await enter(address);
   await sees(page, "#count", "1 document in the library");
   await sees(page, "#collections");
-  assert.deepEqual(await texts(page, "#collection option"), ["Everybody’s", "A"]);
+  assert.deepEqual(await page.$$eval("#collection option", (all) => all.map(({ text }) => text)), ["Everybody’s", "A"]);
   await page.select("#collection", "A");
   await sees(page, "#count", "2 documents in the library");
   await assertAccessible(page);

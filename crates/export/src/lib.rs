@@ -4,6 +4,7 @@
 //! ```text
 //! documents/, texts/, other/, other-texts/    the documents
 //! index.jsonl                                 a Document a line. It is written last
+//! collections/NUMBER-TITLE/                   the same for each collection but everybody's
 //! history/cover.jsonl                         the Cover
 //! history/log.jsonl                           a LogItem a line
 //! history/versions.jsonl, history/versions/   a Version a line, and their bytes
@@ -14,6 +15,7 @@
 
 #![warn(missing_docs)]
 
+mod collections;
 mod found;
 mod names;
 mod records;
@@ -24,11 +26,13 @@ use std::io::{BufRead, BufReader, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::trust::Digest;
 use serde::de::DeserializeOwned;
 use sha2::{Digest as _, Sha256};
 
+pub use crate::collections::holds_collections;
 pub use crate::records::{Cover, Deed, Described, Document, LogItem, Saved, Version, Write};
 pub use crate::write::{Lacks, Writer};
 
@@ -55,7 +59,7 @@ impl Export {
     /// Reads the lists of a whole export, and checks their hashes.
     pub fn open(dir: &Path) -> Result<Self> {
         let open = || {
-            let documents: Vec<Document> = read_list(dir, INDEX)?;
+            let documents: Vec<Document> = all_documents(dir)?.collect::<Result<_>>()?;
             ensure!(dir.join(COVER).exists(), "it lacks its history. `lanternfold put` can import its documents");
             let cover: Cover = read_list(dir, COVER)?.pop().context("its cover is empty")?;
             ensure!(documents.iter().all(|it| it.snapshot == cover.snapshot), "its history is another export's");
@@ -72,7 +76,12 @@ impl Export {
 
     /// The documents of an export, which may be one without a history.
     pub fn documents_in(dir: &Path) -> Result<impl Iterator<Item = Result<Document>> + use<>> {
-        lines_of(dir, INDEX).map_err(|why| bad_input!("{} is not a whole export: {why:#}", dir.display()).into())
+        all_documents(dir).map_err(|why| bad_input!("{} is not a whole export: {why:#}", dir.display()).into())
+    }
+
+    /// The titles of its collections, if it has a sound cover.
+    pub fn collections_in(dir: &Path) -> Vec<String> {
+        read_list(dir, COVER).into_iter().flatten().flat_map(|cover: Cover| cover.collections).collect()
     }
 
     /// Its earlier versions, if it has a sound list of them.
@@ -89,6 +98,17 @@ impl Saved {
         ensure!(Digest::of(&bytes) == self.sha256, bad_input!("{} is not as it was exported", path.display()));
         Ok(bytes)
     }
+}
+
+fn all_documents(dir: &Path) -> Result<impl Iterator<Item = Result<Document>> + use<>> {
+    let (everybodys, dir) = (lines_of(dir, INDEX)?, dir.to_owned());
+    let cover: Vec<Cover> = if dir.join(COVER).exists() { read_list(&dir, COVER)? } else { Vec::new() };
+    let others = Vec::from_iter(cover.iter().flat_map(Cover::folders)).into_iter().map(move |(id, folder)| {
+        let lines =
+            lines_of::<Document>(&dir.join(&folder), INDEX).with_context(|| format!("in {}", folder.display()))?;
+        anyhow::Ok(lines.map(move |line| line?.listed_in(id, &folder)))
+    });
+    Ok(everybodys.chain(others.flatten_ok().map(|line| line?)))
 }
 
 fn read_list<T: DeserializeOwned>(dir: &Path, list: &'static str) -> Result<Vec<T>> {

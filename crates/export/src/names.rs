@@ -40,7 +40,9 @@ impl<'a> Names<'a> {
         let documents = documents.map(|it| (&*it.name, if it.is_text() { Claim::Text } else { Claim::Document }));
         let documents = BTreeMap::from_iter(documents);
         ensure!(documents.len() == export.documents.len(), "the export's index has a name twice");
-        Self::assign(past.map(|name| (name, Claim::Past)).chain(documents).collect(), |text| Name::new(text).ok())
+        Self::assign(past.map(|name| (name, Claim::Past)).chain(documents).collect(), |text| {
+            Name::try_from(text.to_owned()).ok()
+        })
     }
 
     /// `parse` has the library's rules.
@@ -49,7 +51,7 @@ impl<'a> Names<'a> {
         // A PDF comes before its text, and of two equals the one that is spelled as the library spells it.
         claims.sort_by_cached_key(|(text, claim, own)| {
             let depth = std::iter::successors(Some(*text), |text| text.strip_suffix(TEXT)).count();
-            (depth, *claim, own.as_ref().is_none_or(|own| own.as_str() != *text))
+            (depth, *claim, own.as_ref().is_none_or(|own| own.to_stored() != *text))
         });
         let wanted: BTreeSet<_> = claims.iter().filter_map(|(.., own)| own.clone()).collect();
         let (mut names, mut taken) = (Self { given: BTreeMap::new(), renamed: Vec::new() }, BTreeSet::new());

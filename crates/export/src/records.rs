@@ -1,6 +1,7 @@
 //! The lines of an export's lists. Later versions must read them, so fields may be added, and none may change.
 //!
 //! Names are plain text here, exactly as the library had them: a later version may have other rules for names.
+//! In the history, one that is not everybody's comes after U+0003 and its collection's number in four digits.
 
 use std::path::PathBuf;
 
@@ -20,6 +21,9 @@ pub struct Cover {
     pub manifest: Digest,
     /// How long the library had run. Versions expire by this.
     pub age_ms: u64,
+    /// The titles of its collections, from number 1 on.
+    #[serde(default)]
+    pub collections: Vec<String>,
 }
 
 /// One file of an export.
@@ -153,7 +157,12 @@ pub enum Deed {
 impl Document {
     /// Whether it is the text of a long PDF.
     pub fn is_text(&self) -> bool {
-        self.saved.file.starts_with("texts") || self.saved.file.starts_with("other-texts")
+        let kind = self.saved.file.iter().nth(if self.saved.file.starts_with(crate::collections::COLLECTIONS) {
+            2
+        } else {
+            0
+        });
+        kind.is_some_and(|kind| kind == "texts" || kind == "other-texts")
     }
 }
 
@@ -195,7 +204,7 @@ impl From<LogEntry> for Write {
             Action::Restore(before) => Deed::Restore { before },
             Action::Purge => Deed::Purge,
         };
-        Self { writer: by.holder, key: by.key, name: name.as_str().into(), deed, existed }
+        Self { writer: by.holder, key: by.key, name: name.to_stored().into(), deed, existed }
     }
 }
 

@@ -5,8 +5,10 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use lanternfold_node::settings::{create_folder, require_empty, write};
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::trust::Digest;
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
@@ -110,7 +112,17 @@ impl Writer {
         self.write_list::<Cover>(lacks.cover(), [Ok(cover)])?;
         self.write_list::<LogItem>(LOG, log)?;
         self.write_list::<Version>(VERSIONS, versions.iter().map(Ok))?;
-        self.write_list::<Document>(lacks.index(), documents)
+        let mut documents = documents.map(|line| line.map(|it| it.borrow().clone())).peekable();
+        let mut draft_index = |(id, folder): (CollectionId, PathBuf)| {
+            let own = documents.peeking_take_while(|line| !line.as_ref().is_ok_and(|it| it.collection() != id));
+            let writer = Self { dir: self.dir.join(&folder) };
+            create_folder(&writer.dir)?;
+            writer.draft_list::<Document>(lacks.index(), own.map(|line| line?.seen_from(&folder)))
+        };
+        let everybodys = draft_index(Default::default())?;
+        cover.folders().try_for_each(|collection| publish(draft_index(collection)?))?;
+        ensure!(documents.next().is_none(), "a document lies in no collection of this library");
+        publish(everybodys)
     }
 
     fn write_list<T: Serialize>(
@@ -118,6 +130,15 @@ impl Writer {
         list: &str,
         lines: impl IntoIterator<Item = Result<impl Borrow<T>>>,
     ) -> Result<()> {
+        publish(self.draft_list(list, lines)?)
+    }
+
+    /// Returns the path that it is to be [published](publish) under.
+    fn draft_list<T: Serialize>(
+        &self,
+        list: &str,
+        lines: impl IntoIterator<Item = Result<impl Borrow<T>>>,
+    ) -> Result<PathBuf> {
         let path = self.dir.join(list);
         let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
         let file = lanternfold_disk::options_with_mode(0o600)
@@ -136,8 +157,13 @@ impl Writer {
         file.flush().and_then(|()| file.get_ref().sync_all()).with_context(failed)?;
         let hash = format!("{}  {}\n", Digest(hash.finalize().into()), path.file_name().unwrap_or_default().display());
         write(&path.with_added_extension("sha256"), hash.as_bytes())?;
-        fs::rename(&draft, &path)
-            .and_then(|()| lanternfold_disk::sync_folder(&path.with_file_name(".")))
-            .with_context(failed)
+        Ok(path)
     }
+}
+
+fn publish(path: PathBuf) -> Result<()> {
+    let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
+    fs::rename(&draft, &path)
+        .and_then(|()| lanternfold_disk::sync_folder(&path.with_file_name(".")))
+        .with_context(failed)
 }

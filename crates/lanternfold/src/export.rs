@@ -28,7 +28,7 @@ const FRUITLESS_ROUNDS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ and other-texts/ for names that are no paths, history/ for the log and the earlier versions, and last of all index.jsonl
+    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ and other-texts/ for names that are no paths, collections/ for all that is not everybody's, history/ for the log and the earlier versions, and last of all index.jsonl
     dir: PathBuf,
     /// An earlier export. What has not changed since is checked there and linked or copied, and only the rest is fetched
     #[arg(long, value_name = "EARLIER")]
@@ -80,7 +80,13 @@ impl Export {
             Err(mismatch) => (None, failure.or(Some(lanternfold_client::Error::Verification(mismatch)))),
         };
         let age_ms = catalog.archive().age_ms;
-        let cover = Cover { library: client.members().library, snapshot: id.number, manifest: id.manifest, age_ms };
+        let cover = Cover {
+            library: client.members().library,
+            snapshot: id.number,
+            manifest: id.manifest,
+            age_ms,
+            collections: client.collections(),
+        };
         let (versions, slot_bytes, [mut count, mut odd, mut long]) =
             (history.versions(), client.limits().slot_bytes, [0; 3]);
         let lines = documents.lines(&spooled)?.inspect(|line| {

@@ -143,7 +143,16 @@ impl Put {
     fn list<'a>(&self, details: Option<&'a List>, remarks: &mut Remarks) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
-            let is_wanted = |path: &Path| !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path));
+            let is_wanted = |path: &Path| {
+                let is_privileged = lanternfold_export::holds_collections(path);
+                if is_privileged {
+                    eprintln!(
+                        "Left out {}: it is not everybody's. Put a collection's documents/ with --collection.",
+                        path.display()
+                    );
+                }
+                !is_privileged && !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path))
+            };
             let walk = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
             for found in walk.filter_entry(|entry| is_wanted(entry.path())) {
                 let path =

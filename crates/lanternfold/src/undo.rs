@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use futures::StreamExt;
 use lanternfold_client::{Cause, Client, Error, Gap, Logged, Name, Since, Undo};
 use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, Person};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::unix_seconds;
 use serde_json::json;
 
@@ -67,13 +68,20 @@ impl Log {
         log.continues(self.continues.unwrap_or_default())
             .map_err(|why| Failure(Code::Verification, why.to_string()))?;
 
+        let (is_in_scope, keyring) = (in_scope(&client, session)?, client.keyring());
+        let name = name.map(|name| name.within(client.scope()));
         let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
         let (mut out, mut written, mut since) = (BufWriter::new(std::io::stdout().lock()), Ok(()), self.since);
         let show = |one: Logged| {
             if is_chosen(&one.write.by) {
                 since.take_if(|since| !since.is_after(&one));
-                if since.is_none() && written.is_ok() && name.as_ref().is_none_or(|name| one.write.name == *name) {
-                    written = writeln!(out, "{}", if self.json { as_json(&one) } else { as_line(&one) });
+                if since.is_none()
+                    && is_in_scope(&one)
+                    && written.is_ok()
+                    && name.as_ref().is_none_or(|name| one.write.name == *name)
+                {
+                    written =
+                        writeln!(out, "{}", if self.json { as_json(&one, &keyring) } else { as_line(&one, &keyring) });
                 }
             }
         };
@@ -101,13 +109,14 @@ impl Restore {
         let client = session.reader(false)?;
         match (&self.name, self.writer.as_deref().zip(self.since)) {
             (Some(name), _) => online(restore_one(&client, Name::new(name)?, self.before))?,
-            (_, Some((who, since))) => online(undo_writer(&client, who, since, self.dry_run))?,
+            (_, Some((who, since))) => online(undo_writer(&client, session, who, since, self.dry_run))?,
             _ => unreachable!("the arguments were checked"),
         }
     }
 }
 
 async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result<()> {
+    let name = client.scoped(name).await?;
     // With an entry given, only what may be a text needs the log.
     let log = if before.is_none() || name.of_pdf().is_some() { Some(client.admin().log().await?.0) } else { None };
     let undo = match (before, &log) {
@@ -147,11 +156,12 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
 }
 
 /// Works in rounds, each from the log as it then is. A restore is refused if its name has been written since.
-async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
+async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
     let (mut log, _) = client.admin().log().await?;
     log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
     let theirs = |person: &Person| is_called(person, who);
-    let unwanted: Vec<_> = log.by(theirs, since).cloned().collect();
+    let (is_in_scope, keyring) = (in_scope(client, session)?, client.keyring());
+    let unwanted: Vec<_> = log.by(theirs, since).filter(|one| is_in_scope(one)).cloned().collect();
     let Some(last) = unwanted.last().map(|last| last.number) else {
         return Err(Failure(Code::NotFound, format!("the log has no write by {who:?} since then")).into());
     };
@@ -160,7 +170,7 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
         report_what_stays(&log, &unwanted);
         wanted
             .iter()
-            .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), name.as_str()));
+            .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), shown(name, &keyring)));
         return Ok(());
     }
 
@@ -205,7 +215,9 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
     settle_all(client, &Vec::from_iter(restored.values().copied())).await?;
     eprintln!("Put back {} of the {names} names that {who} wrote.", restored.len());
     // Restores may be our own, since an admin can undo their own work.
-    let is_busy = log.by(theirs, Since::Entry(last + 1)).any(|one| !matches!(one.write.action, Action::Restore(_)));
+    let is_busy = log
+        .by(theirs, Since::Entry(last + 1))
+        .any(|one| is_in_scope(one) && !matches!(one.write.action, Action::Restore(_)));
     let why = format!("{who} has written again meanwhile; revoke them, and run this again");
     ensure!(!is_busy, Failure(Code::Other, why));
     exit::summary(&codes, names)
@@ -269,6 +281,18 @@ fn in_words(Gap { lost, intact, resumed }: Gap) -> String {
     )
 }
 
+/// Without `--collection`, the entries of all collections count.
+fn in_scope(client: &Client, session: &Session) -> Result<impl Fn(&Logged) -> bool + use<>, Error> {
+    client.keyring().sealer(client.scope())?;
+    let only = session.collection.as_ref().map(|_| client.scope());
+    Ok(move |one: &Logged| only.is_none_or(|only| one.write.name.collection() == only))
+}
+
+/// With its collection, unless that is everybody's.
+fn shown(name: &Name, keyring: &Keyring) -> String {
+    keyring.title(name.collection()).map_or(name.as_str().into(), |title| format!("{}\tin {title}", name.as_str()))
+}
+
 fn is_called(person: &Person, who: &str) -> bool {
     person.holder == who || who.len() >= 8 && person.key.to_string().starts_with(who)
 }
@@ -289,15 +313,15 @@ fn time(one: &Logged) -> impl std::fmt::Display {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(one.unix_seconds.min(LAST_SECOND)))
 }
 
-fn as_line(one: &Logged) -> String {
+fn as_line(one: &Logged, keyring: &Keyring) -> String {
     let LogEntry { by: Person { key, holder }, name, .. } = &one.write;
     // A provider chooses its subjects, and a terminal obeys control characters.
     let holder = holder.replace(char::is_control, " ");
     let kept = if one.is_kept { "\trestorable" } else { "" };
-    format!("{}\t{}\t{holder}\t{key:.12}\t{}\t{}{kept}", one.number, time(one), verb(&one.write), name.as_str())
+    format!("{}\t{}\t{holder}\t{key:.12}\t{}\t{}{kept}", one.number, time(one), verb(&one.write), shown(name, keyring))
 }
 
-fn as_json(one: &Logged) -> String {
+fn as_json(one: &Logged, keyring: &Keyring) -> String {
     let LogEntry { by, name, action, .. } = &one.write;
     let mut line = json!({
         "entry": one.number,
@@ -309,6 +333,7 @@ fn as_json(one: &Logged) -> String {
         "name": name.as_str(),
         "restorable": one.is_kept,
     });
+    keyring.title(name.collection()).into_iter().for_each(|title| line["collection"] = json!(title));
     match action {
         Action::Put(bytes) => line["bytes"] = json!(bytes),
         Action::Restore(Some(entry)) => line["before"] = json!(entry),

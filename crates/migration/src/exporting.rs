@@ -41,7 +41,13 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
     })?;
     let mut export = Export {
         dir: dir.into(),
-        cover: Cover { library: key, snapshot, manifest: Digest(manifest), age_ms: library.age_ms() },
+        cover: Cover {
+            library: key,
+            snapshot,
+            manifest: Digest(manifest),
+            age_ms: library.age_ms(),
+            collections: Vec::new(),
+        },
         documents: documents.into_inner(),
         log: library.log()?.into_iter().map(log_item).collect(),
         versions: versions.into_inner(),

@@ -129,7 +129,7 @@ impl<'a> Documents<'a> {
             let Some(&entry) = missing.get(&name) else { continue };
             match is_current {
                 true => self.add(catalog, name, entry, Some(bytes), None)?,
-                false => _ = older.save_document(&name.to_stored(), entry.is_text, &bytes, None)?,
+                false => _ = older.save_within(&self.client.keyring(), &name, entry.is_text, &bytes, None)?,
             }
         }
         Ok(())
@@ -144,7 +144,8 @@ impl<'a> Documents<'a> {
         bytes: Option<Vec<u8>>,
         same: Option<&Path>,
     ) -> Result<()> {
-        let saved = bytes.map(|bytes| self.writer.save_document(&name.to_stored(), entry.is_text, &bytes, same));
+        let saved =
+            bytes.map(|bytes| self.writer.save_within(&self.client.keyring(), &name, entry.is_text, &bytes, same));
         self.missing.remove(&place_of(&name, entry))?;
         self.note(
             name,

@@ -136,7 +136,7 @@ impl<'a> History<'a> {
         };
         let version = Version {
             entry,
-            name: version.name.as_str().into(),
+            name: version.name.to_stored().into(),
             saved: self.writer.save_version(entry, false, &bytes, None)?,
             described: Described::from(&version.details),
             text: text.map(|text| self.writer.save_version(entry, true, &text, None)).transpose()?,

@@ -55,10 +55,12 @@ impl Tenant {
     }
 
     fn found(&self, roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
-        let mut roster = self.with_keys(roster, Vault::founding(self.key()))?;
+        let (mut vault, titles) = (Vault::founding(self.key()), &export.cover.collections);
+        titles.iter().try_for_each(|title| vault.collections.create(title).map(drop))?;
+        let mut roster = self.with_keys(roster, vault)?;
         let file = self.dir.join(GENESIS);
         let founders = Founders::elsewhere(&file, &roster.scheme)?;
-        let catalog = export.found(&roster, &Keyring::founding(self.key()), &founders, progress)?;
+        let catalog = export.found(&roster, &Keyring::founding_with(self.key(), titles), &founders, progress)?;
         let genesis = Genesis::of(&self.library, self.key(), roster.version, Sizing::usual(roster.scheme), catalog);
         founders.keep_catalog(&genesis)?;
         // A root key that replaced another must have endorsed a snapshot.

@@ -86,6 +86,11 @@ impl Name {
         }
     }
 
+    /// The collection and the text of a [stored](Self::to_stored) name.
+    pub fn split_stored(stored: &str) -> (CollectionId, &str) {
+        split_collection(stored)
+    }
+
     /// The text alone, without the collection.
     pub fn as_str(&self) -> &str {
         &self.text

@@ -102,7 +102,15 @@ impl Keyring {
 
     /// The keys of the genesis of a library that this root key founds, if it begins with no collections.
     pub fn founding(root: &SigningKey) -> Self {
-        Self::from_seed(*vault::secret(root, Generation(0)).as_bytes(), &[])
+        Self::founding_with(root, &[])
+    }
+
+    /// The same for one that begins with these collections.
+    pub fn founding_with(root: &SigningKey, titles: &[String]) -> Self {
+        Self::from_seed(
+            *vault::secret(root, Generation(0)).as_bytes(),
+            &Vec::from_iter(titles.iter().map(String::as_str)),
+        )
     }
 
     /// With everybody's and the staff's. `secrets` has one for each era of the `generations`.

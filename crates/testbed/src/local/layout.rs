@@ -47,6 +47,8 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
     let mut collections = old.as_ref().map(|old| old.collections.clone()).unwrap_or_default();
+    // They come first, and so keep their numbers.
+    collections.extend(plan.from.iter().flat_map(|from| Export::collections_in(from)));
     collections.extend(Vec::from_iter(plan.collections.drain(..).filter(|name| !collections.contains(name))));
     crate::profiles::check_names(&collections)?;
     let unchanged = old.as_ref().filter(|_| plan.workers == WorkerPlan::default());
@@ -187,7 +189,12 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
                 &progress,
             ),
             Some(export) => {
-                let catalog = export.found(&roster, &Keyring::founding(&tenant), &founders, &progress);
+                let catalog = export.found(
+                    &roster,
+                    &Keyring::founding_with(&tenant, &export.cover.collections),
+                    &founders,
+                    &progress,
+                );
                 catalog.map(|catalog| Genesis::of(&tenant.public(), &tenant, roster.version, sizing, catalog))
             }
         };
