@@ -78,7 +78,7 @@ certified heads and changes to the scan, so differences in time are not this cha
 
 No read was wrong or refused. At ten million texts a query would be 54 to 57 KB, and 72 KB at the worst density above. That is worked out, not run.
 
-Two misses:
+Two misses, which [importing millions](importing-millions.md) takes up:
 
 - **An import of texts sends 2.7 times their compressed bytes.** Every server gets every manifest, which is about 0.5 of that, and a writer's 256 writes under
   way make commits of only five layers. It was 5.4 to 5.6 on four busy cores, with commits of whatever happened to be waiting. Lingering for up to 200 ms
