@@ -43,7 +43,18 @@ Long tickets would have kept leavers in. So a relay honours an expired one only 
 
 ## Figures
 
-`cargo run --release -p lanternfold-protocol --example keys` prints them.
+From `cargo run -p lanternfold-protocol --example keys`, the least of five, on a machine that was fully loaded. Sealing 256 KiB takes 0.35 ms and opening it 0.30; 5 KB takes 16 and 8 µs.
+The cipher alone, built as the page is and run in Node, takes 1.3 ms for 256 KiB, and 1.0 if optimised for speed. Its first call took 8 to 12 ms, which misses the 2 ms that were asked for.
+
+| Collections, each with a group | Credentials | In the roster | A turn | A librarian opens them |
+| --- | --- | --- | --- | --- |
+| 0 | 3 | 0.9 KB | 0.8 ms | 0.2 ms |
+| 20 | 200 | 25 KB | 45 ms | 1 ms |
+| 4,096 | 0 | 182 KB | 181 ms | 141 ms |
+| 4,096 | 20,000 | 1,063 KB | 651 ms | 150 ms |
+
+At generation 1,000 a padded ring has 33 KB. One of 100 collections takes 0.09 ms to hand out and 0.14 to check.
+So one change of members sends 60,000 open devices 2 GB of rings, and at 4,096 collections 11 GB of rosters. That has not been run.
 
 ## What a review made within the project found, before it was built
 

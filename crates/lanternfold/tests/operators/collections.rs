@@ -35,6 +35,7 @@ fn members_come_and_go_and_the_recovery_keys_and_any_30_disks_give_back_everythi
     );
     shell.follow("If the librarians and the tenant's folder are all gone");
     shell.run("diff -r expected salvaged");
+    shell.run("for words in deposit half 'last word'; do grep -rq \"$words\" salvaged; done");
     shell.refuses("salvage server-*/data --recovery tenant-recovery/1.toml -o more", 2, "it takes 2 different");
     shell.refuses("salvage server-{0..22}/data --recovery tenant-recovery/* -o more", 2, "takes at least 24");
 }
