@@ -1,7 +1,6 @@
 //! A server whose invitation names the tenant's [desk](crate::tenant::Desk) gets its first roster there by itself.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -9,6 +8,7 @@ use lanternfold_net::transport::Dialer;
 use lanternfold_node::genesis::has_moved_on;
 use lanternfold_node::membership;
 use lanternfold_node::settings::{NodeSettings, read_secret_toml, write, write_binary};
+use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Link, Network, Refusal};
 
@@ -17,7 +17,6 @@ use crate::tenant::{Invitation, Papers};
 
 /// The name of the invitation in a node's folder.
 pub const FILE: &str = "invitation.toml";
-const PAUSE: Duration = Duration::from_secs(1);
 
 /// Returns at once if the server in `dir` has a roster. Otherwise it waits for as long as the tenant takes to sign one.
 pub async fn fetch_first_roster(dir: &Path) -> Result<()> {
@@ -64,6 +63,6 @@ async fn until_listed(desk: &dyn Link, card: Bytes) -> Result<Papers, Refusal> {
             tracing::info!(why, "waiting for a roster");
             last_said = why;
         }
-        tokio::time::sleep(PAUSE).await;
+        tokio::time::sleep(CHORE_PAUSE).await;
     }
 }
