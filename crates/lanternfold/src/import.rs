@@ -88,7 +88,7 @@ impl Import {
         };
         let job =
             encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix, &session.collection));
-        let mut notes = Notes::open(&session.state()?, Digest::of(&job))?;
+        let notes = Notes::open(&session.state()?, Digest::of(&job))?;
         let tally = RefCell::<Tally>::default();
         // Or each of a thousand documents would get a thread to be compressed on, and a compressor's memory.
         let threads = lanternfold_node::cores().min(PDFS_AT_ONCE) + 2;
@@ -96,7 +96,7 @@ impl Import {
             Builder::new_multi_thread().worker_threads(2).max_blocking_threads(threads).enable_all().build()?;
         let outcome = runtime.block_on(async {
             let done = with_catalog_bar(&sender.client, notes.done(&sender.client)).await?;
-            self.send_all(&sender, done, &mut notes, &tally).await
+            self.send_all(&sender, done, &notes, &tally).await
         });
         runtime.shutdown_timeout(CLOSING_LIMIT);
         let Tally { stored, skipped, failures, .. } = tally.into_inner();
@@ -113,7 +113,7 @@ impl Import {
         Ok(())
     }
 
-    async fn send_all(self, sender: &Sender, done: Done, notes: &mut Notes, tally: &RefCell<Tally>) -> Result<()> {
+    async fn send_all(self, sender: &Sender, done: Done, notes: &Notes, tally: &RefCell<Tally>) -> Result<()> {
         let progress = match self.source.metadata() {
             Ok(file) if file.is_file() => bar("Importing", "{msg}", file.len()),
             _ => bar("", "", 0).with_style(ProgressStyle::with_template("Importing: {msg}")?),
@@ -125,8 +125,11 @@ impl Import {
             tally.borrow_mut().failures.push(exit::code(&error));
         };
         let send = async |found: Result<Found>| {
+            if let Ok(Found::Changed(document)) = &found {
+                notes.withdraw(document.note)?;
+            }
             match found? {
-                Found::Document(document) => match sender.send(&document).await {
+                Found::Document(document) | Found::Changed(document) => match sender.send(&document).await {
                     Ok(sent) => return Ok(Some((document, sent))),
                     // The rest would meet the same.
                     Err(error) if sender.prospects.check().is_err() || exit::code(&error) == Code::NotAuthorised => {

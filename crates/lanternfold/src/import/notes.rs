@@ -1,7 +1,7 @@
 //! What an import that was cut short need not send again.
 //!
 //! The notes only ever save time. A document that they lack is sent, and the librarian leaves it alone if it is there. One that
-//! they have is skipped only if the library still lists it. So they are never synced, and may be deleted.
+//! they have is skipped only if the library still lists it. So they need not be synced, and may be deleted.
 
 use std::fs::{self, File};
 use std::io::{BufReader, Read, Write};
@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use lanternfold_client::Client;
+use lanternfold_protocol::catalog::Part;
 use lanternfold_protocol::trust::Digest;
 
 /// A file with a note of each document for which a receipt came.
@@ -41,20 +42,28 @@ impl Notes {
         Ok(Self { file: open().with_context(|| format!("cannot write {}", path.display()))?, path })
     }
 
-    pub async fn done(&self, client: &Client) -> Result<Done> {
+    /// Those of earlier runs, in order.
+    fn read(&self) -> Vec<Note> {
         let (mut file, mut pair, mut notes) = (BufReader::new(&self.file), [[0; 8]; 2], Vec::new());
         while file.read_exact(pair.as_flattened_mut()).is_ok() {
             notes.push(Note { listed: pair[0], content: pair[1] });
-        }
-        if notes.is_empty() {
-            return Ok(Done(notes));
         }
         // Of two for one name, the later counts.
         notes.reverse();
         notes.sort_by_key(|note| note.listed);
         notes.dedup_by_key(|note| note.listed);
+        notes
+    }
+
+    pub async fn done(&self, client: &Client) -> Result<Done> {
+        let notes = self.read();
+        if notes.is_empty() {
+            return Ok(Done(notes));
+        }
         let mut are_there = vec![false; notes.len()];
         let (listing, keyring) = (client.spool_listing().await?, client.keyring());
+        // The run that was cut short may have stored everything, and settled nothing.
+        client.settle(listing.id().number).await?;
         for page in listing.pages(&keyring, client.scope()) {
             for listed in page?.iter() {
                 let Note { listed, .. } = Note::new(listed.name, listed.bytes as u64, &[]);
@@ -64,9 +73,15 @@ impl Notes {
         Ok(Done(notes.into_iter().zip(are_there).filter_map(|(note, is_there)| is_there.then_some(note)).collect()))
     }
 
-    pub fn add(&mut self, note: Note) -> Result<()> {
-        let written = self.file.write_all([note.listed, note.content].as_flattened());
+    pub fn add(&self, note: Note) -> Result<()> {
+        let written = (&self.file).write_all([note.listed, note.content].as_flattened());
         written.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Before a document is replaced by one that a listing could not tell from it, since no receipt may come for that.
+    pub fn withdraw(&self, note: Note) -> Result<()> {
+        self.add(Note { content: [0; 8], ..note })?;
+        Ok(self.file.sync_data()?)
     }
 
     /// For an import that is complete.
@@ -83,7 +98,32 @@ impl Note {
 }
 
 impl Done {
+    /// Whether it has some document of this name and length.
+    pub fn has_alike(&self, note: Note) -> bool {
+        self.0.binary_search_by_key(&note.listed, |other| other.listed).is_ok()
+    }
+
     pub fn has(&self, note: Note) -> bool {
         self.0.binary_search(&note).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_was_withdrawn_or_torn_skips_nothing() {
+        let state = tempfile::tempdir().unwrap();
+        let open = || Notes::open(state.path(), Digest::default()).unwrap();
+        let [kept, old, new] = [("a", b"x"), ("b", b"x"), ("b", b"y")].map(|(name, text)| Note::new(name, 1, &[text]));
+        open().add(kept).unwrap();
+        open().file.write_all(b"torn").unwrap();
+        open().add(old).unwrap();
+        let done = Done(open().read());
+        assert!(done.has(old) && done.has_alike(new));
+        open().withdraw(new).unwrap();
+        let done = Done(open().read());
+        assert_eq!([kept, old, new].map(|note| done.has(note)), [true, false, false]);
     }
 }

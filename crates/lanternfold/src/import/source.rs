@@ -32,6 +32,8 @@ const BATCH_BYTES: u64 = 96 << 20;
 
 pub enum Found {
     Document(Document),
+    /// An earlier run stored another of its name and length.
+    Changed(Document),
     /// An earlier run stored it.
     Done,
     /// Where it is, and what is wrong with it.
@@ -64,6 +66,7 @@ pub fn read(import: Import, done: Done, progress: ProgressBar) -> Result<impl St
             Ok(Found::Bad(place, bad_input!("an earlier document has the same name").into()))
         }
         Found::Document(document) if done.has(document.note) => Ok(Found::Done),
+        Found::Document(document) if done.has_alike(document.note) => Ok(Found::Changed(document)),
         other => Ok(other),
     });
     let (sender, mut batches) = mpsc::channel(1);
@@ -82,7 +85,7 @@ fn batch(all: &mut impl Iterator<Item = Result<Found>>) -> Option<Vec<Result<Fou
     let (mut batch, mut held) = (Vec::new(), 0);
     for found in all.take(BATCH_DOCUMENTS) {
         held += match &found {
-            Ok(Found::Document(Document { body: Body::Text(_), bytes, .. })) => *bytes,
+            Ok(Found::Document(it) | Found::Changed(it)) if matches!(it.body, Body::Text(_)) => it.bytes,
             Ok(_) => 0,
             Err(_) => BATCH_BYTES,
         };
@@ -92,7 +95,7 @@ fn batch(all: &mut impl Iterator<Item = Result<Found>>) -> Option<Vec<Result<Fou
         }
     }
     batch.sort_by_key(|found| match found {
-        Ok(Found::Document(document)) => 1 + document.bytes,
+        Ok(Found::Document(document) | Found::Changed(document)) => 1 + document.bytes,
         Ok(_) => 0,
         Err(_) => u64::MAX,
     });

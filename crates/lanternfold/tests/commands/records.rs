@@ -76,3 +76,13 @@ fn a_folder_is_imported_without_its_litter_and_an_outage_ends_that_at_once() {
     user.nodes().iter().filter(|node| node.role == "server").take(7).for_each(|node| node.kill());
     user.run(&["import", "cases"]).fails(4, &["refused"]);
 }
+
+#[test]
+fn a_repeat_that_has_nothing_to_send_still_has_the_earlier_writes_settled() {
+    let user = User::with_library(0);
+    user.write("cases.csv", "name,text\na,Won.\nb,\n");
+    user.run(&["import", "cases.csv"]).fails(2, &["1 of 2 failed"]);
+    user.write("cases.csv", "name,text\na,Won.\n");
+    user.nodes().iter().filter(|node| node.role == "librarian").for_each(|node| node.kill());
+    user.run(&["import", "cases.csv"]).fails(7, &[]);
+}
