@@ -43,6 +43,10 @@ pub trait Library: Send + Sync + 'static {
 
     /// Brings what the device knows of the catalog up to the newest snapshot, and returns that one's number.
     async fn refresh(&self) -> Result<u64, Error>;
+    /// The same, with the listing even of a large library.
+    async fn refresh_listing(&self) -> Result<u64, Error> {
+        self.refresh().await
+    }
     /// See [`lanternfold_client::Steps::tidy`].
     async fn tidy(&self);
     /// See [`lanternfold_client::Steps::level_listing`].
@@ -131,6 +135,10 @@ impl Library for Client {
         // The index first, so that a document can be opened by its name while the larger listing is on its way.
         let snapshot = self.refresh().await?;
         Ok(self.refresh_listing_unless_large().await?.unwrap_or(snapshot))
+    }
+
+    async fn refresh_listing(&self) -> Result<u64, Error> {
+        self.refresh_listing().await
     }
 
     fn is_large(&self) -> bool {

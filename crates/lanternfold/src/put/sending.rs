@@ -94,7 +94,7 @@ pub fn window(session: &Session) -> Result<Window> {
 
 pub fn listing(client: &Client) -> Result<Arc<Listing>> {
     online(with_catalog_bar(client, client.refresh_listing()))??;
-    client.listing().context("the list of names was dropped")
+    client.listing_of(client.scope())?.context("the list of names was dropped")
 }
 
 /// Tells of the uploads whose texts were sent and not stored, which no receipt says. For an export's that is a failure.
@@ -102,8 +102,15 @@ async fn left_out(client: &Client, with_texts: &[&Upload<'_>], remarks: &mut Rem
     if with_texts.is_empty() {
         return Vec::new();
     }
-    let refreshed = client.refresh_listing().await.map_err(anyhow::Error::from);
-    let listing = refreshed.and_then(|_| client.listing().context("the list of names was dropped"));
+    let is_export = with_texts.iter().any(|upload| upload.text.is_some());
+    let refreshed = match is_export {
+        true => Some(client.refresh_listing().await),
+        false => client.refresh_listing_unless_large().await.transpose(),
+    };
+    // A mere caution is not worth a large library's listing.
+    let Some(refreshed) = refreshed else { return Vec::new() };
+    let listing =
+        refreshed.map_err(anyhow::Error::from).and_then(|_| client.listing().context("the list of names was dropped"));
     let listing = listing.context("cannot tell whether its text was stored");
     let taken =
         bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();

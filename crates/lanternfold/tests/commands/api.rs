@@ -51,3 +51,13 @@ async fn the_api_searches_the_text_and_finds_what_cites_a_case() {
         assert!(page["total"] == 1 && page["documents"][0]["name"] == name, "{page}");
     }
 }
+
+#[tokio::test]
+async fn a_large_library_tells_a_free_name_from_a_taken_one() {
+    let mut user = User::new();
+    user.up(&["--large-from", "0", "--port", &crate::free_ports()]);
+    let (_room, ask) = open(&user);
+    for status in [200, 409] {
+        assert_eq!(ask(Method::PUT, "document?name=a&replace=false").body("a").send().await.unwrap().status(), status);
+    }
+}

@@ -94,3 +94,16 @@ fn nothing_is_deleted_if_a_file_fails_nor_most_of_a_library_unasked() {
     assert_eq!(user.sync(&["--delete-most", "--exclude", "drive"])[2..], [5, 1]);
     assert_eq!(user.run(&["ls"]).lines(), ["a.txt"]);
 }
+
+#[test]
+fn a_collection_is_synced_apart_from_everybodys_and_only_by_its_members() {
+    let mut user = User::new();
+    user.up(&["--documents", "3", "--collections", "A,B", "--port", &crate::free_ports()]);
+    let member = user.library("writer-A.toml");
+    user.write("in/a.txt", "Affirmed.");
+    assert_eq!(user.sync(&["--profile", &member]), [1, 0, 0, 0]);
+    for counts in [[1, 0, 0, 0], [0, 0, 0, 1]] {
+        assert_eq!(user.sync(&["--profile", &member, "--collection", "A", "--delete"]), counts);
+    }
+    user.run(&["sync", "in", "--profile", &member, "--collection", "B"]).fails(6, &[]);
+}
