@@ -75,6 +75,10 @@ impl Waiting {
     /// Encodes the best in at most `room` bytes, and returns the others. It is empty if not even a heading fits.
     pub fn encode(&self, score_bits: u8, room: usize) -> (Vec<u8>, Self) {
         let (mut listed, mut bits) = (Cow::from(&self.postings), score_bits);
+        // A reader sets its pause by this. Equal scores of neighbouring documents would take only a bit each.
+        if listed.len() > room {
+            listed = best(self.postings.iter().copied(), room).into();
+        }
         loop {
             let rest = Self {
                 term: self.term,
@@ -248,6 +252,7 @@ mod tests {
                 prop_assert!((score * 256.0 - f64::from(exact)).abs() <= 16.0);
                 lowest = lowest.min(exact);
             }
+            prop_assert!(list.postings().count() <= room);
             prop_assert_eq!(rest.len(), list.heading.unlisted as usize);
             prop_assert!(waiting.postings.iter().map(|posting| &posting.document).eq(rest.keys()));
             prop_assert!(rest.values().all(|&score| score <= lowest));

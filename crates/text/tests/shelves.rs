@@ -106,7 +106,7 @@ fn in_many_runs_nothing_is_lost_and_a_long_list_is_read_as_far_as_there_are_bloc
     }
     let ask = |typed, room| ask(&index, &Question::typed(typed), EVERYBODY, room);
     assert!(matches!(ask("rare", 24), (all, false) if all.len() == 3600));
-    assert!(matches!(ask("rare", 1), (some, true) if (500..3600).contains(&some.len())));
+    assert!(matches!(ask("rare", 1), (some, true) if (500..=512).contains(&some.len())));
     let with_phrase = ask("\"rare phrase\"", 24).0;
     assert!((0..9000).step_by(5).all(|number| with_phrase.binary_search(&number.to_string()).is_ok()));
     assert_eq!(search(&index, "\"rare word8996\"", EVERYBODY), ["8996"]);

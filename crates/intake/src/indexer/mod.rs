@@ -231,7 +231,9 @@ impl Indexer {
         if let Some(earlier) = &earlier {
             let names = changes(&catalog, earlier).take(MOST_REMEMBERED + 1);
             self.changed.extend(names.map(|name| (name, catalog.snapshot())));
-            self.own.take_if(|_| earlier.is_large() != catalog.is_large());
+            if earlier.is_large() != catalog.is_large() {
+                (self.done, self.own) = (None, None);
+            }
         }
         if earlier.is_none() || self.changed.len() > MOST_REMEMBERED {
             (self.changed, self.changed_since) = (BTreeMap::new(), catalog.snapshot());

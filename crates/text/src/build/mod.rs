@@ -21,7 +21,7 @@ pub use self::scratch::Scratch;
 use self::scratch::{Sorter, Table};
 use self::shelf::ShelfBuilder;
 use crate::cases::{Case, Known};
-use crate::header::{Keys, Part, Shelf, encode};
+use crate::header::{EVERYBODY, Keys, Part, Shelf, encode};
 use crate::text::{Extent, Text};
 
 /// Documents that are worked on together.
@@ -226,13 +226,17 @@ impl Builder {
 
     /// No other part may have this `salt`, or servers would see which of their pages are the same.
     pub fn finish(
-        self,
+        mut self,
         earlier: &mut [Contents],
         layout: Layout,
         source: &dyn Source,
         keys: &dyn Keys,
         salt: u64,
     ) -> io::Result<Built> {
+        if earlier.is_empty() {
+            // So that even an empty library has a block to search.
+            self.collection(earlier, EVERYBODY);
+        }
         let (scratch, has_records, own) = (self.scratch.clone(), self.has_records, self.own.clone());
         let (mut ordered, mut contents) = self.sort()?;
         let mut binder = Binder::new(scratch.file()?, layout.block_bytes, keys, salt)?;

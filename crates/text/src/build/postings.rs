@@ -141,8 +141,7 @@ fn shard_of(term: Term) -> usize {
 
 /// What a cell's lists put into each of its pages. Where several overfill one, the longest are cut until they fit.
 fn encode_cell(lists: &[(u64, Vec<u8>)], documents: u32, layout: Layout, page_bytes: usize) -> Vec<Vec<u8>> {
-    // No posting takes under half a byte.
-    let most = 2 * page_bytes * layout.list_pages;
+    let most = page_bytes * layout.list_pages;
     let waiting = lists.iter().map(|(term, runs)| Waiting::new(Term(*term), postings(runs), most, documents));
     let (mut waiting, mut pieces, mut room) = (waiting.collect_vec(), Vec::new(), page_bytes);
     while !waiting.is_empty() && pieces.len() < layout.list_pages {
