@@ -24,7 +24,8 @@ paths:
       operationId: search
       summary: Search or list the local catalog
       description: |
-        Finds documents by name, title, citation or docket number, as `docs/search.md` describes. Sends nothing to the library.
+        Finds documents by name, title, citation or docket number, as `docs/search.md` describes. Sends nothing to the library,
+        unless that is large: then each call is one private search, and gives at most 12 results.
         Here as on every route, a parameter that is not listed gives 400.
         To list the whole library, leave out `q` and pass each page's `next` as `after` until it is null.
       parameters:
@@ -50,6 +51,7 @@ paths:
                   total: { type: integer, description: How many results there are on all pages }
                   found: { type: integer, description: "How many of those match. They come first, and the rest are near misses." }
                   next: { type: [string, "null"], description: "Where the next page starts, if there is one" }
+                  cut_short: { type: boolean, description: There if more documents may match than were looked at }
                   not_understood: { type: array, items: { type: string }, description: "Typed citations whose reporter is not known, if any" }
                   documents:
                     type: array
