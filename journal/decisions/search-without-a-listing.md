@@ -72,3 +72,4 @@ one for each run of documents. Cited cases are looked up in a sorted file, for 4
 **So the building is bounded, but the indexer is not:** it follows the whole catalog in memory, at about 200 bytes a document, to learn what has changed and where it lies.
 
 A main part takes far longer than 10 s, so larger parts are built beside the updates. A switch used to close every generation begun before it. Now one that it lists with no blocks stays open.
+With two parts under way, one could rewrite a file of the cache while the other read it, as a test showed. Files are now renamed into place.

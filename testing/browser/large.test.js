@@ -47,6 +47,15 @@ test("typing sends nothing, Enter searches, and a result opens and shows what ci
   await sees(page, "#cases-list", "brief");
 });
 
+test("a document that was replaced since it was indexed is not shown under its old details", async () => {
+  const page = await enter();
+  await settled(page);
+  await search(page, "lease-14.txt", "1 document found");
+  await library.put("lease-14.txt", "Another notice, of another length.");
+  await page.keyboard.press("Enter");
+  await sees(page, "#caution", "only this document’s name is shown");
+});
+
 test("a search sends the same whether it finds much, nothing, or answers that do not verify", async () => {
   const page = await enter(library.page("reader"), { isNew: true });
   await search(page, "brief", "1 document found");

@@ -264,7 +264,10 @@ export class Openings {
     const listed = (opening.listed ??= choice);
     const isOwn = retrieved.outcome === "found" && retrieved.isText ? this.#library.isTextAt(listed, snapshot) : true;
     opening.isOtherUpload = isOwn === false;
-    const details = isOwn === undefined ? undefined : this.#library.detailsAt(choice, snapshot);
+    // In a large library the device hears of no changes, and only another length shows that the index is behind.
+    const length = retrieved.outcome === "found" && !retrieved.isText ? retrieved.bytes.length : listed.bytes;
+    const isReplaced = this.#library.isLarge && listed.bytes !== undefined && listed.bytes !== length;
+    const details = isOwn === undefined || isReplaced ? undefined : this.#library.detailsAt(choice, snapshot);
     const caption = (details?: Details) => JSON.stringify(describe(choice.name, details));
     if (!details) opening.caution = isOwn === undefined ? UNSURE_TEXT : UNLISTED;
     else if (!choice.details) opening.caution = undefined;

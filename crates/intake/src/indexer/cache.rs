@@ -2,7 +2,7 @@
 //! after a restart, and holding gigabytes in memory. Any of it can be made anew from the library, so none is synced.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -36,7 +36,10 @@ impl Cache {
     pub fn put(&self, content: Digest, text: &Text) -> io::Result<()> {
         let mut file = postcard::to_extend(text, vec![FORMAT]).expect("a vector grows");
         file.extend(crc32fast::hash(&file).to_le_bytes());
-        fs::write(self.folder.join(content.to_string()), file)
+        // Another part that is being made may be reading a copy of the same document.
+        let mut new = tempfile::NamedTempFile::new_in(&self.folder)?;
+        new.write_all(&file)?;
+        Ok(new.persist(self.folder.join(content.to_string())).map(drop)?)
     }
 
     /// Enough of a file's name for [`Self::keep_only`].
@@ -50,7 +53,8 @@ impl Cache {
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
             let key = file.file_name().to_str().and_then(|name| u64::from_str_radix(name.get(..16)?, 16).ok());
-            if key.is_some_and(|key| keys.binary_search(&key).is_err()) && file.metadata()?.modified()? <= before {
+            let is_old = || file.metadata().and_then(|it| it.modified()).is_ok_and(|modified| modified <= before);
+            if key.is_none_or(|key| keys.binary_search(&key).is_err()) && is_old() {
                 fs::remove_file(file.path())?;
             }
         }

@@ -137,9 +137,7 @@ impl Maker {
                 Ok((Name::new(document.name).expect("it is in the batch").within(document.collection), reading.await))
             });
             let mut readings = Box::pin(readings.buffer_unordered(self.settings.at_once));
-            while !is_late()
-                && let Some(outcome) = readings.next().await
-            {
+            while let Some(outcome) = readings.next().await {
                 let Ok((name, reading)) = outcome.map_err(|error| failure = Some(error)) else { continue };
                 let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
                 self.lost.lock().remove(&reading.content.0);
@@ -148,6 +146,9 @@ impl Maker {
                 let read = Document { content, extent: Some(reading.extent), ..Document::default() };
                 self.add(draft, &name, listed.expect("each is read once"), read)?;
                 draft.unread.extend(reading.failure.map(|why| (name, Some(why))));
+                if is_late() {
+                    break;
+                }
             }
             drop(readings);
             // Some stripe could not be read, perhaps because a write has replaced it.

@@ -68,11 +68,11 @@ async fn larger_parts_are_made_anew_while_the_recent_one_goes_on() {
     indexer.update(Goal::Following).await.unwrap();
     assert!(generations().await.iter().any(|generation| generation.blocks == 0), "no middle part is being made");
     small.put("note 7".into(), "eviction").await;
-    while generations().await.iter().any(|generation| generation.blocks == 0) {
-        indexer.update(Goal::Following).await.unwrap();
-        assert_eq!(small.found("eviction c2w5").await, ["note 7"]);
+    let is_making = async || generations().await.iter().any(|generation| generation.blocks == 0);
+    while indexer.update(Goal::Following).await.unwrap().is_some() || is_making().await {
+        assert_eq!(small.found("c2w5 c3w5").await, ["case 3"]);
     }
-    while indexer.update(Goal::Following).await.unwrap().is_some() {}
+    assert_eq!(small.found("eviction c2w5").await, ["note 7"]);
     assert!(matches!(generations().await[..], [first, _, _] if first == main));
 
     // Removed words leave with the main part.
