@@ -17,6 +17,7 @@ use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::readers::tapped;
+use crate::run::in_a_large_library;
 use crate::shape::Shape;
 use crate::wide_rows::{name, put};
 
@@ -142,6 +143,13 @@ fn long_documents_are_read_from_28_whole_servers_or_31() {
             }
         });
     }
+}
+
+/// A server that lacks pieces still has all of the directory.
+#[test]
+fn names_are_looked_up_and_read_from_28_whole_servers() {
+    in_a_large_library(0, new_devices_read_from_28_whole_servers_with_relays_that_have_restarted_and_no_librarian);
+    in_a_large_library(0, long_documents_are_read_from_28_whole_servers_or_31);
 }
 
 /// Servers get their seats back apart from their wide rows, and those one piece at a time.

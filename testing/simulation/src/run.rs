@@ -53,10 +53,12 @@ pub fn with_changing_keys(seed: u64) -> Report {
     })
 }
 
-/// The same as `run`, except that its library is large: from the start, or once a few names have been added.
-pub fn in_a_large_library(added: u64, run: impl FnOnce() -> Report) -> Report {
+/// The same as `run`, except that its libraries are large: from the start, or once a few names have been added.
+pub fn in_a_large_library<T>(added: u64, run: impl FnOnce() -> T) -> T {
     LARGE_AFTER.set(Some(added));
-    run()
+    let outcome = run();
+    LARGE_AFTER.set(None);
+    outcome
 }
 
 fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
@@ -81,7 +83,7 @@ pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Lo
     let load = runtime.block_on(async {
         report::begin();
         let mut shape = shape();
-        shape.large_from = shape.large_from.or(LARGE_AFTER.take().map(|added| shape.documents as u64 + added));
+        shape.large_from = shape.large_from.or(LARGE_AFTER.get().map(|added| shape.documents as u64 + added));
         tracing::info!("{shape:?}");
         report::count(if shape.scheme.servers == 40 { "runs of the [40, 24] code" } else { "runs of smaller codes" });
         Load::new(Library::found(shape))
