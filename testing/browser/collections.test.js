@@ -24,6 +24,7 @@ test("the API reaches the collection that is named, and no other", async () => {
   }
   assert.equal(await status("document?name=x&collection=", { method: "PUT", body: "Oops." }), 403);
   assert.equal(await status("document?name=memo.txt&collection=A&collection=B"), 400);
+  assert.equal(await status("document?name=%030001memo.txt"), 400);
   const found = async (path) => (await (await api(path)).json()).documents.map((hit) => [hit.name, hit.in_collection]).sort();
   assert.deepEqual(await found("search/text?q=eviction&collection=A"), [["memo.txt", true], ["ruling.txt", undefined]]);
   assert.deepEqual([await found("search?q=memo&collection=A"), await found("search?q=memo")], [[["memo.txt", true]], []]);

@@ -24,11 +24,14 @@ impl Admin<'_> {
         // So that each stripe is written as seldom as can be.
         short.sort_by_cached_key(|listed| catalog.get(&listed.to_name()).map(|entry| entry.slot.0));
         let (writer, total) = (self.0.provisional(), short.len() + long.len());
-        let reseal = async |listed: &Listed<'_>| loop {
-            match writer.change(listed.to_name(), Change::Reseal(generation, None)).await {
-                // A write can lose every try for the admin's rate to the others.
-                Err(Error::Refused(Cause::Throttled)) => {}
-                outcome => return outcome,
+        let reseal = async |listed: &Listed<'_>| {
+            let mut tries = 1;
+            loop {
+                match writer.change(listed.to_name(), Change::Reseal(generation, None)).await {
+                    // A write can lose every try for the admin's rate to the others.
+                    Err(Error::Refused(Cause::Throttled)) if tries < AT_ONCE => tries += 1,
+                    outcome => return outcome,
+                }
             }
         };
         let mut receipts = stream::iter(&short).map(reseal).buffer_unordered(AT_ONCE).enumerate();
@@ -37,12 +40,17 @@ impl Admin<'_> {
             newest = newest.max(receipt?.snapshot);
             progress(done + 1, total);
         }
-        let mut current = catalog.clone();
+        let (mut current, mut failure) = (catalog.clone(), None);
         for (done, listed) in long.iter().enumerate() {
             for tries in 1.. {
                 match self.reseal_long(&current, listed.to_name(), generation).await {
                     Err(Error::Refused(Cause::Changed | Cause::Unavailable(Outage::StripeGone)))
                         if tries < MOST_TRIES => {}
+                    // One that its writer has stored wrongly must not keep the others from their turn.
+                    Err(error @ (Error::Refused(Cause::Changed) | Error::Verification(Mismatch::Packing))) => {
+                        failure = Some(error);
+                        break;
+                    }
                     Err(error) => return Err(error),
                     Ok(()) => break,
                 }
@@ -50,7 +58,8 @@ impl Admin<'_> {
             }
             progress(short.len() + done + 1, total);
         }
-        writer.settle(newest).await
+        writer.settle(newest).await?;
+        failure.map_or(Ok(()), Err)
     }
 
     /// It needs a new key too, since every member has been shown its stub.

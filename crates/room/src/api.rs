@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backend::Backend;
-use crate::exact::{NoParameters, Parameters, Seen, WholeBody};
+use crate::exact::{NoParameters, Parameters, Seen, WholeBody, one_name, several_names};
 use crate::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
@@ -76,6 +76,7 @@ async fn search_text(Extension(backend): Extension<Arc<Backend>>, query: Paramet
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Cited {
+    #[serde(deserialize_with = "one_name")]
     name: Name,
     court: Option<String>,
     year: Option<Years>,
@@ -101,6 +102,7 @@ fn tag(snapshot: u64) -> [(HeaderName, String); 1] {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    #[serde(deserialize_with = "one_name")]
     name: Name,
     /// The slots of a long retrieval.
     long: Option<usize>,
@@ -128,6 +130,7 @@ fn missing(snapshot: u64) -> Problem {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Names {
+    #[serde(deserialize_with = "several_names")]
     names: Vec<Name>,
 }
 
@@ -167,6 +170,7 @@ async fn get_several(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Upload {
+    #[serde(deserialize_with = "one_name")]
     name: Name,
     replace: Option<bool>,
     #[serde(default)]
@@ -209,6 +213,7 @@ async fn put(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Deletion {
+    #[serde(deserialize_with = "one_name")]
     name: Name,
 }
 

@@ -261,6 +261,7 @@ impl Backend {
     /// A snapshot, as new as any, that lacks this name.
     async fn free_at(&self, name: &Name) -> Result<u64, Problem> {
         self.library.refresh_listing().await?;
+        self.library.require_member()?;
         let listing = self.library.listing().ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))?;
         match listing.get(name.as_str()) {
             Some(_) => Err(Problem::new(Kind::Exists, "The library already holds a document of this name.")),

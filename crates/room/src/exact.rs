@@ -3,8 +3,10 @@
 use axum::extract::{FromRequestParts, Query};
 use axum::http::header::{self, HeaderName, HeaderValue};
 use axum::http::request::Parts;
+use lanternfold_client::Name;
 use percent_encoding::percent_decode_str;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
 
 use crate::problem::{Kind, Problem};
 
@@ -66,6 +68,15 @@ impl<S: Sync> FromRequestParts<S> for WholeBody {
         require(is_plain, "Send the document's own bytes, neither encoded nor in a form.")?;
         Ok(Self)
     }
+}
+
+/// Not a name's stored form, with which whoever chooses the name could choose the collection too.
+pub fn one_name<'de, D: Deserializer<'de>>(from: D) -> Result<Name, D::Error> {
+    Name::new(&String::deserialize(from)?).map_err(Error::custom)
+}
+
+pub fn several_names<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Name>, D::Error> {
+    Vec::<String>::deserialize(from)?.iter().map(|text| Name::new(text).map_err(Error::custom)).collect()
 }
 
 fn require(holds: bool, otherwise: &str) -> Result<(), Problem> {

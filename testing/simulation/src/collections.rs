@@ -25,7 +25,7 @@ pub fn person(library: &Arc<Library>, role: Role) -> (Client, PublicKey) {
     library.client_and_key(role, Options { follow: false, ..Options::default() })
 }
 
-fn people(key: PublicKey) -> People {
+pub fn people(key: PublicKey) -> People {
     People { holders: vec![key.to_string()], ..People::default() }
 }
 

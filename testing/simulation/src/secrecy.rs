@@ -10,15 +10,18 @@ use lanternfold_client::{Class, Client};
 use lanternfold_protocol::catalog::{
     Coded, CommitAttempt, Details, EarlierDetails, Fields, Item, Piece, Seated, Seats, WideRow,
 };
+use lanternfold_protocol::keyring::Right;
 use lanternfold_protocol::trust::{Digest, Role};
 use lanternfold_server::store::{File, piece_file};
 use tokio::time::sleep;
 
 use self::evidence::Evidence;
 use crate::attacks::{holds_once, real_code};
+use crate::collections::people;
 use crate::dice;
 use crate::load::Load;
 use crate::shape::Shape;
+use crate::tenant::sign_and_publish;
 use crate::wide_rows::name;
 
 const SLOT_BYTES: usize = 16 << 10;
@@ -76,6 +79,15 @@ async fn plant(load: &Load, evidence: &mut Evidence) -> Secrets {
     let writer = library.open(&profile, Default::default(), network);
     let (reader, admin) = (load.person(Role::Reader).client, load.person(Role::Admin).client);
     secrets.0.push(("a writer", profile.secret_key.public().0.into()));
+
+    let titles = [secrets.word("a collection's title")];
+    sign_and_publish(library, |tenant| tenant.create_collections(&titles)).await;
+    sign_and_publish(library, |tenant| tenant.add_members(&titles, &people(profile.secret_key.public()), Right::Write))
+        .await;
+    let (brief, document) = (secrets.name(), secrets.document(1, true));
+    secrets.put(&writer.collection(&titles[0]), &brief, document).await;
+    assert!(admin.collection(&titles[0]).get(&name(&brief)).await.unwrap().bytes.is_some());
+    evidence.collect(library);
 
     let mut names = Vec::new();
     for (slots, class) in [(1, Class::Plain), (3, Class::Four), (30, Class::SixtyFour)] {

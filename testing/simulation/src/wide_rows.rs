@@ -327,3 +327,16 @@ fn a_shared_row_that_is_lost_at_once_is_made_again_from_the_rows_that_it_replace
         }
     });
 }
+
+/// No librarian sees its plain bytes, so the one that is there may be a forgery that only claims to be the same.
+#[test]
+fn a_document_that_goes_in_chunks_is_never_left_out_as_unchanged() {
+    holds_once(shape(), async |load| {
+        let (writer, document) = (load.person(Role::Writer).client, bytes::Bytes::from(dice::bytes(2000)));
+        for rows in 1..=2 {
+            let (earlier, text) = (lanternfold_client::EarlierDetails::LeaveIfSame, std::future::ready(Ok(None)));
+            writer.put_with(name("read"), document.clone(), Default::default(), None, earlier, text).await.unwrap();
+            assert_eq!(catalog(load).await.wide().iter().count(), rows);
+        }
+    });
+}

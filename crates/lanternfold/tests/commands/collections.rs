@@ -1,5 +1,10 @@
 //! `--collection`, for members, strangers and the admin.
 
+use std::collections::BTreeSet;
+
+use lanternfold_client::{Client, Options, Profile};
+use lanternfold_net::gather::read_stripe;
+
 use super::*;
 
 /// Runs a line of words with that person's profile, and a state of their own.
@@ -73,4 +78,28 @@ fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     run(&new, "admin", "restore brief.txt --collection A").succeeds();
     assert_eq!(run(&new, "reader-A", "get brief.txt --collection A").bytes(), b"A first draft.");
     assert_eq!(run(&new, "reader", "get brief.txt").bytes(), b"A public form.");
+}
+
+/// The index has only hashes of words, which a search for the words would miss.
+#[test]
+fn two_libraries_of_the_same_documents_have_nothing_of_them_or_their_index_in_common() {
+    let [one, other] = [(); 2].map(|()| {
+        let user = with_briefs();
+        run(&user, "admin", "index").succeeds();
+        let admin = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::forgetful()).unwrap();
+        let stored = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let catalog = admin.admin().catalog(None).await.unwrap();
+            assert!(catalog.blocks().count() > 0);
+            let mut stored = vec![catalog.text_index().header.to_vec()];
+            for stripe in catalog.stripes().iter().flatten() {
+                stored.extend(read_stripe(&admin.members(), stripe).await.unwrap().documents().map(<[u8]>::to_vec));
+            }
+            stored
+        });
+        // Lengths and padding are no secret.
+        let runs = stored.iter().flat_map(|bytes| bytes.windows(8)).filter(|run| !run.contains(&0));
+        BTreeSet::from_iter(runs.map(<[u8]>::to_vec))
+    });
+    assert!(one.len() > 500);
+    assert_eq!(one.intersection(&other).count(), 0);
 }

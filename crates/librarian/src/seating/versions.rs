@@ -82,7 +82,12 @@ impl Put {
     /// Whether there is nothing to do, given that its [rival](SeatingPlan::rival_of) has the same bytes.
     pub fn leaves(&self, rival: &Self) -> bool {
         let adds_text = self.text.is_some() && rival.text.is_none();
-        self.earlier == EarlierDetails::LeaveIfSame && !adds_text && self.details.over(&rival.details) == rival.details
+        // Of a rival that came in chunks, that is only its writer's word.
+        let is_known = !self.long().is_some_and(|long| matches!(long.supply, Supply::Shelved(_)));
+        self.earlier == EarlierDetails::LeaveIfSame
+            && is_known
+            && !adds_text
+            && self.details.over(&rival.details) == rival.details
     }
 
     /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.

@@ -60,7 +60,7 @@ pub enum EarlierDetails {
     /// learns in this way whether a file is stored already, without retrieving it.
     Repeat,
     /// As [`Self::KeepIfSame`], but a put that would change neither bytes nor details is not logged, and keeps no earlier
-    /// version. So an import can be repeated.
+    /// version. So an import can be repeated. A document that goes in chunks is always stored.
     LeaveIfSame,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! seat:   path (32 bytes a level) | records, with any number of zeros before, between and after them
-//! record: length + 2³¹ (u32, big-endian) | SHA-256 of the name | document
+//! record: length + 2³¹ (u32, big-endian) | the name's tag | sealed document
 //! ```
 //!
 //! A seat's *leaf* is the SHA-256 of all that a retrieval decodes after the path: every record, and every zero. The leaves
