@@ -39,9 +39,14 @@ impl SecretHalf {
         let sample = Vec::from_iter((0..1 << 16).map(|at: u64| ((at * at) >> 5) % 61).map(|byte| byte as u8));
         let (keyring, name) = (Keyring::from_seed([0; 32], &[]), Name::new("-").expect("that is a name"));
         let sealer = RecordSealer::new(&keyring, &name).expect("the keyring has everybody's key");
-        let seat = sealer.seal(limits, b"", Packed::new(limits, sample.into()).expect("it fits a slot")).seat;
-        let open = || catalog::Opened::new(&keyring, limits, &name, &seat).map(|opened| opened.unpack(Vec::new()));
-        (0..8).for_each(|_| drop(std::hint::black_box(open())));
+        // The second is for the cipher, since the first is short once it is compressed.
+        for packed in
+            [Packed::new(limits, sample.clone().into()).expect("it fits a slot"), Packed::verbatim(sample.into())]
+        {
+            let seat = sealer.seal(limits, b"", packed).seat;
+            let open = || catalog::Opened::new(&keyring, limits, &name, &seat).map(|opened| opened.unpack(Vec::new()));
+            (0..8).for_each(|_| drop(std::hint::black_box(open())));
+        }
         Self(apart::SecretHalf::default())
     }
 

@@ -8,7 +8,7 @@ use lanternfold_client::{Client, Options};
 use lanternfold_net::gather::history::{self, Peers, Progress};
 use lanternfold_net::gather::{fetch_piece, read_stripe};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Name, SealedCatalog, Shelf};
+use lanternfold_protocol::catalog::{Catalog, Name, Opened, SealedCatalog, Shelf};
 use lanternfold_protocol::messages::GetManifests;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_server::store::File;
@@ -38,11 +38,13 @@ async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
 }
 
 /// Decodes every seat of every stripe, taken or not. One that has anything but documents and zeros fails.
-async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
+async fn can_be_decoded(scene: &Scene, name: &Name, document: &[u8]) -> bool {
     let (members, catalog) = (scene.operator.members(), catalog(scene).await);
     let stripes = catalog.stripes().iter().flatten();
     let seats = join_all(stripes.map(|stripe| read_stripe(&members, stripe))).await;
-    seats.into_iter().any(|seats| seats.unwrap().documents().any(|bytes| bytes.ends_with(document)))
+    let open =
+        |seat: &[u8]| Opened::new(catalog.keyring(), scene.operator.limits(), name, seat).ok()?.unpack(Vec::new()).ok();
+    seats.into_iter().any(|seats| seats.unwrap().documents().any(|seat| open(seat).as_deref() == Some(document)))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -52,20 +54,20 @@ async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
     let (name, document) = (Name::new("sealed").unwrap(), Vec::from_iter((0..8000).map(|_| rand::random::<u8>())));
     writer.put(name.clone(), document.clone()).await.unwrap();
     scene.go_on_for(4).await;
-    assert!(can_be_decoded(&scene, &document).await);
+    assert!(can_be_decoded(&scene, &name, &document).await);
 
     scene.strike(Kill, &servers(0..3)).await;
     let before = catalog(&scene).await;
     let (stripe, _) = writer.members().roster.scheme.stripe_and_seat(before.get(&name).unwrap().slot);
     let root = before.stripes()[stripe].as_ref().unwrap().root;
     assert!(!is_in_no_memory(&scene, root).await);
-    writer.delete(name).await.unwrap();
+    writer.delete(name.clone()).await.unwrap();
     scene.revive(&servers(0..3)).await;
     assert_nothing_failed(&scene.judge().await);
 
     until_only_live_pieces_remain(&scene).await;
     assert!(is_in_no_memory(&scene, root).await);
-    assert!(!can_be_decoded(&scene, &document).await);
+    assert!(!can_be_decoded(&scene, &name, &document).await);
 }
 
 async fn until_only_live_pieces_remain(scene: &Scene) {
