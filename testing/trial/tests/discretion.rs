@@ -129,7 +129,7 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
     let mut secrets: Vec<Vec<u8>> = queries.iter().flat_map(|query| spellings(&query[..8])).collect();
     secrets.push(missing.as_str().into());
     // The catalog holds these for every document, so only what is meant for people must be free of them.
-    let tag = lanternfold_client::Profile::load(stage.folder().join("reader.toml")).unwrap().keys.tag(wanted);
+    let tag = stage.reader.keys.tag(wanted);
     let mut public_elsewhere = vec![wanted.as_str().into()];
     public_elsewhere.extend(spellings(&tag.short().to_le_bytes()[1..]));
     public_elsewhere.push(tag.short().to_string().into());

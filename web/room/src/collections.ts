@@ -1,6 +1,6 @@
 /** The chooser of a collection. Choosing sends nothing, and the choice is kept nowhere. */
 
-import { byId, input, make } from "./dom.ts";
+import { byId, input } from "./dom.ts";
 import type { Library } from "./library.ts";
 
 export function startCollections(library: Library) {
@@ -18,8 +18,8 @@ export function startCollections(library: Library) {
     const titles = [...new Set([...collections, library.collection ?? ""])].filter(Boolean).sort();
     if (titles.join() === shown) return;
     shown = titles.join();
-    const options = titles.map((title) => make("option", { value: title }, title));
-    chooser.replaceChildren(make("option", { value: "" }, "Everybody’s"), ...options);
+    const options = titles.map((title) => new Option(title, title));
+    chooser.replaceChildren(new Option("Everybody’s", ""), ...options);
     chooser.value = library.collection ?? "";
     byId("collections").hidden = titles.length === 0;
   });
