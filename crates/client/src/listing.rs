@@ -1,19 +1,14 @@
 //! Every document's name and details. All devices fetch the same sealed bytes, and each opens what it can afterwards.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Listing, Part, SealedListing};
 use lanternfold_protocol::keyring::CollectionId;
-use parking_lot::Mutex;
 
 use crate::network::NetworkHalf;
 use crate::{Client, Error};
-
-/// Each collection as it was last opened.
-pub(crate) type Opened = Mutex<BTreeMap<CollectionId, Arc<Listing>>>;
 
 impl Client {
     /// Brings the [listing](Self::listing) up to the newest snapshot, and returns that one's number. Nothing else
