@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 
-use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::catalog::{Item, Limits, Manifest, Name, Opened, Part, Piece, SealedListing, Version};
+use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::trust::encoding::{decode, decode_start};
 use lanternfold_scheme::Scheme;
 
 use super::*;
@@ -25,9 +27,17 @@ impl User {
         lines.iter().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    fn admins_keyring(&self) -> Arc<Keyring> {
+        let profile = lanternfold_client::Profile::load(self.library("admin.toml")).unwrap();
+        let client = lanternfold_client::Client::open(&profile, lanternfold_client::Options::forgetful()).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(client.refresh()).unwrap();
+        client.keyring()
+    }
+
     /// Whether the files of these servers decode to anything with `marker` in it. It goes by no catalog, and tries
-    /// every stripe and volume of which enough of them have a piece.
-    fn disks_hold(&self, servers: &[Node], marker: &[u8]) -> bool {
+    /// every stripe and volume of which enough of them have a piece, both as it is and with what it has of `name` opened.
+    fn disks_hold(&self, servers: &[Node], name: &str, marker: &[u8]) -> bool {
+        let (keyring, name) = (self.admins_keyring(), Name::new(name).unwrap());
         let (scheme, mut files) = (Scheme::default(), BTreeMap::<_, Vec<_>>::new());
         for node in servers {
             for (name, path) in coded_files(node) {
@@ -40,9 +50,27 @@ impl User {
             let seats = scheme.extract(&known, &vec![pieces[0].1.len(); scheme.seats]);
             // A volume's seats lie end to end, and a stripe's are dealt out.
             let orders = [seats.concat(), seats.iter().flat_map(|lanes| scheme.collect(lanes)).collect()];
-            orders.iter().any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
+            let opened = opened_from(&keyring, &name, &orders);
+            orders.iter().chain(&opened).any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
         })
     }
+}
+
+/// Every version of `name` in some decoded pieces, taken as a volume's and as a stripe's.
+fn opened_from(keyring: &Keyring, name: &Name, [volume, stripe]: &[Vec<u8>; 2]) -> Vec<Vec<u8>> {
+    let items: Vec<Item> = decode_start(volume).unwrap_or_default();
+    let kept = items.iter().filter_map(|item| Some(item.open::<Version>(keyring).ok()?.seat.to_vec()));
+    // A record is a length, a tag and a body. The short form of a tag differs in its first byte.
+    let tag = keyring.tag(name).short().to_le_bytes();
+    let records = stripe.windows(12).enumerate().filter(|(_, start)| start[5..] == tag[1..]);
+    let seated = records.filter_map(|(at, start)| {
+        let length = u32::from_be_bytes([0, start[1], start[2], start[3]]) as usize;
+        Some(stripe.get(at + Scheme::RECORD_BYTES..)?.get(..length)?.to_vec())
+    });
+    let limits = Limits { slot_bytes: SLOT_BYTES };
+    kept.chain(seated)
+        .filter_map(|seat| Opened::new(keyring, limits, name, &seat).ok()?.unpack(Vec::new()).ok())
+        .collect()
 }
 
 fn coded_files(node: &Node) -> BTreeMap<String, PathBuf> {
@@ -192,7 +220,9 @@ fn a_purge_takes_every_version_off_every_disk_even_of_servers_that_were_down() {
     let user = user_with(&["--documents", "30"]);
     let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
     let [first, second, third, other] = [(); 4].map(|()| random_bytes(4000));
-    let is_held = |document: &[u8]| user.disks_hold(&servers, &document[2000..2032]);
+    let is_held = |document: &[u8]| {
+        user.disks_hold(&servers, if document == other { "other" } else { "sealed" }, &document[2000..2032])
+    };
     user.put("other", &other);
     user.put("sealed", &first);
     user.put("sealed", &second);
@@ -233,10 +263,21 @@ fn a_purge_that_succeeds_has_taken_the_title_and_the_indexed_words_too() {
         let files = files.filter(|file| file.file_name().to_str().unwrap().starts_with(start));
         Vec::from_iter(files.map(|file| file.path()))
     };
+    let keyring = user.admins_keyring();
+    // Each file by itself, so that no later run hides a row.
     let is_titled = |title: &str| {
-        let files = [on_disks("manifest-"), on_disks("checkpoint-")].concat().into_iter();
-        let plain = files.map(|file| fs::read(file).unwrap()).map(|it| zstd::decode_all(&it[..]).unwrap_or(it));
-        plain.into_iter().any(|bytes| bytes.windows(title.len()).any(|window| window == title.as_bytes()))
+        let logged = on_disks("manifest-").into_iter().map(|file| fs::read(file).unwrap());
+        let logged = logged.map(|bytes| SealedListing::of(&Manifest::parse(bytes.into()).unwrap()));
+        let blobs =
+            on_disks("checkpoint-").into_iter().map(|file| zstd::decode_all(&fs::read(file).unwrap()[..]).unwrap());
+        let mut runs = logged.chain(blobs.filter_map(|blob| SealedListing::parse(&[blob.into()]).ok()));
+        runs.any(|run| {
+            let pages = Vec::from_iter(run.pages(&keyring, Default::default()).flatten());
+            pages
+                .iter()
+                .flat_map(|page| page.iter())
+                .any(|listed| listed.details.title().is_some_and(|it| it.contains(title)))
+        })
     };
     // Words lie in blocks as hashes, so all that can be seen is that no block of that index is left.
     let pieces = on_disks("piece-");
@@ -270,7 +311,7 @@ fn a_purge_overtakes_whoever_is_making_the_very_first_index() {
     let switch = indexer.switch_text_index(WriteId::random(), then.text_index(), "header".into(), vec![stored]);
     assert!(matches!((runtime.block_on(switch), store()), (Err(Error::Superseded), Err(Error::Superseded))));
     let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
-    assert!(!user.disks_hold(&servers, b"Rumpelstiltskin"));
+    assert!(!user.disks_hold(&servers, "sealed", b"Rumpelstiltskin"));
     assert!(!runtime.block_on(indexer.catalog(None)).unwrap().text_index().exists());
     user.admin(&["index"]).succeeds();
     assert_eq!(user.run(&["search", "--text", "vacated"]).lines(), ["open"]);
@@ -317,7 +358,7 @@ fn a_snapshot_that_is_held_is_read_exactly_after_every_kind_of_write_until_a_pur
 
 #[test]
 fn an_export_takes_what_is_unchanged_and_sound_from_an_earlier_one() {
-    let user = user_with(&["--documents", "120"]);
+    let user = user_with(&["--documents", "120", "--sizes", "full"]);
     user.admin(&["export", "monday"]).succeeds();
     user.put("doc-000001", "changed");
     user.run(&["rm", "doc-000002"]).succeeds();
