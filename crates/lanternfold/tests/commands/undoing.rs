@@ -374,3 +374,15 @@ fn an_export_takes_what_is_unchanged_and_sound_from_an_earlier_one() {
     assert!((120 - 10 - 3 * 24..=108).contains(&linked), "{linked}");
     user.admin(&["export", "wednesday", "--from", "nowhere"]).fails(2, &["not a whole export"]);
 }
+
+#[test]
+fn a_large_library_is_listed_and_exported_from_its_runs_and_its_log() {
+    let user = user_with(&["--documents", "30", "--sizes", "tiny", "--large-from", "0"]);
+    user.put("doc-000010b", "added");
+    user.run(&["rm", "doc-000011"]).succeeds();
+    assert_eq!(user.run(&["ls", "doc-00001"]).lines()[..3], ["doc-000010", "doc-000010b", "doc-000012"]);
+    assert_eq!(user.run(&["ls", "doc-00001"]).lines().len(), 10);
+    user.admin(&["export", "all"]).succeeds();
+    assert_eq!(fs::read_dir(user.path("all/documents")).unwrap().count(), 30);
+    assert_eq!(user.read("all/documents/doc-000010b"), b"added");
+}

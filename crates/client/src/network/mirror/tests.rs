@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_protocol::catalog::{Commit, Index};
+use lanternfold_protocol::catalog::{Blob, Catalog, Commit, Index, Part, SealedListing};
 use lanternfold_protocol::trust::Digest;
 use tokio::time::{sleep, timeout};
 
@@ -132,4 +132,39 @@ fn an_update_that_lands_just_as_another_begins_does_not_fail_that_one() {
         drop(awaited);
         assert_eq!(advance.join().unwrap(), Ok(()));
     });
+}
+
+#[tokio::test]
+async fn a_listing_on_which_manifests_have_piled_up_gives_way_to_a_checkpoint() {
+    struct Library(Vec<Arc<Manifest>>, Vec<Blob>);
+
+    #[async_trait::async_trait]
+    impl Source for Library {
+        async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+            history::page(&wanted, |id| self.0.iter().find(|manifest| manifest.id() == id).cloned())
+        }
+
+        async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+            Ok(self.1.iter().find(|blob| blob.digest == wanted.digest).ok_or(Refusal::Missing)?.open()?)
+        }
+    }
+
+    let (mut catalog, mut library) = (Catalog::empty(Arc::default()), Library(Vec::new(), Vec::new()));
+    let mut checkpoint = Default::default();
+    for bytes in [Blob::MAX_BYTES, 0, 0] {
+        let named = [&[0; 2][..], &(bytes as u32).to_le_bytes(), &vec![0; bytes]].concat().into();
+        library.0.push(Manifest::new(Commit { named, checkpoint, ..catalog.next_commit() }).into());
+        catalog.apply(library.0.last().unwrap()).unwrap();
+        if bytes > 0 {
+            (checkpoint, library.1) = catalog.to_checkpoint().to_blobs();
+        }
+    }
+    let mirror = Mirror::<SealedListing>::new(State::in_memory(), Arc::default());
+    *mirror.current.lock() = Some(Arc::default());
+    // It hears of the checkpoint with the second.
+    for (manifest, is_long) in library.0.iter().zip([true, true, false]) {
+        mirror.advance(&library, manifest.id(), patience()).await.unwrap();
+        let listing = mirror.view().unwrap();
+        assert_eq!((listing.id(), listing.to_bytes().len() > Blob::MAX_BYTES), (manifest.id(), is_long));
+    }
 }
