@@ -44,7 +44,23 @@ the pace of the requests would name the collection, and a slow reader's checkpoi
 
 ## Figures
 
-FIGURES
+From `bench/catalog`, on `up --sizes tiny --case-names` with one librarian. Documents have a few words, and names and details are as long as real ones.
+Each is one run of the development build, with all 40 servers on 2 to 4 cores of a machine that was overloaded by other work. So trust the memory more than the times.
+
+| | 400,000 | 2 million | 10 million |
+| --- | --- | --- | --- |
+| A server at rest, with its shard | 48 MB | 77 MB | 232 MB |
+| A server at most | 81 MB | 170 MB | 352 MB, with no checkpoint |
+| A librarian at rest | 182 MB | 646 MB | 2,932 MB |
+| A librarian at most, merging every run | 286 MB | 902 MB | not measured |
+| Idle, in % of a core: a server, a librarian | 0.7, 3.0 | 1.5, 3.3 | 0.9, 2.2 |
+| From the only librarian's death, by a restart, to a write | 3.7 s | 4.8 s | 21 s |
+| `ls` | 0.6 s, 140 MB | 1.4 s, 112 MB | 15 s, 108 MB |
+| `purge` | 14 s | 28 s | not measured |
+| `export` | 27 s, 228 MB | not measured | not measured |
+
+Two aims are missed at ten million. A librarian that starts cold takes 21 s, where we wanted 10; a standby has the catalog open already, but its taking over was not timed. And by extrapolation, merging every run
+takes a librarian to 4.0 GB or a little more, and a server to 0.6. Forty more copies of the runs did not fit the machine. The logs here had one entry, so they say nothing of `log`.
 
 ## What went wrong
 

@@ -2,6 +2,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_protocol::catalog::{Blob, Catalog, Commit, Index, Part, SealedListing};
+use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use tokio::time::{sleep, timeout};
 
@@ -149,7 +150,8 @@ async fn a_listing_on_which_manifests_have_piled_up_gives_way_to_a_checkpoint() 
         }
     }
 
-    let (mut catalog, mut library) = (Catalog::empty(Arc::default()), Library(Vec::new(), Vec::new()));
+    let (mut catalog, mut library) =
+        (Catalog::empty(Keyring::from_seed([0; 32], &[]).into()), Library(Vec::new(), Vec::new()));
     let mut checkpoint = Default::default();
     for bytes in [Blob::MAX_BYTES, 0, 0] {
         let named = [&[0; 2][..], &(bytes as u32).to_le_bytes(), &vec![0; bytes]].concat().into();
