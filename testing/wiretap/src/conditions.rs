@@ -211,9 +211,9 @@ impl Condition {
     fn damage(self, scheme: &Scheme, share: usize, sum_width: usize, honest: &[u8]) -> Vec<u8> {
         let (width, last_lane) = (scheme.answer_bytes(), scheme.lanes - 1);
         let (lanes, columns) = match self {
-            Self::ServersAimAtFiller | Self::RelayAimsAtFiller | Self::RelayAimsAtBucketFiller => {
-                (last_lane..scheme.lanes, width - 1..width)
-            }
+            Self::ServersAimAtFiller | Self::RelayAimsAtFiller => (last_lane..scheme.lanes, width - 1..width),
+            // The second half is the bucket of the name's text.
+            Self::RelayAimsAtBucketFiller => (last_lane..scheme.lanes, width / 2 - 1..width / 2),
             Self::ServersAimAtPadding | Self::RelayAimsAtPadding => (0..1, width / 2..width / 2 + 16),
             _ => (0..scheme.lanes, 0..width),
         };
