@@ -78,6 +78,8 @@ So **ordinary uploads beside an import make its commits smaller,** which we did 
 
 ## What is not shown
 
-- **Readers' p99 was far more than doubled** in the one trial that we could make: 255 ms became 7.8 s, at 15 reads a second of 50,000 texts, with no read wrong or refused. There 40 servers, the relay and the readers shared
-  two cores, of which the import needs one. A real server gives it 2 to 12% of one core, so we expect the aim to be met on real machines, but that is unmeasured. A credential's rate bounds an import at 100 writes a second for each retrieval.
-- A fault kept real servers from building checkpoints while the figures with sealed names were taken, so those lack that cost.
+- **Readers' p99 was far more than doubled** in both trials, in a library of 50,000 texts. No read was wrong or refused. With the 40 servers, the relay and 15 reads a second on two cores, 255 ms became 7.8 s: those cores were simply full.
+  With three cores, 10 reads and 553 documents a second, the median went from 61 to 71 ms, but the p99 from 156 ms to 1.3 s. We did not trace that. Suspects are that all 40 take in each commit and build each checkpoint at about
+  one moment, and the machine's other work. A real server gives an import 2 to 12% of one core, but real machines are unmeasured. A credential's rate bounds an import at 100 writes a second for each retrieval.
+- A fault kept real servers from building checkpoints while the figures with sealed names were taken, those at ten million too, so they lack that cost. Once it was mended, the 30,000 texts went at 843 to 917 a second
+  in three runs, and servers received 2.29 to 2.33 times. The second trial above is from then too. The blobs that servers fetch for a checkpoint are not counted.
