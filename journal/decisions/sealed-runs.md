@@ -57,7 +57,7 @@ Each is one run of the development build, with all 40 servers on 2 to 4 cores of
 | From the only librarian's death, by a restart, to a write | 3.7 s | 4.8 s | 21 s |
 | `ls` | 0.6 s, 140 MB | 1.4 s, 112 MB | 15 s, 108 MB |
 | `purge` | 14 s | 28 s | not measured |
-| `export` | 27 s, 228 MB | not measured | not measured |
+| `export` | 27 s, 228 MB | 124 s, 340 MB | not measured |
 
 Two aims are missed at ten million. A librarian that starts cold takes 21 s, where we wanted 10; a standby has the catalog open already, but its taking over was not timed. And by extrapolation, merging every run
 takes a librarian to 4.0 GB or a little more, and a server to 0.6. Forty more copies of the runs did not fit the machine. The logs here had one entry, so they say nothing of `log`.
