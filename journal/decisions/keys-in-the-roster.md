@@ -60,13 +60,25 @@ So one change of members sends 60,000 open devices 2 GB of rings, and at 4,096 c
 
 | Finding | Answer |
 | --- | --- |
-| A thief of the root key overwrites the only copy, or has writes sealed under a secret that is then undone | Servers keep a file for every escrow. Librarians refuse keys that drop earlier ones, and `replace-root` takes over the secrets of the rosters that it undoes. A librarian that restarts under such a roster knows nothing earlier, but then cannot open the catalog |
+| A thief of the root key overwrites the only copy, or has writes sealed under a secret that is then undone | Servers keep every roster that brought a secret or a collection. Librarians refuse keys that drop earlier ones, and `replace-root` takes over the secrets of the rosters that it undoes. A librarian that restarts under such a roster knows nothing earlier, but then cannot open the catalog |
 | A stolen librarian mints a writer's ticket | No librarian takes a ticket |
 | It hands out a false key or title | The roster's checks cover both. It can still leave a collection out, which is an error and never "not found" |
 | Members fill the roster, and no revocation fits | They may take half. The cost of downloading it stays |
 | The first roster of a revocation still lists the librarian | The secret changes in that first roster |
 | Servers should refuse commits under an old generation | Not done: that would also refuse to stage again a commit that is already in the register. A librarian asks another server for the roster every second or three, and one that can commit reaches 28 that have it, so it knows within 13 tries |
 | A removal at the provider has no bound | True. It is a procedure in the manual. Turning by the clock would make every device need a librarian each period |
+
+## What a second review found in the code
+
+| Finding | Answer |
+| --- | --- |
+| Files were named by their escrow, so a thief could keep that and overwrite all 40 with junk for the rest | They are named by version. Secrets open without the list of collections |
+| `replace-root` saw only each node's newest roster, so a thief's second roster hid the secret of its first | It collects the kept ones, as `salvage` does |
+| From an old backup it gave removed members their rights back | It keeps only rights that every later roster has, and prints the rest |
+| A removal whose publishing failed was dropped by the next command, and a drafted librarian kept the secrets | A roster that replaces a draft takes on what that took away |
+| A missing generation was a refusal, which people and scripts retry. That would show that the document is recent | It is a denial |
+
+A thief who also runs a librarian of its own can still commit what nobody opens, as it can purge.
 
 ## Wrong guesses
 

@@ -205,9 +205,10 @@ impl From<Outage> for Error {
     }
 }
 
+/// It is found while decoding, and depends on the document. So it must not pass for a refusal, which invites a retry.
 impl From<NoKey> for Error {
     fn from(lack: NoKey) -> Self {
-        Refusal::from(lack).into()
+        Self::NotAuthorised(Denial::Reported(lack.to_string()))
     }
 }
 

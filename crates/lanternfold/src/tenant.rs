@@ -323,10 +323,13 @@ fn warn_of_recovery_keys(folder: &Path) {
     }
 }
 
-fn report(Replaced { kept, dropped, undone, retained }: &Replaced) {
+fn report(Replaced { kept, dropped, undone, retained, removed }: &Replaced) {
     if let Some(changes) = undone {
         println!("This undoes a roster that this folder did not publish:");
         changes.iter().for_each(|change| println!("  {change}"));
+    }
+    for line in removed {
+        eprintln!("warning: {line}, as in that roster. If the thief did this, run `lanternfold tenant collection add`");
     }
     for line in retained {
         eprintln!(

@@ -71,7 +71,7 @@ impl Librarian {
     /// were all given the first.
     pub(crate) async fn store_secrets(&self, members: &Members) -> Result<(), Refusal> {
         self.vault()?;
-        let escrow = Some(members.roster.keys.escrow_id());
+        let escrow = Some(members.roster.keys.extent());
         if members.roster.keys.has_later_secrets() && self.keys.lock().stored != escrow {
             let offer = |server: Arc<Peer>, _| {
                 let offer = OfferRoster(members.signed.clone());

@@ -58,25 +58,23 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     let mut rosters = Vec::from_iter(rosters.into_values().flatten());
     rosters.sort_by_key(|(_, roster)| std::cmp::Reverse(roster.version));
 
-    // A librarian seals nothing under a roster whose keys do not open, such as a thief's.
-    let opened =
-        rosters.iter().find_map(|(signed, roster)| Some((signed, roster, roster.keys.recover(&recovery).ok()?)));
-    let (signed, roster, vault) = opened.ok_or_else(|| bad_input!("{}", too_few_keys(&rosters)))?;
-    let counts = |head: &&Head| {
-        let is_given_up = roster.has_lost(head.id, head.roster);
-        // A stolen librarian can sign a head for a snapshot that does not exist.
-        let exists = folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
-        exists
-            && !is_given_up
-            && rosters.iter().any(|(_, it)| it.version >= roster.version && head.verify(&library, it).is_ok())
+    // The newest root key's first roster has all earlier secrets. Later ones may be a thief's, and may lack some.
+    let (signed, roster) = rosters.first().ok_or_else(|| bad_input!("no folder has the library's keys"))?;
+    let of_its_root = rosters.iter().rev().filter(|(_, it)| it.charters == roster.charters);
+    let mut vaults = of_its_root.filter_map(|(_, it)| it.keys.recover(&recovery).ok());
+    let mut vault = vaults.next().ok_or_else(|| {
+        let needed = roster.charters.last().map_or(1, |charter| charter.recovery.threshold);
+        bad_input!("it takes {needed} different recovery keys of this library, and not those that have been replaced")
+    })?;
+    vaults.for_each(|later| vault.absorb(later));
+
+    // A stolen librarian can sign a head for a snapshot that does not exist.
+    let exists = |head: &Head| folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
+    heads.retain(|head| exists(head) && !roster.has_lost(head.id, head.roster));
+    let newest_under = |(_, roster): &(_, Roster)| {
+        heads.iter().filter(|head| head.verify(&library, roster).is_ok()).max_by_key(|head| head.number()).copied()
     };
-    let head = *heads
-        .iter()
-        .filter(counts)
-        .max_by_key(|head| head.number())
-        .ok_or_else(|| bad_input!("no folder has a snapshot"))?;
-    let has_later_keys = |it: &Roster| (roster.version + 1..=head.roster).contains(&it.keys.edition);
-    require!(!rosters.iter().any(|(_, it)| has_later_keys(it)), "{}", too_few_keys(&rosters));
+    let head = rosters.iter().find_map(newest_under).ok_or_else(|| bad_input!("no folder has a snapshot"))?;
 
     let disk = |(server, folder): (PublicKey, &PathBuf)| {
         let share = rosters.iter().find_map(|(_, it)| it.share_of(&server))?;
@@ -86,7 +84,7 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     servers.sort_by_key(|(server, _)| roster.share_of(server).is_some());
     let (disks, needed) = (BTreeMap::from_iter(servers.into_iter().filter_map(disk)), roster.scheme.seats);
     require!(disks.len() >= needed, "these are the folders of {} shares, and it takes at least {needed}", disks.len());
-    let (keys, signer) = (vault.keyring().as_ref().clone(), Arc::new(Gone));
+    let (keys, signer) = (vault.keyring_up_to(roster.version), Arc::new(Gone));
     let given = Given { library, roster: signed.clone(), role: Role::Admin, rate: 1, signer, keys, secret_key: None };
     Ok(Client::at_rest(&given, Arc::new(Disks(disks)), head)?)
 }
@@ -95,12 +93,6 @@ fn roster_in(file: &[u8], library: &PublicKey) -> Option<(Signed<Roster>, Roster
     let signed: Signed<Roster> = decode(file).ok()?;
     let roster = signed.open(library).ok().filter(|roster| !roster.is_draft && roster.validate().is_ok())?;
     Some((signed, roster))
-}
-
-fn too_few_keys(rosters: &[(Signed<Roster>, Roster)]) -> String {
-    let Some((_, newest)) = rosters.first() else { return "no folder has the library's keys".into() };
-    let needed = newest.charters.last().map_or(1, |charter| charter.recovery.threshold);
-    format!("it takes {needed} different recovery keys of this library, and not those that have been replaced")
 }
 
 impl Disk {

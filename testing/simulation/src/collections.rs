@@ -8,9 +8,9 @@ use futures::FutureExt;
 use lanternfold_client::{Client, Error, Options};
 use lanternfold_operations::tenant::People;
 use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Right};
-use lanternfold_protocol::messages::{Call, GetKeys, Request};
+use lanternfold_protocol::messages::{Call, GetKeys, OfferRoster, Request};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{PublicKey, Role, Signed};
+use lanternfold_protocol::trust::{PublicKey, Role, Roster, Signed};
 use lanternfold_server::store::File;
 
 use crate::library::Library;
@@ -108,11 +108,36 @@ fn a_new_device_with_an_old_profile_reads_every_era_while_no_librarian_runs() {
         for text in ["first", "second", "third", "fourth"] {
             assert_reads(&reader, text).await;
         }
-        let (keys, signed) = (&library.roster().keys, Signed::new(&*library.roster(), &library.root()));
+        let (version, signed) = (library.roster().version, Signed::new(&*library.roster(), &library.root()));
         let is_stored = |files: crate::disk::Files| {
-            files.get(&File::Keys(keys.escrow_id()).to_string()).is_some_and(|file| *file == encode(&signed))
+            files.get(&File::Keys(version).to_string()).is_some_and(|file| *file == encode(&signed))
         };
         assert!(library.servers().iter().all(|server| is_stored(server.drive.files())));
+    });
+}
+
+#[test]
+fn what_was_written_under_a_thiefs_secret_opens_although_its_last_roster_lacks_that() {
+    holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let [(writer, _), (reader, _)] = [Role::Writer, Role::Reader].map(|role| person(library, role));
+        tenant::rename(library).await;
+        let (honest, root) = (library.roster(), library.root());
+        let publish = async |roster: Roster| {
+            for node in writer.members().peers() {
+                node.call(OfferRoster(Signed::new(&roster, &root))).await.unwrap();
+            }
+        };
+        let mut with_a_secret = Roster { version: honest.version + 1, ..Roster::clone(&honest) };
+        with_a_secret.librarians.pop();
+        lanternfold_testbed::rekey(&mut with_a_secret, &root, &[]).unwrap();
+        assert!(with_a_secret.keys.has_later_secrets());
+        publish(with_a_secret).await;
+        writer.put(name("brief"), "brief").await.unwrap();
+        publish(Roster { version: honest.version + 2, ..Roster::clone(&honest) }).await;
+
+        tenant::replace_root(library, true).await;
+        assert_reads(&reader, "brief").await;
     });
 }
 

@@ -42,7 +42,7 @@ pub struct Membership {
 impl Tenant {
     /// The collections of the roster in force, oldest first.
     pub fn collections(&self) -> Result<Vec<Collection>> {
-        let (collections, issued) = (self.vault()?.collections, self.live_credentials(&self.in_force()?.1)?);
+        let (collections, issued) = (self.vault_in_force()?.collections, self.live_credentials(&self.in_force()?.1)?);
         let holders = std::collections::BTreeMap::from_iter(issued.into_iter().map(|it| (it.key, it.holder)));
         let mut listed =
             Vec::from_iter(collections.iter().map(|(_, name)| Collection { name: name.into(), members: Vec::new() }));
@@ -76,14 +76,14 @@ impl Tenant {
 
     /// Signs a roster in which they are in none of the collections. It begins a generation of the keys.
     pub fn remove_members(&self, collections: &[String], people: &People) -> Result<()> {
-        let members = self.members(people, None)?;
+        let (members, in_force) = (self.members(people, None)?, self.vault_in_force()?.collections);
         self.change_keys(|vault| {
             for name in collections {
                 let id = input(vault.collections.find(name))?;
                 for (who, members) in &members {
-                    let removed = members.iter().filter(|member| vault.collections.remove(id, member)).count();
+                    members.iter().for_each(|member| _ = vault.collections.remove(id, member));
                     require!(
-                        removed > 0,
+                        members.iter().any(|member| in_force.right(id, member).is_some()),
                         "nothing was changed: {who:?} is not a member of {name:?}. If a removal was interrupted, finish \
                          it with `lanternfold tenant publish`"
                     );

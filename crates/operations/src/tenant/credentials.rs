@@ -138,10 +138,8 @@ impl Tenant {
             !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
             "this is the library's own key or its root key; see `lanternfold tenant replace-root`"
         );
-        let (mut vault, drafted) = (self.vault()?, self.signed()?.librarians);
-        drafted.iter().filter(|librarian| keys.contains(&librarian.key)).for_each(|it| vault.suspect(it.key));
         roster.revoked.extend(keys.into_iter().chain(self.pending_revocations()));
-        self.draft(&self.with_keys(roster, vault)?)
+        self.draft(&self.with_keys(roster, self.vault()?)?)
     }
 
     /// A card proves nothing about its key, so an operator could give a person's.

@@ -32,6 +32,8 @@ pub struct Replaced {
     pub undone: Option<Vec<String>>,
     /// The settings of such rosters that stay, as lines for the description.
     pub retained: Vec<String>,
+    /// The rights in collections that such rosters took away, and that are not given back.
+    pub removed: Vec<String>,
 }
 
 /// The tenant's word that a roster which this folder does not know of is a thief's.
@@ -205,11 +207,7 @@ impl Tenant {
         };
         // Readers have no other head until the second roster. The old root key can sign them one until then, too.
         roster.list_as_revoked(signers);
-        let recovery = recovery.iter().map(|file| Ok(RecoveryKey::load(file)?.recovery_key));
-        let recovery = recovery.collect::<Result<Vec<_>>>()?;
-        let mut vault = roster.keys.recover(&recovery)?;
-        let undone_keys = later.iter().filter(|undone| undone.version < roster.version).map(|undone| &undone.keys);
-        undone_keys.filter_map(|keys| keys.recover(&recovery).ok()).for_each(|undone| vault.absorb(undone));
+        let (vault, removed) = tenant.recovered_vault(&roster, &later, recovery).await?;
         let roster = tenant.with_keys(roster, vault)?;
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
@@ -222,7 +220,7 @@ impl Tenant {
             .zip(tenant.charters.last())
             .map(|(plan, charter)| RecoveryPlan::confirm(&plan.folder, &charter.recovery))
             .transpose()?;
-        Ok((tenant, Replaced { kept, dropped, undone, retained }))
+        Ok((tenant, Replaced { kept, dropped, undone, retained, removed }))
     }
 
     /// Asks our nodes for any roster that is later than `ours`.

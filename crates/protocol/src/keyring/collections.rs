@@ -80,6 +80,14 @@ impl Collections {
     /// How many one member can be in.
     pub const MOST_HELD: usize = 100;
 
+    pub(super) fn numbered(count: usize) -> Self {
+        Self { titles: (1..=count).map(|number| format!("collection {number}")).collect(), ..Self::default() }
+    }
+
+    pub(super) fn has_exactly(&self, count: usize) -> bool {
+        self.titles.len() == count && self.rights().all(|(id, ..)| (1..=count).contains(&id.0.into()))
+    }
+
     /// Makes one, with no members.
     pub fn create(&mut self, title: &str) -> Result<CollectionId, CollectionError> {
         let (title, is_odd) = (Name::composed(title), |c: char| c.is_control() || c == ',');
@@ -128,6 +136,19 @@ impl Collections {
         was_member
     }
 
+    /// What a member may do in a collection.
+    pub fn right(&self, collection: CollectionId, member: &Member) -> Option<Right> {
+        self.members.get(member)?.get(&collection).copied()
+    }
+
+    /// Leaves nobody more than `other` gives them.
+    pub(super) fn restrict_to(&mut self, other: &Self) {
+        for (member, rights) in &mut self.members {
+            *rights = rights.iter().filter_map(|(&id, &own)| Some((id, own.min(other.right(id, member)?)))).collect();
+        }
+        self.members.retain(|_, rights| !rights.is_empty());
+    }
+
     /// Every right that has been given.
     pub fn rights(&self) -> impl Iterator<Item = (CollectionId, &Member, Right)> {
         self.members.iter().flat_map(|(member, rights)| rights.iter().map(move |(&id, &right)| (id, member, right)))
@@ -152,7 +173,7 @@ impl Collections {
 
     /// Whether somebody who was a member `earlier` is one no more.
     pub(super) fn have_lost_a_member(&self, earlier: &Self) -> bool {
-        earlier.rights().any(|(id, member, _)| self.members.get(member).is_none_or(|rights| !rights.contains_key(&id)))
+        earlier.rights().any(|(id, member, _)| self.right(id, member).is_none())
     }
 
     fn rights_of(&self, person: &Claimant) -> impl Iterator<Item = (CollectionId, Right)> {

@@ -59,9 +59,13 @@ impl LockedKeys {
         !self.generations.later_eras.is_empty()
     }
 
-    /// It changes only with the secrets or the recovery keys.
-    pub fn escrow_id(&self) -> Digest {
-        Digest::of(&encode(&self.escrow))
+    /// Two rosters that agree in this give the recovery keys the same keys, however else they differ.
+    pub fn extent(&self) -> Digest {
+        Digest::of(&encode(&(&self.escrow, &self.generations.later_eras, self.collection_count())))
+    }
+
+    pub(super) fn collection_count(&self) -> usize {
+        (self.checks.len() / CHECK_BYTES).saturating_sub(2).min(CollectionId::MOST)
     }
 
     /// For the root key, or a librarian.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::escrow::Escrow;
+use super::generations::Generations;
 use super::key::Key;
 use super::locked::checks_of;
 use super::{Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Wrapped};
@@ -31,6 +32,8 @@ pub struct Vault {
     /// One for each era, oldest first.
     secrets: Vec<Key>,
     keyring: Arc<Keyring>,
+    /// Whether an era must begin, whoever the next keepers are.
+    is_exposed: bool,
 }
 
 impl Vault {
@@ -38,16 +41,28 @@ impl Vault {
     pub fn founding(root: &SigningKey) -> Self {
         let (collections, earlier, locked) = Default::default();
         let (secrets, keyring) = (vec![secret(root, Generation(0))], Keyring::founding(root).into());
-        Self { collections, earlier, locked, secrets, keyring }
+        Self { collections, earlier, locked, secrets, keyring, is_exposed: false }
     }
 
+    /// A thief of the root key may have spoiled the list of collections. They then have numbers for titles, and no members.
     pub(super) fn new(locked: &LockedKeys, secrets: Vec<Key>) -> Result<Self, Locked> {
-        let newest = secrets.last().filter(|_| secrets.len() == locked.generations.later_eras.len() + 1);
-        let compressed: Bytes = newest.and_then(|newest| newest.unlock(&locked.collections)).ok_or(Locked)?;
-        let expanded = zstd::bulk::decompress(&compressed, MOST_EXPANDED_BYTES).map_err(|_| Locked)?;
-        let collections: Collections = decode(&expanded).map_err(|_| Locked)?;
+        let newest =
+            secrets.last().filter(|_| secrets.len() == locked.generations.later_eras.len() + 1).ok_or(Locked)?;
+        let listed = || {
+            let compressed: Bytes = newest.unlock(&locked.collections)?;
+            decode::<Collections>(&zstd::bulk::decompress(&compressed, MOST_EXPANDED_BYTES).ok()?).ok()
+        };
+        let count = locked.collection_count();
+        let collections = listed().filter(|it| it.has_exactly(count)).unwrap_or_else(|| Collections::numbered(count));
         let keyring = Keyring::derive(locked.edition, &secrets, &locked.generations, collections.iter()).into();
-        Ok(Self { earlier: collections.clone(), collections, locked: locked.clone(), secrets, keyring })
+        Ok(Self {
+            earlier: collections.clone(),
+            collections,
+            locked: locked.clone(),
+            secrets,
+            keyring,
+            is_exposed: false,
+        })
     }
 
     /// Every key of the roster that it was opened from.
@@ -55,9 +70,15 @@ impl Vault {
         &self.keyring
     }
 
+    /// Every key, also of whatever it has [absorbed](Self::absorb), for any roster up to this version.
+    pub fn keyring_up_to(&self, version: u64) -> Keyring {
+        let generations = Generations { newest: Generation(version as u32), ..self.locked.generations.clone() };
+        Keyring::derive(version, &self.secrets, &generations, self.collections.iter())
+    }
+
     /// Those of them that are this person's.
     pub fn keyring_of(&self, person: &Claimant) -> Keyring {
-        let held = self.earlier.held_by(person).into_iter();
+        let held = self.collections.held_by(person).into_iter();
         let holdings = held.filter_map(|id| Some((id, self.keyring.holdings.get(&id)?.clone()))).collect();
         Keyring { edition: self.keyring.edition, holdings }
     }
@@ -73,12 +94,14 @@ impl Vault {
         let further_eras = ours.later_eras.strip_prefix(&theirs.later_eras[..]);
         further_eras.is_some_and(|starts| starts.iter().all(|&start| start > theirs.newest))
             && ours.newest >= theirs.newest
+            && self.collections.titles.len() >= earlier.collections.titles.len()
             && self.secrets.iter().zip(&earlier.secrets).all(|(our, their)| our.as_bytes() == their.as_bytes())
     }
 
-    /// Takes on the further secrets and collections of a later roster that is being undone, but not its members. What was
-    /// written under it stays in the library, and must still open.
+    /// Takes on the further secrets and collections of a later roster that is being undone, and keeps only the rights
+    /// that both give. What was written under it stays in the library, and must still open.
     pub fn absorb(&mut self, later: Self) {
+        self.collections.restrict_to(&later.collections);
         if later.continues(self) {
             (self.secrets, self.locked.generations) = (later.secrets, later.locked.generations);
         }
@@ -97,10 +120,10 @@ impl Vault {
         root: &SigningKey,
         credentials: &[PublicKey],
     ) -> Result<(), CollectionError> {
-        let Self { collections, earlier, locked: mut keys, mut secrets, .. } = self;
+        let Self { collections, earlier, locked: mut keys, mut secrets, is_exposed, .. } = self;
         let (now, is_first) = (Generation(roster.version as u32), keys.edition == 0);
         let keepers = BTreeSet::from_iter(roster.librarians_in_office().map(|node| node.key).chain([root.public()]));
-        let has_lost_a_keeper = keys.keepers.keys().any(|keeper| !keepers.contains(keeper));
+        let has_lost_a_keeper = is_exposed || keys.keepers.keys().any(|keeper| !keepers.contains(keeper));
         if has_lost_a_keeper {
             secrets.push(secret(root, now));
             keys.generations.later_eras.push(now);
@@ -141,9 +164,17 @@ impl Vault {
         self.locked.exclusions = Digest::default();
     }
 
-    /// Notes that this key may have been given the secrets by a draft. An era begins unless it is a keeper of the next roster.
-    pub fn suspect(&mut self, key: PublicKey) {
-        self.locked.keepers.entry(key).or_insert_with(|| Wrapped::new(&self.secrets, &key));
+    /// For a roster that takes the place of a `draft`. Whoever that shut out stays out, and its librarians count as knowing
+    /// the secrets.
+    pub fn supersede(&mut self, draft: &Self) {
+        self.collections.restrict_to(&draft.collections);
+        self.is_exposed |= draft.secrets.len() > self.secrets.len();
+        if draft.locked.generation() > self.locked.generation() {
+            self.turn();
+        }
+        for &keeper in draft.locked.keepers.keys() {
+            self.locked.keepers.entry(keeper).or_insert_with(|| Wrapped::new(&self.secrets, &keeper));
+        }
     }
 }
 

@@ -113,7 +113,7 @@ fn what_was_sealed_under_a_roster_that_is_undone_still_opens() {
     let thiefs = then(&revoking(&first, LIBRARIANS[0]), |_, vault| _ = vault.collections.create("C"));
     let mended = then(&Roster { version: 10, ..first }, |_, vault| {
         vault.absorb(open(&thiefs));
-        vault.suspect(key(50).public());
+        vault.is_exposed = true;
     });
     assert_eq!(reading(open(&mended).keyring(), &thiefs, CollectionId(3)), Ok(()));
 }
@@ -128,6 +128,36 @@ fn other_secrets_or_an_era_that_begins_in_the_past_continue_nothing() {
     };
     assert!(continues(|_| {}) && !continues(|vault| vault.secrets[0] = Key::default()));
     assert!(!continues(|vault| vault.locked.generations.later_eras[0] = Generation(2)));
+}
+
+#[test]
+fn whoever_an_undone_roster_removed_stays_out() {
+    let first = founded();
+    let undone = then(&first, |_, vault| _ = vault.collections.remove(A, &Member::Key(key(ADA).public())));
+    let mended = then(&Roster { version: 10, ..first }, |_, vault| vault.absorb(open(&undone)));
+    assert_eq!([ADA, BEN].map(|person| ring(&mended, person).holds(A)), [false, true]);
+}
+
+#[test]
+fn a_draft_that_is_set_aside_twice_still_removes_its_member_and_its_librarian_learns_no_later_key() {
+    let first = founded();
+    let mut draft = then(&first, |roster, vault| {
+        roster.librarians.push(Node { address: "host:2".into(), key: key(50).public() });
+        vault.collections.remove(A, &Member::Key(key(ADA).public()));
+    });
+    let known = draft.keys.open(&key(50)).unwrap().keyring_up_to(100);
+    for _ in 0..2 {
+        draft = then(&Roster { version: draft.version, ..first.clone() }, |_, vault| vault.supersede(&open(&draft)));
+        assert_eq!([ADA, BEN].map(|person| ring(&draft, person).holds(A)), [false, true]);
+        assert_eq!([&first, &draft].map(|roster| reading(&known, roster, A)), [Ok(()), Err(Unopened::Damaged)]);
+    }
+}
+
+#[test]
+fn a_spoiled_list_of_collections_loses_no_key() {
+    let mut spoiled = founded();
+    spoiled.keys.collections = Bytes::new();
+    assert_eq!(reading(spoiled.keys.recover(&RECOVERY.map(key)).unwrap().keyring(), &founded(), A), Ok(()));
 }
 
 #[test]
