@@ -123,6 +123,8 @@ impl KeyHolder {
 
 impl NetworkHalf {
     pub fn keyring(&self) -> Arc<Keyring> {
+        // Another call may have brought a roster since this one began.
+        self.keys.take_spare(&self.members());
         self.keys.ring()
     }
 

@@ -8,7 +8,7 @@ use lanternfold_client::Options;
 use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::keyring::Right;
-use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, Role};
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
             Arc::new(move |node: &Node, request: Request, reply| {
                 let (notes, address, is_for_keys) = (notes.clone(), node.address.clone(), request.name() == "GetKeys");
                 let note = move |what, bytes| notes.lock().push((began.elapsed(), address.clone(), what, bytes));
+                // A ticket is random, and so is the length of its encoding.
+                let request = if let Request::Ask(ask) = request { Ask { ticket: 0, ..ask }.into() } else { request };
                 note(request.name(), encode(&request).len());
                 reply
                     .inspect(move |reply| reply.iter().filter(|_| is_for_keys).for_each(|it| note("keys", it.len())))
