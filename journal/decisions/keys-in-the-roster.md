@@ -85,3 +85,4 @@ A thief who also runs a librarian of its own can still commit what nobody opens,
 - "A librarian's refusal is enough for a non-member's write." With three librarians a signed write that has left is in doubt, whatever one of them says, so the writer got "outcome unknown". It now asks first.
 - The first commit after a removal sealed its names under the catalog's keyring, which was still the last commit's. Each commit now takes up the keys of the roster that it names.
 - A reader that lacked a collection's newest key refused all of it, the earlier documents too. The wiretap's control case found that.
+- "A device that is refused its keys can wait 5 s." The tenant tells librarians last, so a device that follows the library often asks before they have the roster. Two of 60 seeds found reads that failed in that gap.

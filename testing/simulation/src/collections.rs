@@ -129,6 +129,8 @@ fn what_was_written_under_a_thiefs_secret_opens_although_its_last_roster_lacks_t
             }
         };
         let mut with_a_secret = Roster { version: honest.version + 1, ..Roster::clone(&honest) };
+        with_a_secret.librarians.push(library.machine_for(Role::Admin).node());
+        lanternfold_testbed::rekey(&mut with_a_secret, &root, &[]).unwrap();
         with_a_secret.librarians.pop();
         lanternfold_testbed::rekey(&mut with_a_secret, &root, &[]).unwrap();
         assert!(with_a_secret.keys.has_later_secrets());

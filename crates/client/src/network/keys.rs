@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, Shared};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::{GetKeys, MayWrite};
-use lanternfold_protocol::runtime::{Instant, sleep_until, timeout, timeout_at};
+use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout, timeout_at};
 use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, POLL_PAUSE, RELAY_SILENCE, USUAL_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::decode;
@@ -102,7 +102,13 @@ impl KeyHolder {
         let first = home % librarians.len().max(1);
         librarians.rotate_left(first);
         let ask = async |librarian: &Peer| {
-            let padded = librarian.call(GetKeys { edition: keys.edition, by: None }).await?;
+            let padded = loop {
+                match librarian.call(GetKeys { edition: keys.edition, by: None }).await {
+                    // The tenant tells the librarians last.
+                    Err(Refusal::Behind) => sleep(USUAL_CALL).await,
+                    reply => break reply?,
+                }
+            };
             // Checking takes longer the more collections the ring has, and our next request would show that.
             let (checked_by, ring) =
                 (Instant::now() + POLL_PAUSE, if is_forwarded { decode(&padded).ok() } else { keys.check(&padded) });
@@ -155,9 +161,9 @@ impl NetworkHalf {
         let Asking { began, is_repeat, outcome, .. } = {
             let mut asking = keys.asking.lock();
             asking.take_if(|last| last.edition != edition);
-            let has_no_keys = !keys.ring().holds(CollectionId::EVERYBODY);
+            let is_in_need = !keys.has_everybodys(&members);
             let is_over = |last: &mut Asking| {
-                last.began.elapsed() > NODE_PATIENCE || has_no_keys && last.outcome.clone().now_or_never().is_some()
+                last.began.elapsed() > NODE_PATIENCE || is_in_need && last.outcome.clone().now_or_never().is_some()
             };
             let is_repeat = asking.take_if(is_over).is_some();
             let begin = || {
