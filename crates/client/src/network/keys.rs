@@ -7,125 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
-use lanternfold_protocol::messages::{GetKeys, MayWrite};
-use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout, timeout_at};
-use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, POLL_PAUSE, RELAY_SILENCE, USUAL_CALL, WATCH_PAUSE};
-use lanternfold_protocol::trust::SigningKey;
-use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::messages::MayWrite;
+use lanternfold_protocol::runtime::{Instant, timeout, timeout_at};
+use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, RELAY_SILENCE, WATCH_PAUSE};
 use lanternfold_protocol::warrant::AnyWrite;
-use lanternfold_protocol::{Members, Peer, Refusal};
-use parking_lot::Mutex;
+use lanternfold_protocol::{Peer, Refusal};
 
 use super::NetworkHalf;
-use crate::Given;
-use crate::state::State;
-
-pub struct KeyHolder {
-    ring: Mutex<Arc<Keyring>>,
-    /// A page has none that it can read, so it stores no keys and takes no spare.
-    owner: Mutex<Option<SigningKey>>,
-    state: State,
-    asking: Mutex<Option<Asking>>,
-    /// The collection that a librarian last said we may write to, and when. The writes of an import share that.
-    writable: Mutex<Option<(CollectionId, Instant)>>,
-}
-
-/// The last call to the librarians.
-#[derive(Clone)]
-struct Asking {
-    edition: u64,
-    began: Instant,
-    is_repeat: bool,
-    outcome: Shared<BoxFuture<'static, Result<(), Refusal>>>,
-}
-
-impl KeyHolder {
-    pub fn new(given: &Given, state: State) -> Arc<Self> {
-        let ring = Mutex::new(given.keys.clone().into());
-        Arc::new(Self {
-            ring,
-            owner: given.secret_key.clone().into(),
-            state,
-            asking: Mutex::default(),
-            writable: Mutex::default(),
-        })
-    }
-
-    pub fn ring(&self) -> Arc<Keyring> {
-        self.ring.lock().clone()
-    }
-
-    /// For a page, when somebody signs in or out.
-    pub fn start_from(&self, ring: Keyring, owner: Option<SigningKey>) {
-        (*self.ring.lock(), *self.owner.lock(), *self.asking.lock()) = (ring.into(), owner, None);
-    }
-
-    fn owner(&self) -> Option<SigningKey> {
-        self.owner.lock().clone()
-    }
-
-    /// Takes up the stored ring, if that is newer.
-    pub async fn resume(&self) {
-        let Some(owner) = &self.owner() else { return };
-        if let Some(stored) = self.state.keyring(owner).await.filter(|it| it.edition() > self.ring().edition()) {
-            *self.ring.lock() = stored.into();
-        }
-    }
-
-    /// Whether it can open all that is everybody's.
-    fn has_everybodys(&self, members: &Members) -> bool {
-        let ring = self.ring();
-        ring.holds(CollectionId::EVERYBODY) && ring.generation() >= members.roster.keys.generation()
-    }
-
-    fn take_spare(&self, members: &Members) {
-        let owner = self.owner().filter(|_| !self.has_everybodys(members));
-        if let Some(ring) = owner.and_then(|owner| members.roster.keys.with_spare(&self.ring(), &owner)) {
-            *self.ring.lock() = ring.into();
-        }
-    }
-
-    async fn ask(
-        self: Arc<Self>,
-        members: Arc<Members>,
-        home: usize,
-        began: Instant,
-        is_forwarded: bool,
-    ) -> Result<(), Refusal> {
-        let (keys, revoked) = (&members.roster.keys, &members.roster.revoked);
-        // The program that passes a page's calls on answers this one itself, with whatever keys it has.
-        let nodes = if is_forwarded { &members.relays } else { &members.librarians };
-        let mut librarians = Vec::from_iter(nodes.iter().filter(|it| !revoked.contains(&it.node.key)));
-        let first = home % librarians.len().max(1);
-        librarians.rotate_left(first);
-        let ask = async |librarian: &Peer| {
-            let padded = loop {
-                match librarian.call(GetKeys { edition: keys.edition, by: None }).await {
-                    // The tenant tells the librarians last.
-                    Err(Refusal::Behind) => sleep(USUAL_CALL).await,
-                    reply => break reply?,
-                }
-            };
-            // Checking takes longer the more collections the ring has, and our next request would show that.
-            let (checked_by, ring) =
-                (Instant::now() + POLL_PAUSE, if is_forwarded { decode(&padded).ok() } else { keys.check(&padded) });
-            sleep_until(checked_by).await;
-            ring.map(Arc::new).ok_or(Refusal::Malformed)
-        };
-        let ring =
-            timeout(NODE_PATIENCE, any_of(librarians, USUAL_CALL, ask)).await.map_err(|_| Refusal::TimedOut)??;
-        if self.asking.lock().as_ref().is_some_and(|last| (last.edition, last.began) == (keys.edition, began)) {
-            *self.ring.lock() = ring.clone();
-            if let Some(owner) = &self.owner() {
-                self.state.keep_keyring(&ring, owner).await;
-            }
-        }
-        Ok(())
-    }
-}
+use super::key_holder::Asking;
 
 impl NetworkHalf {
     pub fn keyring(&self) -> Arc<Keyring> {

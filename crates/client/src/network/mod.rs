@@ -12,6 +12,7 @@ mod first_catch_up;
 mod following;
 mod half;
 mod history;
+mod key_holder;
 mod keys;
 mod lineage;
 mod look_up;
