@@ -3,7 +3,7 @@
 from dataclasses import astuple, dataclass
 
 from primitives import listed, sha256, string, uint
-from scheme import ceiling, round_up
+from scheme import Scheme, ceiling, round_up
 
 HEIGHT = 18
 LARGE_FROM = 600_000
@@ -16,14 +16,19 @@ class Bucket:
     facts: dict[tuple[int, int], int]
 
     def encode(self) -> bytes:
-        entries = (key.to_bytes(8, "little") + (kind << 30 | value).to_bytes(4, "little") for (key, kind), value in sorted(self.facts.items()))
+        entries = (
+            key.to_bytes(8, "little") + (kind << 30 | value).to_bytes(4, "little")
+            for (key, kind), value in sorted(self.facts.items())
+        )
         return self.lowest.to_bytes(8, "little") + self.highest.to_bytes(8, "little") + b"".join(entries)
 
 
 class Directory:
-    def __init__(self, scheme) -> None:
+    def __init__(self, scheme: Scheme) -> None:
         self.scheme, self.buckets = scheme, [Bucket(0, 2**64 - 1, {})]
-        self.bucket_bytes = scheme.lanes * round_up(ceiling(min(max(scheme.slot_bytes // 32, 256), 8192), scheme.lanes), 64)
+        self.bucket_bytes = scheme.lanes * round_up(
+            ceiling(min(max(scheme.slot_bytes // 32, 256), 8192), scheme.lanes), 64
+        )
 
     def hold(self, facts: dict[tuple[int, int], int]) -> None:
         """Moves on to a snapshot with these facts, by key and kind."""
@@ -40,8 +45,13 @@ class Directory:
                 self.buckets.append(upper)
 
     def root(self) -> bytes:
-        leaves, seats = [sha256(bucket.encode().ljust(self.bucket_bytes, b"\0")) for bucket in self.buckets], self.scheme.seats
-        level = [sha256(b"".join(leaves[at : at + seats]).ljust(32 * seats, b"\0")) for at in range(0, len(leaves), seats)]
+        leaves, seats = (
+            [sha256(bucket.encode().ljust(self.bucket_bytes, b"\0")) for bucket in self.buckets],
+            self.scheme.seats,
+        )
+        level = [
+            sha256(b"".join(leaves[at : at + seats]).ljust(32 * seats, b"\0")) for at in range(0, len(leaves), seats)
+        ]
         for _ in range(HEIGHT):
             level = [sha256(b"".join(level[at : at + 2]).ljust(64, b"\0")) for at in range(0, len(level), 2)]
         return level[0]
@@ -60,4 +70,6 @@ class Directory:
 
     def section(self) -> bytes:
         names = sum(kind == 1 for bucket in self.buckets for _, kind in bucket.facts)
-        return uint(*astuple(self.scheme), LARGE_FROM, names, 0) + listed(string(bucket.encode()) for bucket in self.buckets)
+        return uint(*astuple(self.scheme), LARGE_FROM, names, 0) + listed(
+            string(bucket.encode()) for bucket in self.buckets
+        )

@@ -100,7 +100,7 @@ def zstd(data):
     return frame
 
 
-def blake3(data, key=None):
+def blake3(data: bytes, key: bytes | None = None) -> bytes:
     """For pieces' labels, the ranges of long documents, and keys. Neither Python nor `cryptography` has it."""
     iv = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
     start, mode = (struct.unpack("<8I", key), 16) if key else (iv, 0)

@@ -30,7 +30,8 @@ def tag(name: str) -> bytes:
 def sealed(purpose: str, context: bytes, plain: bytes, salt: bytes = b"") -> bytes:
     key = derive(KEY, purpose, context)
     nonce = derive(derive(key, "salt", salt), "nonce", plain)[:12]
-    return le32(0) + nonce + ChaCha20Poly1305(derive(key, "cipher")).encrypt(nonce, plain, b"")
+    ciphertext: bytes = ChaCha20Poly1305(derive(key, "cipher")).encrypt(nonce, plain, b"")
+    return le32(0) + nonce + ciphertext
 
 
 def encrypted(name: str, digest: bytes, stored: bytes) -> tuple[bytes, bytes]:
