@@ -123,7 +123,7 @@ pub const ONLY_NEEDED_BLOCKS: &str = "only-needed-blocks";
 pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
 /// A search of a large library fetches no records if it has found nothing.
 pub const RECORDS_ONLY_IF_FOUND: &str = "records-only-if-found";
-/// It asks for the records later if it had anything to rank.
+/// It asks for the records with no pause, as soon as it has ranked, which takes 100 ms if it has found anything.
 pub const RECORDS_WHEN_RANKED: &str = "records-when-ranked";
 /// A long retrieval fetches no ranges for a document that is short or missing.
 pub const RANGES_ONLY_IF_LONG: &str = "ranges-only-if-long";
