@@ -59,6 +59,16 @@ fn only_members_read_list_search_and_write_a_collection() {
 }
 
 #[test]
+fn a_document_of_several_chunks_is_sealed_afresh() {
+    let (mut user, exhibit) = (User::new(), random_bytes(7 << 20));
+    user.up(&["--documents", "0", "--collections", "A", "--long-documents", "--port", &free_ports()]);
+    user.write("exhibit", &exhibit);
+    run(&user, "writer-A", "put exhibit --collection A").succeeds();
+    run(&user, "admin", "reseal --collection A").succeeds();
+    assert!(run(&user, "reader-A", "get exhibit --long=64 --collection A").bytes() == exhibit);
+}
+
+#[test]
 fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     let (old, mut new) = (with_briefs(), User::new());
     run(&old, "admin", "export first").succeeds();
