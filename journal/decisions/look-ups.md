@@ -44,6 +44,23 @@ The guess was that fronts would be small enough. They were for an import, whose 
 the cost of asking twice a second. Leaving out all that is derivable would still leave four hashes a commit, or about 2,100. So such writes now get two commits a second, which gave **1,554**. They wait up to half a second longer,
 on top of the second that settling takes. Provisional writes, imports and small libraries are not held.
 
+## Measured
+
+By `bench/look-ups`, at 25/10 Mbit/s and 30 ms ([all figures](../../bench/results/look-ups.csv)). The documents are tiny: real ones would add about 0.5 MB of stripes' digests at ten million, and a longer scan.
+The programs were the tests' build, and 42 nodes and Chromium shared four cores (two at 400,000) of a machine with a load of over 100. So the bytes hold, and the times are only upper bounds. Each cell is the range over
+an idle library, ten writes a second, and an import, which was not measured at 400,000.
+
+| Documents | First document: MB | Command, s | Chromium, s | Following, bytes/s | By name, ms | By hint, ms | The reader's process, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 400,000 (small) | 3.5 to 3.7 | 1.4 to 1.6 | 1.9 to 2.3 | 802 to 5,756 | 299 to 420 | 203 to 340 | 101 to 133 |
+| 2 million | 0.34 to 0.43 | 0.4 to 0.9, worst 1.0 | 0.7 to 1.0 | 802 to 1,749 | 293 to 518 | 202 to 334 | 72 to 89 |
+| 10 million | 0.53 to 0.64 | 0.8 to 1.4, worst 2.5 | 0.8 to 1.3 | 802 to 1,838 | 459 to 908 | 270 to 779 | 79 to 88 |
+
+A small library still follows by whole manifests, and so misses both targets for bytes. An import of 50 MB a second and a following indexer were not measured, and would add to the fronts.
+Three earlier runs ended at Chromium: one at ten million timed out on two cores, and at 2 million the browser once crashed and once failed with an error that was not kept.
+
 ## What went wrong
 
 The Rust reader passed the simulation and the wiretap while every read in a page panicked: that half took the width of its keystreams from a retrieval's first set of queries, which had become the look-up. The test in Node found it at its first run.
+
+The wiretap first aimed its damage at the second bucket of a look-up, whose seat is a matter of chance. It was silent, and meant nothing. The planted leak showed that.

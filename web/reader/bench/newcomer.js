@@ -11,7 +11,7 @@ async function visit(seconds) {
   const { loadConfig, Reader, Session } = await import("./index.js");
   const config = await loadConfig("config.json");
   const reader = await Reader.open({ config, session: await Session.resume(config) });
-  const [name, sleep] = ["doc-000007", (ms) => new Promise((resolve) => setTimeout(resolve, ms))];
+  const [name, sleep] = ["doc-299999", (ms) => new Promise((resolve) => setTimeout(resolve, ms))];
   const measure = async (work) => {
     const [before, began] = [await window.received(), performance.now()];
     const outcome = await work();
