@@ -211,13 +211,7 @@ impl Condition {
     fn damage(self, scheme: &Scheme, share: usize, sum_width: usize, honest: &[u8]) -> Vec<u8> {
         let (width, last_lane) = (scheme.answer_bytes(), scheme.lanes - 1);
         let (lanes, columns) = match self {
-            Self::ServersAimAtFiller | Self::RelayAimsAtFiller => {
-                // The last lane's first column of filler, in which the first lane still has the document.
-                let (seat, round) = (scheme.seat_bytes(), scheme.lanes * Scheme::DEALT_BYTES);
-                let in_last_round = (seat % round).saturating_sub(last_lane * Scheme::DEALT_BYTES);
-                let column = seat / round * Scheme::DEALT_BYTES + in_last_round;
-                (last_lane..scheme.lanes, column..width.min(column + 1))
-            }
+            Self::ServersAimAtFiller | Self::RelayAimsAtFiller => (last_lane..scheme.lanes, width - 1..width),
             // The second half is the bucket of the name's text.
             Self::RelayAimsAtBucketFiller => (last_lane..scheme.lanes, width / 2 - 1..width / 2),
             Self::ServersAimAtPadding | Self::RelayAimsAtPadding => (0..1, width / 2..width / 2 + 16),

@@ -84,7 +84,7 @@ pub struct Names {
 
 impl Stage {
     /// A full seat is then a little short of whole lanes, so the last lane ends in filler.
-    pub const SMALL_SLOT_BYTES: usize = 4000;
+    pub const SMALL_SLOT_BYTES: usize = 4008 - Scheme::HEADER_BYTES;
 
     /// `program` runs the nodes.
     pub fn start(program: &Path, slot_bytes: usize) -> Result<Self> {
