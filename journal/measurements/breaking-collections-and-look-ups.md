@@ -21,7 +21,7 @@ In the runs no read gave wrong or stale bytes, and no acknowledged write was los
 | 7, run | With no fault at all, 12 turns of the keys failed 3 of 2,400 reads in a small library, and 20 in a large one | Keys were checked when an attempt began, and a sibling took up the new roster during its pin | Checked just before the query too. Rerun on the large one: none |
 | 8, run | `GET /v1/document?name=%030001brief` gives a collection's brief, without `collection=` | A name was parsed in its stored form | Refused. Rerun |
 | 9, read | A writer replaces a long document by a forgery with the true length and fingerprint. Each later `sync` of the true file is acknowledged and changes nothing | The fingerprint of chunks is their writer's word | An upload in chunks is always stored |
-| 10, run | After that fix, every `sync` from a second device stored an unchanged file of 5 MB again, and kept a version each time | The ledger noted no new serial for a file of unchanged length | Open. `took_one` in `put/ledger.rs` should also hold for a file that goes in chunks |
+| 10, run | After that fix, every `sync` from a second device stored an unchanged file of 5 MB again, and kept a version each time | The ledger noted no new serial for a file of unchanged length | It does now. Two devices that sync the same such file still replace each other's |
 | 11, run | `reseal` exits with 5 at any document of over 16 slots | An admin's requests had to be shorter than a chunk | The limit is raised. Rerun |
 | 12, read | In a large library a replaced document is shown and quoted under its old title | The details are the index's | The page doubts them if the length differs. Otherwise open |
 | 13, run | In a large library of 17,000 documents, with an indexer following and a write every 2 s, two of three purges exit with 4, as did a `reseal` | The follower switches every 3 s, sooner than they can rebuild | Open |

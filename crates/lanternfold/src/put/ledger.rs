@@ -22,6 +22,8 @@ pub struct Ledger {
     path: PathBuf,
     by_serial: HashMap<u64, Known>,
     has_news: bool,
+    /// The librarian compares no longer document with what it has, and so always stores it.
+    compared_bytes: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ impl Ledger {
             Digest::of(&encode(&(session.profile()?.library, &client.members().roster.epochs, &session.collection)));
         let path = session.state()?.join(format!("uploads-{serials}"));
         let by_serial = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
-        Ok(Self { path, by_serial, has_news: false })
+        Ok(Self { path, by_serial, has_news: false, compared_bytes: client.limits().enclosed_bytes() as u64 })
     }
 
     /// Whether sending this file would surely change nothing.
@@ -95,6 +97,7 @@ impl Ledger {
             // If ours was left alone it took no serial, so a new one could be anybody's.
             let took_one = before.get(upload.name.as_str()).is_none_or(|old| {
                 u64::from(old.bytes) != upload.bytes
+                    || upload.bytes > self.compared_bytes
                     || self.by_serial.get(&old.serial).is_some_and(|it| it.content != content)
             });
             let serial = serial.filter(|&serial| are_all_there && took_one || serial <= before.last_serial());

@@ -40,6 +40,15 @@ fn an_unchanged_file_costs_no_write_on_this_device_or_on_another() {
 }
 
 #[test]
+fn another_device_stores_a_file_that_goes_in_chunks_once_and_then_no_more() {
+    let user = User::with_library(0);
+    user.write("in/exhibit", crate::random_bytes(5 << 20));
+    assert_eq!(user.sync(&[]), [1, 0, 0, 0]);
+    assert_eq!(user.sync(&["--state", "other"]), [0, 1, 0, 0]);
+    assert_eq!(user.sync(&["--state", "other"]), [0, 0, 0, 1]);
+}
+
+#[test]
 fn a_change_of_the_same_length_is_noticed_in_the_folder_and_in_the_library() {
     let user = User::with_library(0);
     user.write("in/a.txt", "Affirmed.");
