@@ -36,6 +36,10 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | Entry | The question that it answers |
 | --- | --- |
 | [query-shape](decisions/query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
+| [wide-rows](decisions/wide-rows.md) | How is a document of 256 MiB fetched with one set of queries, while plain reads skip it? |
+| [look-ups](decisions/look-ups.md) | How does a device find a name among ten million, without holding any? |
+| [search-without-a-listing](decisions/search-without-a-listing.md) | How is such a library searched, and why does its ranking miss the aim? |
+| [sealed-documents](decisions/sealed-documents.md) | What is sealed, by whom, and what could servers still have guessed? |
 | [rows](decisions/rows.md) | How do short documents share a seat, with no padding to scan and nothing for a relay to probe? |
 | [reading-from-28](decisions/reading-from-28.md) | How does a read complete when 6 servers return empty and 6 others go? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
@@ -68,6 +72,12 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [doctor](decisions/doctor.md) | How does trouble show, when any node may lie about it? |
 | [versions](decisions/versions.md) | How do they upgrade one at a time, and go back? |
 | [migration](decisions/migration.md) | How does a library move to a new format whole? |
+| [keys-in-the-roster](decisions/keys-in-the-roster.md) | How do collections get their keys, lose members, and survive the loss of every librarian? |
+| [sealed-runs](decisions/sealed-runs.md) | Where do names lie, now that servers cannot read them? |
+| [importing-millions](decisions/importing-millions.md) | What limits an import, and how does it go on after a kill? |
+| [unchanged-files](decisions/unchanged-files.md) | How does `sync` know that a file need not be sent? |
+| [an-offices-files](decisions/an-offices-files.md) | Which crates read Word files, mail and scans, and how well? |
+| [the-desk](decisions/the-desk.md) | How does an operator join with one command? |
 | [real-providers-and-etcd](decisions/real-providers-and-etcd.md) | Where did our code disagree with real etcd, nginx, sign-in providers and browsers? |
 
 ### Parties that lie
@@ -140,6 +150,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | A small library at a light load, before and after about 60 bugs were fixed |
+| [what-sealing-costs](measurements/what-sealing-costs.md) | Did sealing and the new catalog slow a library of 400,000 documents? |
 | [caseworkers-line](measurements/caseworkers-line.md) | The peak as a caseworker feels it, on a line of their own and reading once in 100 s; what each change to the path gained; 60,000 following devices |
 | [peak-on-forty-servers](measurements/peak-on-forty-servers.md) | 400,000 documents at 600 retrievals a second on 320 and 480 cores, with 6 down, slow servers, bursts and overload |
 | [baseline](measurements/baseline.md) † | The first version against later ones, on one machine |
@@ -170,6 +181,8 @@ Every review and audit here was made within the project, by someone who had not 
 | [attacking-the-search](measurements/attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |
 | [checking-the-one-reader](measurements/checking-the-one-reader.md) | What did the move to WebAssembly and the new retries break, and which tests became weaker? |
 | [breaking-the-history](measurements/breaking-the-history.md) | What broke cold starts and declared losses on real processes, and what held? |
+| [attacking-large-libraries-on-paper](measurements/attacking-large-libraries-on-paper.md) | What was wrong with the designs of look-ups, sealing and keys, before they were built? |
+| [breaking-collections-and-look-ups](measurements/breaking-collections-and-look-ups.md) | What broke them afterwards, and what held? |
 | [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |
 | [checking-workers-and-rows](measurements/checking-workers-and-rows.md) | Which tests became weaker with those changes, and what did the recorder find? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
@@ -186,8 +199,8 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 
 | Bug | What happened | State |
 | --- | --- | --- |
-| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Partly fixed |
-| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Partly fixed |
+| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
 | 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Open |

@@ -89,3 +89,8 @@ A clean run at `70c9d81f` failed once while it set up the wiretap's stage with l
 We first guessed at how the uploads had been batched. Replaying their sizes against the seating alone, with tidying after each of the 32 subsets of the five steps,
 parted the two exactly when the librarian's tick fell between the uploads of four and of sixteen slots, and never on the stage without them.
 Only that second stage compares the two, so only it now requires that they are neighbours.
+
+## A planted leak that the seal hid
+
+The seal made a full seat of the wiretap's library 32 bytes longer, so that it no longer ended in the last lane. Damage aimed at its filler then met only filler in every seat, and the planted
+reader that does not check it went unnoticed. We first moved the aim, which did not help: with six down, that damage reaches only the last three lanes. The stage's slots are now shorter by those 32 bytes.
