@@ -59,3 +59,10 @@ These were read, and not run. No test of exact answers was loosened.
 - Its aim at the filler is as it was, since `8d1ea9f9` resized the slot instead.
 - The planted `records-when-ranked` is new. It replaces a leak that was caught only sometimes, and adds 100 ms, so it shows only that a coarse one is caught.
 - The rest follow new formats, types and limits.
+
+## Two seeds of the simulation
+
+Later fixes moved the timing of two seeds, which then met faults of the system. The seeds and their checks are unchanged.
+
+- **Three librarians never made another checkpoint, and never tidied.** Servers had lost one that was built and not yet named, and each librarian proposed it for ever. One now builds it anew after eight refusals.
+- **A server kept a blob of an old checkpoint,** which a purge would have missed. By reading, its write had outlived its caller, and ended after the removal. Such a blob is now listed again 20 s later, and the seed passes. A disk that takes longer still leaves it until a restart.

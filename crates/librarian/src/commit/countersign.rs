@@ -129,6 +129,7 @@ impl Committer {
                 commit.signatures = vec![(self.librarian.key.public(), self.approve(members, commit)), theirs];
             }
             Err(Dissent { doubted, is_too_old }) => {
+                self.checkpoints.note_refusal(commit.checkpoint);
                 if is_too_old {
                     self.archivist.stop_counting();
                 }
