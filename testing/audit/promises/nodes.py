@@ -38,6 +38,8 @@ class Library:
         words = ["up", "--dir", self.home, "--port", 7000, "--no-indexer", "--long-documents"]
         for option in "relays", "librarians", "slot_bytes", "settling_ms":
             words += ["--" + option.replace("_", "-"), getattr(given, option)]
+        if given.large_from is not None:
+            words += ["--large-from", given.large_from]
         if given.etcd:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", work / "etcd"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             words += ["--etcd", "http://localhost:2379"]
