@@ -183,6 +183,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [breaking-the-history](measurements/breaking-the-history.md) | What broke cold starts and declared losses on real processes, and what held? |
 | [attacking-large-libraries-on-paper](measurements/attacking-large-libraries-on-paper.md) | What was wrong with the designs of look-ups, sealing and keys, before they were built? |
 | [breaking-collections-and-look-ups](measurements/breaking-collections-and-look-ups.md) | What broke them afterwards, and what held? |
+| [checking-sealing-and-look-ups](measurements/checking-sealing-and-look-ups.md) | Which tests became weaker with them, and what did the recorder find? |
 | [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |
 | [checking-workers-and-rows](measurements/checking-workers-and-rows.md) | Which tests became weaker with those changes, and what did the recorder find? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |

@@ -17,11 +17,13 @@ No format had outdated the recorder. For a large library, `--large-from 0` was a
 
 No answer was wrong or stale, and no acknowledged write was lost. The checker noticed all 25 falsifications of the first record. The recorder never stalled for more than 44 ms.
 
-1. **The Node reader died, and stayed dead. This is open.** In the episode `moving`, with 6 servers paused, a retrieval of 16 slots hung for 17 s, and so did the reads behind it.
+1. **The Node reader died, and stayed dead. This is mended.** In the episode `moving`, with 6 servers paused, a retrieval of 16 slots hung for 17 s, and so did the reads behind it.
    Then every call failed with "the reader's worker has failed": 47 reads and 29 writes that should have completed. The command and the reading room were not affected.
    A further run (seed 827107, large, `--only moving`) gave each Node reader two more loops of 16-slot reads and two of plain ones. Both hung within 30 s, and died about 20 s later.
    The worker's error, which the package does not pass on, was a panic in `alloc/src/raw_vec/mod.rs:28`, so probably a capacity overflow, inside a future of the WebAssembly.
-   Reading the code did not find the cause. That load was not tried on a small library, nor in the page, which has the same reader.
+   Reading the code did not find the cause, and we suspected the retries and the look-up. A module with its functions' names showed it at once: ranges that had fallen back to one axis were
+   unfolded with the two axes of the plain part, so a count of equations went below zero. It had nothing to do with a large library, and a relay could have brought it about.
+   Each range now keeps its own scheme. That load, which had failed three times of three, then kept every promise, and the Node tests have the story.
 2. **A new device could not read while both librarians were down,** once, after a revocation had changed the keys. It exited with 6. This is [documented](../../docs/collections.md#while-no-librarian-runs), but it narrows the third promise.
 3. **`doctor` said that no librarian was ready,** once. It began at the instant at which both could call out again, and writes were acknowledged 0.2 s later. The recorder allows no grace.
 

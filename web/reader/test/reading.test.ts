@@ -156,6 +156,17 @@ test("a caller's mistake is refused, and sends no query and no write", async () 
   );
 });
 
+test("a long document's ranges may have one axis where its plain part had two", async () => {
+  const [{ reader, relays }, bytes] = [await library.reader("writer"), noise(3 * SLOT)];
+  await reader.put("exhibit", bytes);
+  for (const relay of relays) {
+    relay.conduct = {
+      Retrieve: (it) => (it.asked.span === "Documents" || it.asked.axes === "One" ? it.pass() : it.refuse("FewWhole")),
+    };
+  }
+  assertFound(await reader.get("exhibit", { slots: 4 }), bytes);
+});
+
 test("a long retrieval keeps to a low rate instead of failing", async () => {
   const { reader, relays } = await library.reader();
   let allowedAt = 0;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{BlockNumber, Class, Guide, Index, Location, Name, Part, Ranges, TextIndex};
 use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_protocol::trust::encoding::{Malformed, decode, encode};
-use lanternfold_scheme::Slot;
+use lanternfold_scheme::{Scheme, Slot};
 
 use super::assembly::{Outcome, assemble};
 use super::opener::{MaskedSum, Opener, PlainFold};
@@ -41,8 +41,8 @@ pub struct Retrieval {
     of_range: Option<Opener>,
     /// The folds of the ranges so far, unmasked and end to end. The document is decoded into their place.
     spool: Vec<u8>,
-    /// For each of those, the shares in each step, and a slot with its seat.
-    ranges: Vec<(Vec<Vec<usize>>, Slot)>,
+    /// For each of those, the scheme with its own axes, the shares in each step, and a slot with its seat.
+    ranges: Vec<(Scheme, Vec<Vec<usize>>, Slot)>,
 }
 
 /// What a retrieval is to bring.
@@ -180,7 +180,7 @@ impl Retrieval {
         let all = self.openers[*set].ranges.as_ref().map_or(0, |(first, ..)| first.class.slots());
         self.spool.reserve_exact((all - self.ranges.len()) * plain.len());
         self.spool.extend_from_slice(&plain);
-        self.ranges.push((shares, opener.locations[0].slot));
+        self.ranges.push((opener.scheme, shares, opener.locations[0].slot));
     }
 
     /// Step 9 of a retrieval: decodes, verifies and decompresses.
@@ -192,7 +192,7 @@ impl Retrieval {
         }
         let (scheme, mut decoded) = (self.openers[self.replies[0].0].scheme, std::mem::take(&mut self.spool));
         let mut ranges = Ranges::new(scheme);
-        for (number, (shares, slot)) in self.ranges.iter().enumerate() {
+        for (number, (scheme, shares, slot)) in self.ranges.iter().enumerate() {
             let lanes =
                 scheme.unfold(shares, &decoded[number * scheme.padded_bytes()..][..scheme.padded_bytes()], *slot);
             ranges.take(&lanes, &mut decoded[number * scheme.slot_bytes..][..scheme.slot_bytes]);
