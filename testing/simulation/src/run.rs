@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use lanternfold_protocol::trust::remembering;
 use tokio::time::{Instant, sleep};
 
 use crate::faults::Faults;
@@ -95,12 +96,14 @@ pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Lo
         }
     };
     // A panic is already in the report.
-    _ = catch_unwind(AssertUnwindSafe(|| {
-        runtime.block_on(async {
-            tokio::select! { biased; _ = watch => {} () = story(&load) => {} }
-            load.judge();
-        })
-    }));
+    _ = remembering(|| {
+        catch_unwind(AssertUnwindSafe(|| {
+            runtime.block_on(async {
+                tokio::select! { biased; _ = watch => {} () = story(&load) => {} }
+                load.judge();
+            })
+        }))
+    });
     load.library.close();
     drop(runtime);
     report::end()
