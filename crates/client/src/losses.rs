@@ -39,7 +39,7 @@ pub struct Losses {
 pub struct Remnant {
     /// Its verified bytes.
     pub bytes: Vec<u8>,
-    /// Whether no write has named it since.
+    /// Whether the name has had these bytes ever since.
     pub is_current: bool,
 }
 

@@ -40,7 +40,7 @@ pub enum Doubt {
 pub struct Salvaged {
     /// An earlier version of a long PDF has the text that it had then. The present text is salvaged by its own name.
     pub version: Version,
-    /// Whether no write has named it since.
+    /// Whether the name has had these bytes ever since.
     pub is_current: bool,
 }
 
@@ -172,18 +172,23 @@ impl Past {
             for &name in BTreeSet::from_iter(beside.flatten().chain(&moved)) {
                 places.entry(name.clone()).or_default().extend(Place::of(scheme, &catalog, name));
             }
-            // A commit that logs nothing has only moved them.
-            for name in moved.iter().filter(|_| manifest.archive.page.is_some()) {
+            let serials = Vec::from_iter(moved.iter().map(|name| serial(&catalog, name)));
+            catalog.apply(manifest).expect("the chain of hashes was checked");
+            for (name, _) in moved.iter().zip(serials).filter(|(name, before)| serial(&catalog, name) != *before) {
                 places.get_mut(*name).into_iter().flatten().for_each(|place| place.found.is_current = false);
             }
             for tag in &manifest.archive.purged {
                 places.values_mut().for_each(|places| places.retain(|place| place.tag() != *tag));
                 places.values_mut().flatten().for_each(|place| _ = place.text.take_if(|text| text.tag() == *tag));
             }
-            catalog.apply(manifest).expect("the chain of hashes was checked");
         }
         (places, catalog)
     }
+}
+
+/// It changes when the name's bytes do. A block has none of its own, and never changes.
+fn serial(catalog: &Catalog, name: &Name) -> Option<u64> {
+    catalog.get(name).map(|_| catalog.listed(name).map_or(0, |listed| listed.serial))
 }
 
 impl Place {
@@ -263,5 +268,31 @@ async fn unless_lost(members: &Members, root: Digest, doubt: Doubt) -> Result<Op
         Ok(read) => Ok(Some(read)),
         Err(_) if doubt == Doubt::Fails && is_lost(members, root).await? => Ok(None),
         Err(_) => Err(Refusal::Unavailable("an earlier stripe or volume could not be read just now".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::catalog::{ArchiveChanges, Commit, Details, Entry, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn a_document_that_was_moved_beside_other_writes_is_as_it_was_and_one_that_was_put_is_not() {
+        let (scheme, [moved, put]) = (Scheme::default(), ["moved", "put"].map(|name| Name::new(name).unwrap()));
+        let at = |seat| Entry { slot: scheme.slot(0, seat), stored: 1, length: 1, slots: 1, is_text: false };
+        let documents = BTreeMap::from([&moved, &put].map(|name| (name.clone(), (at(0), Details::default()))));
+        let stripe = Stripe { width: 256, digest: Digest::default(), root: Digest::default() };
+        let start = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
+        let outcomes = [
+            (moved.clone(), Outcome::Kept(at(1), Details::default())),
+            (put.clone(), Outcome::Put(at(0), Details::default())),
+        ];
+        let archive = ArchiveChanges { page: Some((1, Digest::default())), ..ArchiveChanges::default() };
+        let commit = Commit { stripe_count: 1, archive, ..start.commit_of(&outcomes.into()).unwrap() };
+
+        let past = Past { start, manifests: vec![Manifest::new(commit).into()], doubt: Doubt::Fails };
+        let (places, _) = past.places(&scheme, &[moved, put].into());
+        assert_eq!(Vec::from_iter(places.values().flatten().map(|place| place.found.is_current)), [true, false]);
     }
 }
