@@ -10,6 +10,8 @@ use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use crate::{Cover, Document, Saved, Writer};
 
 pub(crate) const COLLECTIONS: &str = "collections";
+/// The folder for the documents of which only an earlier version could be read.
+pub const OLDER: &str = "older";
 
 impl Cover {
     /// Each collection's folder within the export.
@@ -60,7 +62,13 @@ impl Document {
 /// Whether this is a folder in which an export has documents of its collections, or their earlier versions.
 pub fn holds_collections(path: &Path) -> bool {
     let is_beside = |name| path.with_file_name(name).exists();
-    (path.ends_with(COLLECTIONS) || path.ends_with("history")) && is_beside(COLLECTIONS) && is_beside(crate::LOG)
+    let is_older = || {
+        path.canonicalize().is_ok_and(|it| it.ends_with(Path::new(OLDER).join(COLLECTIONS)))
+            && path.join("../..").join(crate::LOG).exists()
+    };
+    (path.ends_with(COLLECTIONS) || path.ends_with("history"))
+        && is_beside(COLLECTIONS)
+        && (is_beside(crate::LOG) || is_older())
 }
 
 /// The number keeps apart titles that a file system would not.

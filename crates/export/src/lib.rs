@@ -32,7 +32,7 @@ use lanternfold_protocol::trust::Digest;
 use serde::de::DeserializeOwned;
 use sha2::{Digest as _, Sha256};
 
-pub use crate::collections::holds_collections;
+pub use crate::collections::{OLDER, holds_collections};
 pub use crate::records::{Cover, Deed, Described, Document, LogItem, Saved, Version, Write};
 pub use crate::write::{Lacks, Writer};
 

@@ -88,7 +88,7 @@ impl Import {
         };
         let job =
             encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix, &session.collection));
-        let notes = Notes::open(&session.state()?, Digest::of(&job))?;
+        let notes = Notes::open(&session.state()?, Digest::of(&job), notes::epoch(&sender.client))?;
         let tally = RefCell::<Tally>::default();
         // Or each of a thousand documents would get a thread to be compressed on, and a compressor's memory.
         let threads = lanternfold_node::cores().min(PDFS_AT_ONCE) + 2;

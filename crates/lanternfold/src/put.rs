@@ -144,14 +144,8 @@ impl Put {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             let is_wanted = |path: &Path| {
-                let is_privileged = lanternfold_export::holds_collections(path);
-                if is_privileged {
-                    eprintln!(
-                        "Left out {}: it is not everybody's. Put a collection's documents/ with --collection.",
-                        path.display()
-                    );
-                }
-                !is_privileged && !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path))
+                !leaves_out_as_privileged(path)
+                    && !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path))
             };
             let walk = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
             for found in walk.filter_entry(|entry| is_wanted(entry.path())) {
@@ -227,6 +221,18 @@ impl Put {
         let (name, file) = (Name::new(&format!("{}{name}", self.prefix))?, path.metadata()?);
         Ok(Upload { path: path.into(), name, bytes: file.len(), stamp: ledger::stamp(path, &file), row, text, earlier })
     }
+}
+
+/// Whether this is a folder in which an export has what is not everybody's. If so, it says that.
+pub fn leaves_out_as_privileged(path: &Path) -> bool {
+    let is_privileged = lanternfold_export::holds_collections(path);
+    if is_privileged {
+        eprintln!(
+            "Left out {}: it is not everybody's. Put a collection's documents/ with --collection.",
+            path.display()
+        );
+    }
+    is_privileged
 }
 
 fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool {

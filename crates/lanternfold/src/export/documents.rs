@@ -124,7 +124,7 @@ impl<'a> Documents<'a> {
     pub async fn salvage(&mut self, catalog: &SpooledCatalog) -> Result<()> {
         let missing: BTreeMap<_, _> = self.missing()?.collect::<Result<_>>()?;
         let remnants = self.client.admin().remnants_at_hand(catalog.summary.id(), missing.keys().cloned().collect());
-        let older = Writer { dir: self.writer.dir.join("older") };
+        let older = Writer { dir: self.writer.dir.join(lanternfold_export::OLDER) };
         for (name, Remnant { bytes, is_current }) in remnants.await.unwrap_or_default() {
             let Some(&entry) = missing.get(&name) else { continue };
             match is_current {

@@ -16,6 +16,8 @@ use lanternfold_protocol::trust::Digest;
 pub struct Notes {
     path: PathBuf,
     file: File,
+    /// None is from before this one.
+    epoch: u64,
 }
 
 /// Two hashes of one document.
@@ -31,15 +33,15 @@ pub struct Note {
 pub struct Done(Vec<Note>);
 
 impl Notes {
-    pub fn open(state: &Path, job: Digest) -> Result<Self> {
-        let path = state.join(format!("import-{job}"));
+    pub fn open(state: &Path, job: Digest, epoch: u64) -> Result<Self> {
+        let path = state.join(format!("import-{job}-{epoch}"));
         let open = || {
             fs::create_dir_all(state)?;
             let file = lanternfold_disk::options_with_mode(0o600).read(true).append(true).create(true).open(&path)?;
             // The last may be torn.
             file.set_len(file.metadata()?.len() / 16 * 16).map(|()| file)
         };
-        Ok(Self { file: open().with_context(|| format!("cannot write {}", path.display()))?, path })
+        Ok(Self { file: open().with_context(|| format!("cannot write {}", path.display()))?, path, epoch })
     }
 
     /// Those of earlier runs, in order.
@@ -62,6 +64,10 @@ impl Notes {
         }
         let mut are_there = vec![false; notes.len()];
         let (listing, keyring) = (client.spool_listing().await?, client.keyring());
+        // The library has gone back since, and may list an earlier document of the same length.
+        if epoch(client) != self.epoch {
+            return Ok(Done(Vec::new()));
+        }
         // The run that was cut short may have stored everything, and settled nothing.
         client.settle(listing.id().number).await?;
         for page in listing.pages(&keyring, client.scope()) {
@@ -90,6 +96,11 @@ impl Notes {
     }
 }
 
+/// The version of the roster that began the library's epoch, as far as the client knows.
+pub fn epoch(client: &Client) -> u64 {
+    client.members().roster.epochs.last().map_or(0, |epoch| epoch.since)
+}
+
 impl Note {
     pub fn new(name: &str, length: u64, content: &[&[u8]]) -> Self {
         let short = |parts: &[&[u8]]| Digest::of_parts(parts.iter().copied()).0.as_chunks().0[0];
@@ -115,7 +126,7 @@ mod tests {
     #[test]
     fn a_note_that_was_withdrawn_or_torn_skips_nothing() {
         let state = tempfile::tempdir().unwrap();
-        let open = || Notes::open(state.path(), Digest::default()).unwrap();
+        let open = || Notes::open(state.path(), Digest::default(), 0).unwrap();
         let [kept, old, new] = [("a", b"x"), ("b", b"x"), ("b", b"y")].map(|(name, text)| Note::new(name, 1, &[text]));
         open().add(kept).unwrap();
         open().file.write_all(b"torn").unwrap();

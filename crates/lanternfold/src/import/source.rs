@@ -23,7 +23,7 @@ use walkdir::WalkDir;
 
 use super::Import;
 use super::notes::{Done, Note};
-use crate::put::read_checked;
+use crate::put::{leaves_out_as_privileged, read_checked};
 
 /// A batch is sent in the order of its sizes, so that each commit adds level layers to its stripes.
 const BATCH_DOCUMENTS: usize = 16 << 10;
@@ -107,6 +107,7 @@ fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
     let is_export = root.join("index.jsonl.sha256").exists();
     require!(!is_export, "{} is an export; bring it back with `put --details`, or `up --from`", root.display());
     let walk = WalkDir::new(&root).follow_links(true).into_iter();
+    let walk = walk.filter_entry(|entry| !leaves_out_as_privileged(entry.path()));
     let document = move |path: &Path, own: &Path| {
         let own = own.to_str().ok_or_else(|| bad_input!("its name is not Unicode"))?;
         let (name, file) = (Name::new(&format!("{prefix}{own}"))?, path.metadata()?);

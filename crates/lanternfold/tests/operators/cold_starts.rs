@@ -54,6 +54,21 @@ fn old_copies_serve_only_on_the_tenants_word_and_a_device_that_saw_more_is_told(
 }
 
 #[test]
+fn an_import_that_is_repeated_after_a_loss_skips_nothing_that_was_lost() {
+    // The bad record makes it keep its notes. The correction is as long as what it replaced.
+    let (mut shell, import) = (with_old_copies(), "--profile clerk.toml --state writer import records.jsonl");
+    shell.run(r#"printf '%s\n' '{"name": "iqbal.txt", "text": "Corrected.\n"}' '{}' >records.jsonl"#);
+    shell.refuses(import, 2, "Stored 1 document.");
+    shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.run(&whole_recipe("If the library goes back to a backup"));
+    shell.run("lanternfold --profile clerk.toml --state writer accept-loss");
+    shell.run("test $(lanternfold --profile ada.toml get iqbal.txt | wc -c) = $(wc -c <iqbal.txt)");
+
+    shell.refuses(import, 2, "Stored 1 document.");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Corrected.");
+}
+
+#[test]
 fn a_second_loss_cannot_keep_what_the_first_gave_up_and_the_library_goes_on() {
     let mut shell = with_old_copies();
     shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
