@@ -192,7 +192,8 @@ impl Log {
 
     /// The way back from the last deletion or replacement of `name`. Asking again once that is done changes nothing.
     pub fn undo_last(&self, name: &Name) -> Undo {
-        let mut earlier = self.entries.iter().rev().filter(|one| one.write.name == *name).peekable();
+        let changes_it = |one: &&Logged| one.write.name == *name && one.write.action != Action::Reseal;
+        let mut earlier = self.entries.iter().rev().filter(changes_it).peekable();
         let restoring = earlier.next_if(|last| matches!(last.write.action, Action::Restore(Some(_))));
         // If the last version is gone, the one before it is not what was asked for.
         // Unless it was lost with its pieces: then that one is the best that is left.
@@ -250,7 +251,7 @@ fn upload_before(history: &[&Logged], mut before: u64) -> Option<u64> {
     for one in history.iter().rev() {
         match one.write.action {
             _ if one.number >= before => {}
-            Action::Describe => {}
+            Action::Describe | Action::Reseal => {}
             Action::Restore(Some(entry)) => before = entry,
             Action::Put(_) => return Some(one.number),
             _ => return None,
@@ -284,6 +285,7 @@ fn undo(
                 before = entry.or_else(last_empty).unwrap_or(0);
             }
             Action::Purge if !is_unwanted(one) => break,
+            Action::Reseal if !is_unwanted(one) => {}
             _ => standing.push(one),
         }
     }

@@ -152,6 +152,7 @@ pub enum Deed {
     Describe,
     Restore { before: Option<u64> },
     Purge,
+    Reseal,
 }
 
 impl Document {
@@ -203,6 +204,7 @@ impl From<LogEntry> for Write {
             Action::Describe => Deed::Describe,
             Action::Restore(before) => Deed::Restore { before },
             Action::Purge => Deed::Purge,
+            Action::Reseal => Deed::Reseal,
         };
         Self { writer: by.holder, key: by.key, name: name.to_stored().into(), deed, existed }
     }
@@ -216,6 +218,7 @@ impl From<Deed> for Action {
             Deed::Describe => Self::Describe,
             Deed::Restore { before } => Self::Restore(before),
             Deed::Purge => Self::Purge,
+            Deed::Reseal => Self::Reseal,
         }
     }
 }

@@ -99,7 +99,9 @@ impl Export {
         written.with_context(|| format!("cannot write the index in {shown}"))?;
 
         if let Some(failure) = failure {
-            documents.missing()?.try_for_each(|one| one.map(|(name, _)| eprintln!("missing\t{}", name.as_str())))?;
+            for missing in documents.missing()? {
+                eprintln!("missing\t{}", crate::undo::shown(&missing?.0, &client.keyring()));
+            }
             let seats = client.members().roster.scheme.seats;
             let what = match missing {
                 0 => format!("All {count} documents were saved, but not all of the log and the earlier versions"),

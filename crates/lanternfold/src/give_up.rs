@@ -11,6 +11,7 @@ use lanternfold_protocol::trust::Digest;
 use crate::exit::Outage;
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
+use crate::undo::shown;
 
 #[derive(clap::Args)]
 pub struct GiveUp {
@@ -45,7 +46,7 @@ impl GiveUp {
             if self.yes {
                 return go_on_without(&client, catalog, losses, &spoiled).await;
             }
-            list(&fates(&client, &catalog, &losses).await?)?;
+            list(&client, &fates(&client, &catalog, &losses).await?)?;
             describe(&losses);
             require_no_doubt(&losses)?;
             let advice =
@@ -78,7 +79,7 @@ async fn go_on_without(
                 "older"
             };
         }
-        list(&fates)?;
+        list(client, &fates)?;
     }
     require_no_doubt(&losses)?;
     eprintln!("The library goes on from snapshot {}. Put the lost documents back from an export.", catalog.snapshot());
@@ -110,8 +111,9 @@ fn fate(remnant: Option<&Remnant>, keeping: Keeping) -> &'static str {
     }
 }
 
-fn list(fates: &BTreeMap<Name, &str>) -> Result<()> {
-    let lines: String = fates.iter().map(|(name, fate)| format!("{fate}\t{}\n", name.as_str())).collect();
+fn list(client: &Client, fates: &BTreeMap<Name, &str>) -> Result<()> {
+    let lines: String =
+        fates.iter().map(|(name, fate)| format!("{fate}\t{}\n", shown(name, &client.keyring()))).collect();
     // Not as an error of I/O: a closed pipe would end the command half done, and pass for success.
     std::io::stdout().write_all(lines.as_bytes()).or_else(|error| bail!("cannot print the names: {error}"))
 }

@@ -167,7 +167,7 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
     };
     let wanted = restores(&log, &unwanted);
     if is_dry_run {
-        report_what_stays(&log, &unwanted);
+        report_what_stays(&log, &unwanted, &keyring);
         wanted
             .iter()
             .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), shown(name, &keyring)));
@@ -206,7 +206,7 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
     }
     drop(progress);
 
-    let (names, mut codes) = report_what_stays(&log, &unwanted);
+    let (names, mut codes) = report_what_stays(&log, &unwanted, &keyring);
     for (_, name) in restores(&log, &unwanted).into_iter().filter(|(_, name)| !failed.contains_key(name)) {
         eprintln!("lanternfold: {}: it is not put back yet; run this again", name.as_str());
         codes.push(Code::Refused);
@@ -247,10 +247,10 @@ fn wave((entry, name): &(Option<u64>, Name)) -> Option<usize> {
 }
 
 /// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost or in doubt.
-fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged]) -> (usize, Vec<Code>) {
+fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged], keyring: &Keyring) -> (usize, Vec<Code>) {
     let (undone, mut codes) = (log.undo_all(unwanted.iter()), Vec::new());
     for (name, undo) in &undone {
-        let shown = name.as_str();
+        let shown = shown(name, keyring);
         match undo {
             Undo::Restore(_) | Undo::Done => {}
             Undo::Overwritten(entry) => println!("left\t{shown}\tsomebody else wrote it after entry {entry}"),
@@ -289,7 +289,7 @@ fn in_scope(client: &Client, session: &Session) -> Result<impl Fn(&Logged) -> bo
 }
 
 /// With its collection, unless that is everybody's.
-fn shown(name: &Name, keyring: &Keyring) -> String {
+pub fn shown(name: &Name, keyring: &Keyring) -> String {
     keyring.title(name.collection()).map_or(name.as_str().into(), |title| format!("{}\tin {title}", name.as_str()))
 }
 
@@ -306,6 +306,7 @@ fn verb(write: &LogEntry) -> &'static str {
         Action::Restore(Some(_)) => "restore",
         Action::Restore(None) => "remove",
         Action::Purge => "purge",
+        Action::Reseal => "reseal",
     }
 }
 

@@ -50,6 +50,8 @@ pub struct SeatingPlan<'a> {
     pub names: BTreeMap<Name, Option<Entry>>,
     /// The names that it puts, by their keys in the index.
     keys: BTreeMap<u64, Name>,
+    /// Those that it puts more than once.
+    overwritten: BTreeSet<Name>,
     /// The details of the documents that it puts.
     described: BTreeMap<Name, Details>,
     /// The index of the text that it switches readers to.
@@ -80,6 +82,8 @@ pub struct Put {
     earlier: EarlierDetails,
     /// Whether the archive keeps it as a document of its own, even if it is a text.
     is_alone: bool,
+    /// Whether it only gives a long document a new key.
+    pub is_reseal: bool,
 }
 
 /// Who will be in a stripe after the commit, and in which seat.
@@ -147,6 +151,7 @@ impl Put {
             details: upload.details,
             earlier: upload.earlier,
             is_alone: false,
+            is_reseal: false,
         })
     }
 
@@ -232,6 +237,7 @@ impl Seating {
             sketch: Sketch { space: &self.space, changed: BTreeMap::new(), avoided: BTreeSet::new() },
             names: BTreeMap::new(),
             keys: BTreeMap::new(),
+            overwritten: BTreeSet::new(),
             described: BTreeMap::new(),
             switched_to: None,
             wide: WidePlan::new(self.scheme, &self.catalog),
@@ -394,6 +400,7 @@ impl SeatingPlan<'_> {
     pub fn to_commit(&self) -> Result<Commit, Unopened> {
         let outcome = |name: &Name, entry| match entry {
             None => Outcome::Deleted,
+            Some(entry) if self.overwritten.contains(name) => Outcome::Overwritten(entry, self.details_of(name)),
             Some(entry) if self.keys.contains_key(&self.seating.key_of(name).short()) => {
                 Outcome::Put(entry, self.details_of(name))
             }
@@ -425,7 +432,7 @@ impl SeatingPlan<'_> {
 
     /// Gives a new one a seat.
     fn seat(&mut self, occupant: Occupant) {
-        self.keys.insert(occupant.key().short(), occupant.name.clone());
+        self.overwritten.extend(self.keys.insert(occupant.key().short(), occupant.name.clone()));
         let place = self.sketch.seat(occupant.bulk());
         self.put_at(place, occupant);
     }

@@ -37,7 +37,7 @@ impl Subject {
         let by = by.ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
         let put = |upload: Upload| {
             let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-            Put::new(&roster.scheme, keyring, id, &name, upload).map(Edit::Put)
+            Put::new(&roster.scheme, keyring, id, &name, upload)
         };
         let edit = match change {
             Change::Delete => Edit::Delete,
@@ -49,12 +49,14 @@ impl Subject {
                 if let Some(heading) = upload.heading.take() {
                     upload.details = upload.details.or_guessed(&guessing::details(&heading, unix_seconds));
                 }
-                put(upload)?
+                Edit::Put(put(upload)?)
             }
             Change::Reseal(least, _) if least > generation => return Err(Refusal::OtherLibrarian),
             Change::Reseal(_, None) => Edit::Reseal,
             Change::Reseal(_, Some(upload)) => {
-                put(Upload { details: Details::default(), earlier: EarlierDetails::Repeat, ..*upload })?
+                let mut put = put(Upload { details: Details::default(), earlier: EarlierDetails::Repeat, ..*upload })?;
+                put.is_reseal = true;
+                Edit::Put(put)
             }
         };
         Ok(Self::Document { by, name, edit, seen })

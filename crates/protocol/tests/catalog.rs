@@ -148,7 +148,7 @@ proptest! {
             for (name, outcome) in outcomes.clone() {
                 match outcome {
                     Outcome::Deleted => model.remove(&name),
-                    Outcome::Put(entry, details) | Outcome::Kept(entry, details) => model.insert(name, (entry, details)),
+                    Outcome::Put(entry, details) | Outcome::Overwritten(entry, details) | Outcome::Kept(entry, details) => model.insert(name, (entry, details)),
                 };
             }
             stripes.extend(commit.stripes.clone());

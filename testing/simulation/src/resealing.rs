@@ -4,7 +4,7 @@ use std::future::ready;
 
 use futures::future::join_all;
 use futures::{StreamExt, join};
-use lanternfold_client::{Class, Client, Details, EarlierDetails, Error, Fields};
+use lanternfold_client::{Class, Client, Details, EarlierDetails, Error, Fields, Undo};
 use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::Opened;
 use lanternfold_protocol::keyring::{Keyring, Right};
@@ -107,4 +107,34 @@ fn sealing_afresh_under_load_shuts_out_a_removed_member_and_overwrites_no_write(
             assert!(catalog.listed(&name("scan").within(A)).unwrap().details == titled.view());
         });
     }
+}
+
+#[test]
+fn sealing_afresh_brings_back_no_deleted_text_and_is_not_the_change_to_undo() {
+    holds_once(Shape { librarians: 3, ..shape() }, async |load| {
+        let library = &load.library;
+        let [(writer, _), (_, leavers), (admin, _)] =
+            [Role::Writer, Role::Reader, Role::Admin].map(|role| person(library, role));
+        create(library).await;
+        add(library, leavers, Right::Read).await;
+        let first = put(&writer, "scan", 3).await;
+        let (scan, text) = (dice::bytes(300).into(), ready(Ok(Some("Its text.".into()))));
+        writer.put_with(name("scan"), scan, Details::default(), None, EarlierDetails::Clear, text).await.unwrap();
+        remove(library, leavers).await;
+
+        // It stands still between listing the collection and its first long document.
+        let begun = tokio::sync::Notify::new();
+        let mut resealing = std::pin::pin!(admin.admin().reseal(|_, _| begun.notify_one()));
+        tokio::select! {
+            biased;
+            () = begun.notified() => assert!(writer.delete(name("scan.txt")).await.unwrap().existed),
+            outcome = &mut resealing => panic!("it ended with {outcome:?}"),
+        }
+        resealing.await.unwrap();
+        assert_eq!(read(&writer, "scan.txt").await.unwrap(), None);
+
+        let Undo::Restore(entry) = admin.admin().log().await.unwrap().0.undo_last(&name("scan")) else { panic!() };
+        admin.admin().restore(name("scan"), entry).await.unwrap();
+        assert_eq!(read(&writer, "scan").await.unwrap(), Some(first));
+    });
 }

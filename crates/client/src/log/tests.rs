@@ -18,7 +18,7 @@ fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
 }
 
 /// A word for each write to one name: the writer's letter, and then `+` for a new document, `=` for a replacement, `-` for
-/// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge, which is `0` if
+/// a deletion, `~` for a change of details, `%` for sealing afresh, `<` and an entry for a restoring or `!` for a purge, which is `0` if
 /// the name was empty.
 /// A closing `?` says that its version is no longer kept. A word that begins with `.` is a write to the name of its text,
 /// and one that ends with `*` displaces a text.
@@ -29,6 +29,7 @@ pub(crate) fn log_of(words: &str) -> Log {
             "+" => (Action::Put(1), false),
             "=" => (Action::Put(1), true),
             "-" => (Action::Delete, true),
+            "%" => (Action::Reseal, true),
             "~" => (Action::Describe, true),
             "<" => (Action::Restore(word[2..].parse().ok()), true),
             "0" => (Action::Purge, false),
@@ -69,6 +70,10 @@ fn undoing_a_thief_goes_back_to_the_last_that_anyone_else_wrote() {
         ("h+ t= a<2 t-", 1, Undo::Restore(Some(4))),
         ("h+ t=? a!", 1, Undo::Done),
         ("h+ t=? t=", 1, Undo::NotKept),
+        ("h+ t= a%", 1, Undo::Restore(Some(2))),
+        ("t+ a%", 1, Undo::Restore(None)),
+        ("h+ t= a% a<2 a%", 1, Undo::Done),
+        ("h+ t%", 1, Undo::Restore(Some(2))),
     ] {
         let log = log_of(words);
         let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(since)));
@@ -177,6 +182,9 @@ fn restoring_a_name_undoes_its_last_loss_once() {
         ("h+ h= h-", Undo::Restore(Some(3))),
         ("h+ h- h+", Undo::Restore(Some(2))),
         ("h+ h= a<2", Undo::Done),
+        ("h+ h= a%", Undo::Restore(Some(2))),
+        ("h+ h= a<2 a%", Undo::Done),
+        ("h+ a%", Undo::NotKept),
         ("h+ h=? a!", Undo::NotKept),
     ] {
         assert_eq!(log_of(words).undo_last(&Name::new("a").unwrap()), expected, "{words}");

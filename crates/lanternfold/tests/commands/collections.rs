@@ -59,16 +59,6 @@ fn only_members_read_list_search_and_write_a_collection() {
 }
 
 #[test]
-fn a_document_of_several_chunks_is_sealed_afresh() {
-    let (mut user, exhibit) = (User::new(), random_bytes(7 << 20));
-    user.up(&["--documents", "0", "--collections", "A", "--long-documents", "--port", &free_ports()]);
-    user.write("exhibit", &exhibit);
-    run(&user, "writer-A", "put exhibit --collection A").succeeds();
-    run(&user, "admin", "reseal --collection A").succeeds();
-    assert!(run(&user, "reader-A", "get exhibit --long=64 --collection A").bytes() == exhibit);
-}
-
-#[test]
 fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     let (old, mut new) = (with_briefs(), User::new());
     run(&old, "admin", "export first").succeeds();
@@ -76,7 +66,9 @@ fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     assert_eq!(old.read("backup/documents/brief.txt"), b"A public form.");
     assert_eq!(old.read("backup/collections/2-B/documents/brief.txt"), b"His eviction was lawful.");
     let log = run(&old, "admin", "log").lines();
+    old.write("backup/older/collections/1-A/documents/brief.txt", "As an export after a loss would have it.");
     run(&old, "writer", "put backup").succeeds();
+    run(&old, "writer", "import backup/older").succeeds();
     assert!(
         run(&old, "reader", "ls").lines().iter().all(|name| !name.contains("collections") && !name.contains("history"))
     );

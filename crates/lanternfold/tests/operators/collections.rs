@@ -39,3 +39,21 @@ fn members_come_and_go_and_the_recovery_keys_and_any_30_disks_give_back_everythi
     shell.refuses("salvage server-*/data --recovery tenant-recovery/1.toml -o more", 2, "it takes 2 different");
     shell.refuses("salvage server-{0..22}/data --recovery tenant-recovery/* -o more", 2, "takes at least 24");
 }
+
+#[test]
+fn a_document_of_several_chunks_is_sealed_afresh_and_its_writer_can_still_be_undone() {
+    let mut shell = Shell::with_library();
+    shell.run(
+        "head -c 7M /dev/urandom >exhibit; lanternfold --profile clerk.toml put exhibit
+        lanternfold tenant issue mallory --role writer -o mallory.toml
+        head -c 7M /dev/urandom >forged; lanternfold --profile mallory.toml put forged --name exhibit
+        lanternfold tenant revoke mallory
+        lanternfold --profile registrar.toml reseal",
+    );
+    shell.prints("lanternfold --profile registrar.toml log exhibit", "reseal");
+    shell.run(
+        "lanternfold --profile registrar.toml export sealed; cmp forged sealed/documents/exhibit
+        lanternfold --profile registrar.toml restore --writer mallory --since 1
+        lanternfold --profile registrar.toml export undone; cmp exhibit undone/documents/exhibit",
+    );
+}

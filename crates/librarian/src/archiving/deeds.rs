@@ -65,6 +65,7 @@ impl Deeds {
     ) -> Result<bool, Refusal> {
         let (new, action) = match edit {
             Edit::Put(put) if put.must_be_a_repeat() => return Err(Refusal::Changed),
+            Edit::Put(put) if put.is_reseal => (Some(put.clone()), Action::Reseal),
             Edit::Put(put) => (Some(put.clone()), Action::Put(put.length())),
             Edit::Delete => (None, Action::Delete),
             Edit::Describe(_) => (None, Action::Describe),
@@ -82,6 +83,10 @@ impl Deeds {
         // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
         for owner in old.iter().chain(&new).map(Put::owner) {
             seen.map_or(Ok(()), |seen| self.check_unchanged(name, seen).and(self.check_unchanged(&owner, seen)))?;
+        }
+        // It brings the text that was seen, which may have been deleted or purged since.
+        if let (Action::Reseal, Some(text), Some(seen)) = (action, name.of_text(), seen) {
+            self.check_unchanged(&text, seen)?;
         }
         let old = old.filter(|_| self.keeps_versions);
         // To make room instead would let a thief push out the very versions that undo the theft.

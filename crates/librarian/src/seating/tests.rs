@@ -220,3 +220,22 @@ fn a_replacement_of_the_same_length_takes_a_new_serial() {
     model.commit(&[(0, Some(100))], false);
     assert_eq!(Vec::from_iter(model.seating.catalog.listing().iter().map(|listed| listed.serial)), [3, 2]);
 }
+
+/// `sync` concludes from serials without a gap that nobody has written over its uploads.
+#[test]
+fn a_put_that_is_overwritten_within_its_commit_uses_up_a_serial() {
+    let mut model = Model::new();
+    model.commit(&[(0, Some(10)), (0, Some(10)), (1, Some(10))], false);
+    assert_eq!(Vec::from_iter(model.seating.catalog.listing().iter().map(|listed| listed.serial)), [2, 3]);
+}
+
+#[test]
+fn an_upload_takes_the_place_of_a_pdfs_text_that_has_the_same_bytes() {
+    let mut model = Model::new();
+    model.commit(&[(0, Some(1)), (1, Some(3 * LIMITS.slot_bytes))], false);
+    for (name, is_left) in [("0", true), ("1.txt", false)] {
+        let upload = Upload { earlier: EarlierDetails::LeaveIfSame, ..Packed::verbatim("2".into()).into() };
+        let put = put(&Name::new(name).unwrap(), &upload);
+        assert_eq!(put.leaves(&model.seating.plan().rival_of(&put).unwrap()), is_left, "{name}");
+    }
+}

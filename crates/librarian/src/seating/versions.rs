@@ -19,6 +19,7 @@ impl SeatingPlan<'_> {
             details: self.details_of(name),
             earlier: EarlierDetails::Clear,
             is_alone: false,
+            is_reseal: false,
         })
     }
 
@@ -66,7 +67,7 @@ impl Put {
         let (document, lodger) = occupant(name.clone(), length, is_text, seat)?;
         let long = lodger.map(|lodger| Long { lodger, supply: Supply::Held, has_company: false }.into());
         let text = text.and_then(|(length, seat)| Some(occupant(name.of_text()?, length, true, seat)?.0));
-        Some(Self { document, long, text, details, earlier: EarlierDetails::Clear, is_alone: false })
+        Some(Self { document, long, text, details, earlier: EarlierDetails::Clear, is_alone: false, is_reseal: false })
     }
 
     /// For the text of a PDF that was given up. It may be all that is left, so it can be restored without that PDF.
@@ -84,7 +85,9 @@ impl Put {
         let adds_text = self.text.is_some() && rival.text.is_none();
         // Of a rival that came in chunks, that is only its writer's word.
         let is_known = !self.long().is_some_and(|long| matches!(long.supply, Supply::Shelved(_)));
+        // A PDF's text goes with its PDF, as an upload must not.
         self.earlier == EarlierDetails::LeaveIfSame
+            && !rival.document.entry.is_text
             && is_known
             && !adds_text
             && self.details.over(&rival.details) == rival.details

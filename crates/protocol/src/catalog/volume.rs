@@ -102,6 +102,8 @@ pub enum Action {
     Restore(Option<u64>),
     /// Erased the document and all its versions.
     Purge,
+    /// Stored a long document again under a new key. That it is the same one may be only the admin's word.
+    Reseal,
 }
 
 /// A document as it was when it was replaced or deleted.

@@ -35,6 +35,9 @@ pub enum Outcome {
     Deleted,
     /// It has new bytes.
     Put(Entry, Details),
+    /// The same, after others that this commit has put there. A serial is left out, as it would be with a commit for each,
+    /// or their writer would take the new serial for that of its own bytes.
+    Overwritten(Entry, Details),
     /// It has the same bytes, and so keeps its serial.
     Kept(Entry, Details),
 }
@@ -266,7 +269,15 @@ impl Catalog {
                 let new = match (outcome, old) {
                     (Outcome::Deleted, _) => None,
                     (Outcome::Kept(entry, details), Some(old)) => Some(row(name, *entry, details, old.serial)),
-                    (Outcome::Kept(entry, details) | Outcome::Put(entry, details), _) => {
+                    (
+                        Outcome::Kept(entry, details)
+                        | Outcome::Put(entry, details)
+                        | Outcome::Overwritten(entry, details),
+                        _,
+                    ) => {
+                        if matches!(outcome, Outcome::Overwritten(..)) {
+                            next_serial(&mut table.last_serial, name);
+                        }
                         Some(row(name, *entry, details, next_serial(&mut table.last_serial, name)))
                     }
                 };
