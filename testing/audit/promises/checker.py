@@ -1,12 +1,12 @@
 """Holds a record against the promises. It excuses nothing: there is no grace after a fault."""
 import bisect
 import collections
-import copy
 import itertools
 import json
 import re
 import statistics
 
+from bulk_checks import check_imports, check_searches
 from common import INF, SEALED
 from endurance import check_growth
 
@@ -27,6 +27,7 @@ CHECKS = {
     "completes": "a read failed with at most 6 down, the same ones for 5 s",
     "completes-after-change": "a read failed with at most 6 down at every moment, within 5 s of others being down",
     "completes-without-relay": "the TypeScript reader failed with at most 6 servers down, for want of a relay",
+    "completes-without-librarian": "a device that lacked the newest keys failed, for want of a librarian",
     "recovers": "a read failed with at most 6 down, over 3 s after the end of an outage",
     "writes-complete": "a write failed though a librarian and 34 had been up for 5 s",
     "writes-complete-after-change": "a write failed though a librarian and 34 were up at every moment",
@@ -43,6 +44,10 @@ CHECKS = {
     "restored": "a restore failed, or did not bring back the earlier version",
     "purged": "a purged document was retrieved, restored or exported",
     "paging": "paging through the catalog repeated a document, or skipped one that stayed",
+    "searched": "a search missed a document that was indexed, or listed a deleted or another one",
+    "members-only": "somebody who is no member of a collection, or no longer one, was not turned away",
+    "resealed": "`reseal` failed though a librarian and 34 were up, or it changed a document",
+    "workers": "adding or removing workers failed",
     "creep": "in a long run, a node took more and more disk or memory",
     "sigterm": "a node did not exit with 0 within 4 s of SIGTERM",
 }
@@ -72,7 +77,11 @@ def history_of(ops, log, bad):
             deletes[op["name"]].append(op)
     for entry in log:
         before = versions[entry["name"]][-1] if versions[entry["name"]] else {}
-        version = {"snapshot": entry["snapshot"], "start": -INF, "existed": "sha" in before}
+        if entry.get("by_admin"):  # `reseal` sends each long document again
+            if entry.get("bytes") != before.get("bytes", -1):
+                bad("resealed", entry)
+            continue
+        version = {"bytes": entry.get("bytes"), "snapshot": entry["snapshot"], "start": -INF, "existed": "sha" in before}
         versions[entry["name"]].append(version)
         if entry["action"] == "delete":
             removals.append((entry, version))
@@ -84,7 +93,7 @@ def history_of(ops, log, bad):
                 bad("at-most-once", op)
             op["applied"] = entry["snapshot"]
             version.update(sha=op["sha"], slots=op["slots"], start=op["start"])
-            if op["outcome"] == "refused":
+            if op["outcome"] in ("refused", "not_authorised"):
                 bad("refused-vanish", op)
             if op.get("snapshot", op["applied"]) != op["applied"]:
                 bad("log", op)
@@ -198,15 +207,18 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         figures[f"{line.get('command', 'status')} exited with {line['status']}"] += 1
 
     for op in ops:
-        start, end, is_read = op["start"], op["end"], op["op"] == "get"
+        start, end, is_read = op["start"], op["end"], op["op"] in ("get", "search")
         near = maybe(troubles, start - 5, end)
         during, sure = maybe(near, start, end), surely(near, start, end)
         too_few = hopeless if is_read else lambda spans: worst(spans) > 6
         limit = 17 if not is_read and any(s["role"] == "librarian" for s in near) else 5
-        if end - start > 30 or end - start > limit and any(
+        if end - start > 30 and op["op"] != "import" or end - start > limit and any(
                 too_few(surely(near, at, at + limit)) for at in {start} | {s["sure"][0] for s in during if s.get("sure")} if start <= at < end - limit):
             bad("prompt", op)
         if op["outcome"] == "reader killed":
+            continue
+        if op["outcome"] == "not_authorised" and any(none_left(spans, "librarian") for spans in moments(near, start, end)):
+            bad("completes-without-librarian", op)
             continue
         if op["outcome"] not in ANSWERS + ("refused", "verification") + ("unknown_outcome",) * (not is_read):
             bad("explicit", op)
@@ -252,7 +264,7 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
 
 
 def check(lines):
-    lines, broken, figures = copy.deepcopy(lines), collections.defaultdict(list), collections.Counter()
+    lines, broken, figures = json.loads(json.dumps(lines)), collections.defaultdict(list), collections.Counter()
     shape, ops = lines[0], [line for line in lines if "op" in line]
 
     def bad(name, line):
@@ -277,6 +289,8 @@ def check(lines):
             figures[f"{line['op']} {line['outcome']}"] += 1
             figures["by " + line["device"].split("/")[0]] += 1
             figures["long retrievals"] += line["op"] == "get" and line["slots"] > 1
+            figures["retrievals with a hint"] += "hinted" in line
+    figures["documents imported"] = sum(len(range(*line["imported"])) for line in lines if "imported" in line and line["outcome"] == "ok")
     figures["exports"] = sum("export" in line for line in lines)
     figures["the recorder's longest stall, ms"] = round(1000 * max(line.get("stall", 0) for line in lines))
     figures["least idle second, % of the processors"] = min(line.get("idle", 100) for line in lines)
@@ -289,12 +303,14 @@ def check(lines):
         export["export"] = {name: held for name, held in export["export"].items() if not name.startswith(SEALED)}
     logs = [[entry for entry in line["log"] if not entry["name"].startswith(SEALED)] for line in lines if "log" in line]
     if logs:
-        reads = check_answers(ops, [line for line in lines if "export" in line], logs[0], bad)
+        ops += check_imports(lines, logs[0], bad)
+        reads = check_answers([op for op in ops if op["op"] in ("get", "put", "delete")], [line for line in lines if "export" in line], logs[0], bad)
+        check_searches(ops, bad, figures)
         if shape["settling_ms"] == 0:
             check_one_order(reads, bad)
     else:
         bad("kept", {"why": "the log could not be read at the end, so no answer was checked"})
-    check_progress(ops, [line for line in lines if "status" in line and "broken" not in line], [line for line in lines if "trouble" in line], shape, bad, figures)
+    check_progress([op for op in ops if "part_of" not in op], [line for line in lines if "status" in line and "broken" not in line], [line for line in lines if "trouble" in line], shape, bad, figures)
     return broken, figures
 
 
@@ -310,7 +326,7 @@ def verdict(lines, skip, shown):
         for case in cases[:shown]:
             print("   ", {k: round(v - zero, 2) if k in ("start", "end", "at", "counted") else v for k, v in case.items() if k not in ("sha", "least", "most")})
     counts = {name: len(cases) for name, cases in broken.items() if name not in skip}
-    reads = sum(line.get("op") == "get" for line in lines)
+    reads = sum(line.get("op") in ("get", "search") for line in lines)
     what = f"{reads} reads, {sum('op' in line for line in lines) - reads} writes and {sum('trouble' in line for line in lines)} faults"
     print(f"seed {lines[0]['seed']}: " + (f"BROKEN {counts} in {what}" if counts else f"every promise was kept in {what}"))
     return int(bool(counts))

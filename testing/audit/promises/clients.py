@@ -16,7 +16,7 @@ from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 from checker import ANSWERS
-from common import PATIENCE, PROGRAM, READER, ask, note, now, run, sha, sleep, together
+from common import MEMBERS, PATIENCE, PROGRAM, READER, ask, note, now, run, sha, sleep, together
 from endurance import NAMES
 
 
@@ -35,15 +35,22 @@ def run_until(end, *words):
         return subprocess.CompletedProcess(words, process.returncode, *output)
 
 
+def exported(out):
+    folders = {"": out / "documents"} | {folder.name.partition("-")[2] + ":": folder / "documents" for folder in out.glob("collections/*")}
+    return {f"{prefix}{file.relative_to(folder)}": sha(file.read_bytes()) for prefix, folder in folders.items() for file in folder.rglob("*") if file.is_file()}
+
+
 class Command:
     """Runs the command for each operation. A fresh one is a new device every time."""
-    CODES = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome", 8: "long"}
+    CODES = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 6: "not_authorised", 7: "unknown_outcome", 8: "long"}
 
-    def __init__(self, name, library, direct=False, fresh=False, end=None):
+    def __init__(self, name, library, direct=False, fresh=False, end=None, profile=None):
         """With `end`, a signal and a delay, each command is interrupted unless it has finished by then."""
         self.name, self.library, self.direct, self.fresh, self.end = name, library, direct, fresh, end
+        self.profile = profile or library.writer
 
     def do(self, op, name, body, slots):
+        collection, _, name = (name or "").rpartition(":")
         with tempfile.TemporaryDirectory(dir=self.library.work) as scratch:
             file, result = Path(scratch, "file"), {"device": f"{self.name}/{Path(scratch).name}"} if self.fresh else {}
             for path, data in body.items() if op == "folder" else [("", body)] * (op == "put"):
@@ -51,9 +58,10 @@ class Command:
                 (file / path).write_bytes(data)
             words = {"put": ["put", file, "--name", name], "folder": ["put", file], "delete": ["rm", name],
                      "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct + [f"--long={slots}"] * (slots > 1)}[op]
+            words += ["--collection", collection] * bool(collection)
             state = Path(scratch, "state") if self.fresh else self.library.work / self.name
             try:
-                ran = run_until(self.end, PROGRAM, *words, "--profile", self.library.home / "writer.toml", "--state", state)
+                ran = run_until(self.end, PROGRAM, *words, "--profile", self.profile, "--state", state)
             except subprocess.TimeoutExpired:
                 return {"outcome": "no end"}
             if self.end and ran.returncode == -self.end[0]:
@@ -70,9 +78,9 @@ class Command:
 
 
 class Room:
-    def __init__(self, name, library, direct=False, group=None):
+    def __init__(self, name, library, direct=False, group=None, profile=None):
         self.name, self.life, self.group, self.log = name, 0, group, open(library.work / f"{name}.log", "a")
-        self.words = [PROGRAM, "open", "--no-browser", "--profile", library.home / "writer.toml", "--state", library.work / name] + ["--direct"] * direct
+        self.words = [PROGRAM, "open", "--no-browser", "--profile", profile or library.writer, "--state", library.work / name] + ["--direct"] * direct
         self.start()
 
     def start(self):
@@ -91,7 +99,8 @@ class Room:
         self.start()
 
     def do(self, op, name, body, slots):
-        life, query = self.life, urlencode({"name": name} | ({"long": slots} if op == "get" and slots > 1 else {}))
+        collection, _, name = name.rpartition(":")
+        life, query = self.life, urlencode({"name": name} | ({"collection": collection} if collection else {}) | ({"long": slots} if op == "get" and slots > 1 else {}))
         if life % 2 == 0:
             return {"outcome": "reader killed"}
         try:
@@ -107,17 +116,26 @@ class Room:
 DRIVER = """
 import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
-const [module, profile, state, follows] = process.argv.slice(2);
+const [module, profile, state, follows, usesHints] = process.argv.slice(2);
 const { loadProfile, openReader } = await import(module);
 const reader = await openReader({ ...(await loadProfile(profile)), state });
 if (follows) await reader.follow();
 await reader.refresh().catch(() => {});
+// A hint is kept for some reads, so its document is often replaced, moved or deleted meanwhile.
+const hints = new Map();
+async function hintFor(name) {
+  if (!usesHints || !reader.about.isLarge) return undefined;
+  if (!hints.has(name) || Math.random() < 0.2) hints.set(name, (await reader.locate([name]))[0]);
+  return hints.get(name);
+}
 async function act({ op, name, body, slots }) {
   if (op === "delete") return { outcome: "ok", ...(await reader.delete(name)) };
   if (op === "put") return { outcome: "ok", ...(await reader.put(name, new Uint8Array(Buffer.from(body, "base64")))) };
-  const { outcome, snapshot, bytes } = await reader.get(name, { slots });
+  const [plain, collection = null] = name.split(":").reverse();
+  const hint = collection ? undefined : await hintFor(plain);
+  const { outcome, snapshot, bytes } = await reader.get(plain, { slots, collection, hint });
   const sha = bytes && createHash("sha256").update(bytes).digest("hex").slice(0, 24);
-  return { outcome: { found: "ok", missing: "not_found" }[outcome] ?? outcome, snapshot, sha };
+  return { outcome: { found: "ok", missing: "not_found" }[outcome] ?? outcome, snapshot, sha, hinted: hint && true };
 }
 const failed = ({ kind = "untyped", message }) => ({ message: `${kind}: ${message}`,
   outcome: ["overload", "throttled", "deadline", "unavailable"].includes(kind) ? "refused" : kind.replace("-", "_") });
@@ -130,10 +148,10 @@ for await (const line of createInterface({ input: process.stdin })) {
 
 
 class TypeScript:
-    def __init__(self, name, library, follows, group=None):
+    def __init__(self, name, library, follows, group=None, hints=False):
         (driver := library.work / "driver.mjs").write_text(DRIVER)
         self.name, self.waiting, self.ids, self.lock, self.life = name, {}, itertools.count(), threading.Lock(), 0
-        self.words = ["node", driver, READER, library.home / "writer.toml", library.work / name] + ["follows"] * follows
+        self.words = ["node", driver, READER, library.writer, library.work / name, "follows" * follows, "hints" * hints]
         self.group, self.log = group, open(library.work / f"{name}.log", "a")
         self.start()
 
@@ -178,9 +196,11 @@ class Load:
         self.library, self.slot, self.stop, self.threads = library, given.slot_bytes, threading.Event(), []
         self.lots, self.lengths, self.serial = random.Random(f"load {given.seed}"), set(), itertools.count()
         self.resting, self.rest_from, self.most_names = (), 0, NAMES if given.long else 10**9
-        self.hot, self.long, self.names = [f"hot-{i}" for i in range(4)], ["long-0", "long-1"], []
+        self.bulk_patience = 120 + (given.grow_to or 0) / 1000
+        self.hot, self.long, self.names = [f"hot-{i}" for i in range(4)], ["long-0", "long-1", f"{MEMBERS}:long-0"], []
+        self.private = [f"{MEMBERS}:hot-{i}" for i in range(8)]  # half of these names are everybody's too
         self.rooms = [Room("room-a", library), Room("room-b", library), Room("room-direct", library, direct=True)]
-        self.scripts = [TypeScript("typescript", library, False), TypeScript("typescript-following", library, True)]
+        self.scripts = [TypeScript("typescript", library, False), TypeScript("typescript-following", library, True, hints=True)]
         self.commands = [Command("command", library), Command("command-direct", library, direct=True),
                          Command("newcomer", library, fresh=True), Command("newcomer-direct", library, direct=True, fresh=True)]
         self.devices = self.rooms + self.scripts + self.commands
@@ -201,19 +221,22 @@ class Load:
         self.repeat("writers", 1.5 * pace, self.write_long)
         self.repeat("readers", 1.5 * pace, lambda: self.get(self.lots.choice(self.devices), self.lots.choice(self.long), self.lots.choice([1, 4, 16])))
 
-    def repeat(self, who, rest, act, *arguments):
+    def repeat(self, who, rest, act, *arguments) -> None:
         def loop():
-            try:
-                while not self.stop.wait(self.lots.uniform(0, 2 * rest)):
-                    if who not in self.resting or now() < self.rest_from:
-                        act(*arguments)
-            except Exception:
-                note(broken="explicit", at=now(), recorder=traceback.format_exc()[-600:])
+            while not self.stop.wait(self.lots.uniform(0, 2 * rest)):
+                if who not in self.resting or now() < self.rest_from:
+                    act(*arguments)
 
-        self.threads.append(threading.Thread(target=loop, daemon=True))
+        self.threads.append(threading.Thread(target=self.guarded, args=[loop], daemon=True))
         self.threads[-1].start()
 
-    def call(self, device, op, name, body=None, slots=1):
+    def guarded(self, act):
+        try:
+            act()
+        except Exception:
+            note(broken="explicit", at=now(), recorder=traceback.format_exc()[-600:])
+
+    def call(self, device, op, name, body=None, slots=1) -> dict:
         line = {"op": op, "device": device.name, "name": name, "slots": slots} | ({"sha": sha(body), "bytes": len(body)} if op == "put" else {})
         line["start"] = now()
         line |= device.do(op, name, body, slots) | {"end": now()}
@@ -224,7 +247,7 @@ class Load:
     def get(self, device, name, slots=1):
         return self.call(device, "get", name, slots=slots)
 
-    def body(self, name, length, compresses=False):
+    def body(self, name, length, compresses=False) -> bytes:
         """No two versions of a name have one length, so that the log tells them apart."""
         while (name, length) in self.lengths:
             length = length - 1 if length > self.slot // 2 else length + 1
@@ -239,17 +262,19 @@ class Load:
         self.names.append(name := f"new-{next(self.serial) % self.most_names}")
         return name
 
-    def witness(self, line, slots=1):
+    def witness(self, line, slots=1) -> None:
         if line["outcome"] == "ok":
             devices = [self.lots.choice(self.open), self.lots.choice(self.open + self.commands)]
             together(lambda device=device: self.get(device, line["name"], slots) for device in devices)
 
     def read(self, device):
-        names = [self.lots.choice(self.hot), self.lots.choice(self.names[-10:]), self.lots.choice(self.names), "never"]
-        self.get(device, self.lots.choices(names, [10, 4, 4, 1])[0])
+        names = [self.lots.choice(self.hot), self.lots.choice(self.names[-10:]), self.lots.choice(self.names), "never", self.lots.choice(self.private)]
+        self.get(device, self.lots.choices(names, [10, 4, 4, 1, 3])[0])
 
     def write(self, device):
         name = self.lots.choices([self.new_name, lambda: self.lots.choice(self.hot), lambda: self.lots.choice(self.names)], [3, 6, 1])[0]()
+        if name in self.hot and self.lots.random() < 0.25 and device not in self.scripts:
+            name = self.lots.choice(self.private)
         if self.lots.random() < 0.15 and not isinstance(device, Command):
             self.witness(self.call(device, "delete", name))
         else:
@@ -258,6 +283,8 @@ class Load:
 
     def write_long(self):
         device, name, slots = self.lots.choice(self.open), self.lots.choice(self.long), self.lots.choice([0, 1, 2, 4, 5, 16])
+        if ":" in name:  # the package writes in the collection that it has chosen for all calls
+            device = self.lots.choice(self.rooms)
         length = slots * self.slot - self.lots.randrange(self.slot // 4)
         self.witness(self.put(device, name, length, self.lots.random() < 0.2) if slots else self.call(device, "delete", name), 16)
 
@@ -279,10 +306,10 @@ class Load:
     def export(self):
         library, start = self.library, now()
         with tempfile.TemporaryDirectory(dir=library.work) as scratch:
-            ran = run(PROGRAM, "export", f"{scratch}/out", "--profile", library.home / "admin.toml", "--state", f"{scratch}/state", timeout=120)
+            ran = run(PROGRAM, "export", f"{scratch}/out", "--profile", library.home / "admin.toml", "--state", f"{scratch}/state", timeout=self.bulk_patience)
             if ran.returncode:
                 return note(broken="export", at=start, message=ran.stderr[-400:])
-            note(export={file.name: sha(file.read_bytes()) for file in Path(scratch, "out/documents").iterdir()}, start=start, end=now())
+            note(export=exported(Path(scratch, "out")), start=start, end=now())
 
     def interrupted_export(self, end):
         """An export is whole once it has its index, so one that was cut short must have none."""
@@ -292,7 +319,7 @@ class Load:
             run_until(end, PROGRAM, "export", out, "--profile", library.home / "admin.toml", "--state", library.work / "exporter")
             note(interrupted="export", at=start, whole=(out / "index.jsonl").exists())
             if (out / "index.jsonl").exists():
-                files = {file.name: sha(file.read_bytes()) for file in (out / "documents").glob("*")}
+                files = exported(out)
                 note(export=files, start=start, end=now())
-                if len((out / "index.jsonl").read_text().splitlines()) < len(files):
+                if len((out / "index.jsonl").read_text().splitlines()) < sum(":" not in name for name in files):
                     note(broken="interrupted", at=start, message="the export's index is cut short")

@@ -3,24 +3,24 @@ import random
 import shutil
 import signal
 
-from clients import Command, run_until
-from common import INF, PATIENCE, PROGRAM, note, now, run, sleep, together
+from clients import Command, Room, run_until
+from common import INF, MEMBERS, PATIENCE, PROGRAM, note, now, run, sleep, together
 from endurance import SPARED
-from nodes import Library
+from nodes import Library, Node
 
 
 class Episodes:
     """Each begins and ends with every node up. None leaves an acknowledged write on fewer than 24 disks."""
 
-    def __init__(self, library, load, seed, liar):
+    def __init__(self, library, load, importer, seed, liar):
         self.library, self.load, self.lots, self.remade = library, load, random.Random(f"faults {seed}"), set()
-        self.liar, self.tenant = liar, library.work / "tenant"
+        self.importer, self.liar, self.tenant = importer, liar, library.work / "tenant"
 
-    def _some(self, count, besides=()):
+    def _some(self, count, besides=()) -> list[Node]:
         """That many servers."""
         return self.lots.sample([node for node in self.library.servers if node not in besides], count)
 
-    def _fail(self, nodes, kinds):
+    def _fail(self, nodes, kinds) -> list[Node]:
         one = self.lots.choice(kinds) if self.lots.random() < 0.5 else None
         return self.library.fail([(node, one or self.lots.choice(kinds)) for node in nodes])
 
@@ -56,6 +56,26 @@ class Episodes:
     def _reads(self, who):
         words = ["get", "never", "--profile", self.tenant / who, "--state", self.tenant / f"{who}-state"]
         return any(run(PROGRAM, *words, *route, timeout=PATIENCE).returncode in (0, 3) for route in ([], ["--direct"]))
+
+    def _remove_a_member(self):
+        """Every librarian is up, so the removal holds as soon as the command has ended. Then the collection is sealed afresh."""
+        library, load, who = self.library, self.load, self._person()
+        self._tenant("collection", "add", MEMBERS, who).check_returncode()
+        devices = [kind(f"{who}-{kind.__name__}", library, profile=self.tenant / who) for kind in (Command, Room)]
+        for device in devices:
+            load.get(device, load.private[0])
+        self._tenant("collection", "remove", MEMBERS, who).check_returncode()
+        load.witness(line := load.put(load.rooms[0], f"{MEMBERS}:after-{who}", 500))
+        for device in devices:
+            if (read := device.do("get", line["name"], None, 1))["outcome"] != "not_authorised" and line["outcome"] == "ok":
+                note(broken="members-only", at=now(), who=device.name, result=read)
+            load.get(device, "hot-0")
+        devices[1].process.kill()
+        ran = run(PROGRAM, "reseal", "--collection", MEMBERS, "--profile", library.home / "admin.toml", "--state", library.work / "resealer", timeout=600)
+        note(counted_as="members removed", at=now())
+        if ran.returncode:
+            note(broken="resealed", at=now(), code=ran.returncode, message=ran.stderr[-400:])
+        self._all_read(line)
 
     def six(self):
         """Six servers, and perhaps all relays but one and all librarians but one."""
@@ -294,6 +314,39 @@ class Episodes:
             note(broken="heals", at=now(), message=ran.stderr[-400:])
         elif self._reads(who):
             note(broken="revoked", at=now(), who=who)
+
+    def removal(self):
+        """A member of a collection is removed, perhaps with six down."""
+        nodes = self._six() if self.lots.random() < 0.5 else []
+        self._remove_a_member()
+        self.library.mend(nodes)
+
+    def killed_import(self):
+        """An import is killed and repeated, while six are down that are then needed."""
+        nodes = self._six()
+        self.importer.add(1500, killed_after=self.lots.uniform(0.2, 2))
+        self._hold(nodes, 0, 1)
+        self.library.await_ready(nodes)
+        self._hold(self._fail(self._some(6, nodes), ("kill",)), 2, 3)
+
+    def workers(self):
+        """With six down, others add workers, lose a spare one each, and remove them. In between, some lose all, and count as down."""
+        library, nodes = self.library, self._fail(self._some(6), Library.SILENT)
+        servers = self._some(3, nodes)
+        library.add_workers(added := [server for server in servers if not server.workers], 3)
+        self._hold(spares := self._fail([self.lots.choice(server.workers) for server in servers], Library.SILENT + ("slow",)), 3, 5)
+        library.mend(nodes)
+        library.await_ready(nodes + spares)
+        spans = [note(trouble=1, role="server", index=server.index, kind="no workers", may=[now(), INF]) for server in servers]
+        self._hold(lost := self._fail([worker for server in servers for worker in server.workers], ("kill",)), 1, 3)
+        library.await_ready(lost + servers)
+        for span in spans:
+            span["may"][1] = now()
+        nodes = self._fail(self._some(6, servers), ("kill",))
+        self._all_read(self._acknowledged())
+        for server in added:
+            library.remove_workers(server)
+        self._hold(nodes, 1, 2)
 
     def boasters(self):
         """Up to four servers run the program that --liar names. They do not count as down, and six others may be."""

@@ -9,8 +9,8 @@ import subprocess
 import threading
 from urllib.parse import urlencode
 
-from clients import Room, TypeScript
-from common import PATIENCE, PROGRAM, ROOT, SEALED, ask, note, now, run, sha, sleep
+from clients import Command, Room, TypeScript
+from common import MEMBERS, PATIENCE, PROGRAM, ROOT, SEALED, ask, note, now, run, sha, sleep
 
 
 class Page:
@@ -62,6 +62,21 @@ def add_slow_devices(load, kilobits):
     run("nft", "-f", "-", input=rules, check=True)
     keep_reading(load, Room("room-slow", load.library, group=42001))
     keep_reading(load, TypeScript("typescript-slow", load.library, False, group=42002))
+
+
+def add_outsiders(load):
+    """A writer of another collection can neither read nor write this one, and a member who only reads cannot write."""
+    library = load.library
+    outsider, reader = (Command(name, library, profile=library.home / f"{name}.toml") for name in ("writer-B", f"reader-{MEMBERS}"))
+
+    def knock():
+        device, op = load.lots.choice([(outsider, "get"), (outsider, "put"), (outsider, "delete"), (reader, "put")])
+        result = device.do(op, load.lots.choice(load.private), b"uninvited", 1)
+        note(counted_as=f"outsiders' requests that ended as {result['outcome']}", at=now())
+        if result["outcome"] not in ("not_authorised", "refused"):
+            note(broken="members-only", at=now(), who=device.name, tried=op, result=result)
+
+    load.repeat("readers", 3, knock)
 
 
 def add_pager(load):

@@ -3,13 +3,15 @@ import contextlib
 import http.client
 import json
 import random
+import re
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 from pathlib import Path
 
-from common import INF, PATIENCE, PROGRAM, ask, note, now, run, sleep
+from common import INF, MEMBERS, PATIENCE, PROGRAM, ask, note, now, run, sleep
 
 
 class Node:
@@ -17,15 +19,19 @@ class Node:
         self.role, self.index, self.command, self.data = listed["role"], listed["index"], listed["command"], Path(listed["data"])
         self.ports = ",".join(address.rsplit(":")[-1] for address in (listed["address"], listed.get("front")) if address)
         self.group, self.monitor, self.process, self.span, self.rules = 41000 + number, 9000 + number, None, None, []
-        self.log, self.image = open(listed["log"], "a"), None
-        settings = Path(listed["settings"])
-        settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
+        self.log, self.image, self.workers = open(listed["log"], "a"), None, []
+        if self.role != "worker":
+            settings = Path(listed["settings"])
+            settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
 
     def start(self):
         self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group)
 
     def is_ready(self):
         with contextlib.suppress(OSError, http.client.HTTPException):
+            if self.role == "worker":  # it has no monitor, and is ready once it listens
+                socket.create_connection(("127.0.0.1", self.ports), timeout=1).close()
+                return True
             return ask(f"127.0.0.1:{self.monitor}", "GET", "/ready", timeout=1)[0] == 200
 
 
@@ -35,7 +41,8 @@ class Library:
 
     def __init__(self, work, given):
         self.work, self.home, self.etcd = work, work / "library", None
-        words = ["up", "--dir", self.home, "--port", 7000, "--no-indexer", "--long-documents"]
+        words = ["up", "--dir", self.home, "--port", 7000, "--no-indexer", "--long-documents", "--collections", f"{MEMBERS},B"]
+        self.writer, self.workers = self.home / f"writer-{MEMBERS}.toml", []
         for option in "relays", "librarians", "slot_bytes", "settling_ms":
             words += ["--" + option.replace("_", "-"), getattr(given, option)]
         if given.large_from is not None:
@@ -52,7 +59,7 @@ class Library:
         for node in self.servers:
             node.data.rename(moved := work / "moved")
             node.data.mkdir()
-            run("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", node.data, check=True)
+            run("mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", node.data, check=True)
             shutil.copytree(moved, node.data, dirs_exist_ok=True)
             shutil.rmtree(moved)
         run("nft", "-f", "-", check=True, input="add table ip t\nadd chain ip t out { type filter hook output priority 0; }\n"
@@ -65,7 +72,7 @@ class Library:
     def watch(self):
         """Ends the trouble of a restarted node when it says that it is ready."""
         while True:
-            for node in self.nodes:
+            for node in self.nodes + self.workers:
                 span, process = node.span, node.process
                 if span and span.get("restarted") and node.is_ready() and node.span is span:
                     span["may"][1], node.span = now(), None
@@ -83,8 +90,36 @@ class Library:
             note(broken="heals", at=now(), nodes=[f"{node.role} {node.index}" for node in nodes], status=status.stdout[-6000:])
         return not nodes
 
+    def add_workers(self, servers, count):
+        """As their operators would. One of each server's is spare."""
+        for server in servers:
+            home, entries = Path(server.command[-1]).parent, []
+            key = re.search("[0-9a-f]{64}", run(PROGRAM, "worker", "list", home).stdout)[0]
+            for index in range(len(self.workers), len(self.workers) + count):
+                folder, address = self.work / f"worker-{index}", f"127.0.0.1:{7100 + index}"
+                entries.append(run(PROGRAM, "worker", "init", folder, "--server", key, "--address", address, "--listen", address, check=True).stdout.split()[-1])
+                worker = Node({"role": "worker", "index": index, "command": [PROGRAM, "serve", folder], "data": folder, "address": address,
+                               "log": f"{folder}.log"}, 100 + index)
+                worker.start()
+                self.workers.append(worker)
+                server.workers.append(worker)
+            self.await_ready(server.workers)
+            self.operate("add", home, *entries)
+
+    def remove_workers(self, server):
+        """Once the command has returned, their machines may be stopped."""
+        self.operate("remove", Path(server.command[-1]).parent, *(f"127.0.0.1:{worker.ports}" for worker in server.workers))
+        self.fail([(worker, "sigterm") for worker in server.workers])
+        server.workers = []
+
+    def operate(self, *words):
+        ran = run(PROGRAM, "worker", *words, timeout=300)
+        note(counted_as=f"worker {words[0]}", at=now())
+        if ran.returncode:
+            note(broken="workers", at=now(), code=ran.returncode, message=ran.stderr[-300:])
+
     def firewall(self):
-        rules = ["out tcp sport 9000-9999 accept"] + [rule for node in self.nodes for rule in node.rules]
+        rules = ["out tcp sport 9000-9999 accept"] + [rule for node in self.nodes + self.workers for rule in node.rules]
         run("nft", "-f", "-", check=True, input="flush table ip t\n" + "".join(f"add rule ip t {rule}\n" for rule in rules))
 
     def fail(self, troubles):
@@ -162,7 +197,7 @@ class Library:
                 continue
             if span["kind"] == "full disk":
                 span["mending"] = True
-                run("mount", "-o", "remount,size=1g", node.data, check=True)
+                run("mount", "-o", "remount,size=8g", node.data, check=True)
                 (node.data / "ballast").unlink(missing_ok=True)
             node.process.send_signal(signal.SIGCONT)
             span["may"][1], node.span = now(), None
