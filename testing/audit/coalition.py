@@ -16,25 +16,16 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from disks import LANES, SEATS, TIMES, add, over
 from faults import SETTLE, shuffled
 from keys import HOUR, Hurried
 from library import Library
 from links import GET_NEWS, PIN, PREPARE, RETRIEVE, Fields
 from record import CHROMIUM, SLOT, Command, Page, Room, Script, now, together
 from tap import Tap, mac
-from undoing import multiply
 
-ASK, SEATS, LANES = 6, 24, 6
+ASK = 6
 TARGETS = ["empty", "full", "missing"]
-TIMES = [bytes(multiply(a, b) for b in range(256)) for a in range(256)]
-
-
-def over(a, b):
-    return TIMES[a][TIMES[b].index(1)]
-
-
-def add(*rows):
-    return functools.reduce(lambda total, row: total ^ int.from_bytes(row, "big"), rows, 0).to_bytes(len(rows[0]), "big")
 
 
 def memory(node):

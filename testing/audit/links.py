@@ -69,14 +69,14 @@ async def delay(ports):
 class Fields:
     """Reads the encoding of docs/protocol.md."""
 
-    def __init__(self, data):
+    def __init__(self, data) -> None:
         self.data, self.at = data, 0
 
-    def take(self, count):
+    def take(self, count) -> bytes:
         self.at += count
         return self.data[self.at - count:self.at]
 
-    def uint(self):
+    def uint(self) -> int:
         number, shift = 0, 0
         while True:
             (byte,) = self.take(1)

@@ -5,8 +5,14 @@ import os
 import random
 import threading
 from collections import defaultdict
+from pathlib import Path
 from time import sleep
 
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
+
+from disks import Keyring, decoded
 from faults import SETTLE, loaded, shuffled
 from record import EXITS, SLOT, Command, digest, now, together
 from tenancy import Founded
@@ -40,43 +46,43 @@ def six_at_a_time(library, seconds=8):
         sleep(SETTLE)
 
 
-def multiply(a, b):
-    product = 0
-    for bit in range(8):
-        product ^= a * (b >> bit & 1)
-        a = a << 1 ^ 0x11B * (a >> 7)
-    return product
-
-
-def on_the_disks(library, markers):
-    """Decodes every stripe and volume of which 24 servers have a piece, by docs/protocol.md. Says which files hold each marker."""
-    times = [bytes(multiply(a, b) for b in range(256)) for a in range(256)]
-    pieces, held = defaultdict(dict), defaultdict(set)
-    for node in library.pick(servers=range(40)):
-        for file in itertools.chain(node["data"].glob("piece-*"), node["data"].glob("volume-*")):
-            with contextlib.suppress(FileNotFoundError):
-                pieces[file.name][24 + node["index"]] = file.read_bytes()
-    for name, by_point in pieces.items():
-        points = sorted(by_point)[:24]
-        for seat in range(24) if len(points) == 24 else []:
-            total = 0
-            for point in points:
-                weight = 1
-                for other in set(points) - {point}:
-                    weight = times[weight][times[seat ^ other][times[point ^ other].index(1)]]
-                total ^= int.from_bytes(by_point[point].translate(times[weight]), "little")
-            plain = total.to_bytes(max(map(len, by_point.values())), "little")
-            for marker in markers:
-                if marker in plain:
-                    held[marker].add(name)
+def on_the_disks(library, admin, markers, keys):
+    """Says which files hold each marker once they are opened, and under `None` which hold one in the clear."""
+    keyring, held, opened, ranges = Keyring(Path(admin.profile)), defaultdict(set), [], []
+    for name, seats in decoded([node["data"] for node in library.pick(servers=range(40))]):
+        if any(marker in seat for marker in markers for seat in seats):
+            held[None].add(name)
+        if name.startswith("volume"):
+            opened += [(name, item) for item in keyring.items(seats)]
+            continue
+        for seat in seats:
+            try:
+                opened += [(name, body) for body in keyring.records(seat)]
+            except (InvalidTag, ValueError):
+                ranges.append((name, seat))
+    # A long version begins with its marker, under a key that its stub has. Those of the purged ones were noted in time.
+    keys = keys | {body[at:at + 32] for _, body in opened if len(body) < 600 for at in range(len(body) - 31)}
+    starts = {Cipher(ChaCha20(key, bytes(16)), None).encryptor().update(marker): marker for key in keys for marker in markers}
+    for name, body in opened + [(name, starts.get(seat[:12], b"")) for name, seat in ranges]:
+        for marker in markers:
+            if marker in body:
+                held[marker].add(name if body != marker else "range of " + name)
     return held
+
+
+def keys_of_long_documents(library, admin):
+    """From the stubs that the disks hold now."""
+    keyring, keys = Keyring(Path(admin.profile)), set()
+    for _, seats in decoded([node["data"] for node in library.pick(servers=range(40))], "volume-*"):
+        keys |= {item[at:at + 32] for item in keyring.items(seats) if len(item) < 600 and b"story/" in item for at in range(len(item) - 31)}
+    return keys
 
 
 class Stories:
     """Each name is put, replaced, deleted and restored by one person, while everyone reads it. Every other one is then purged."""
 
-    def __init__(self, load, admin):
-        self.load, self.record, self.admin = load, load.record, admin
+    def __init__(self, library, load, admin):
+        self.library, self.load, self.record, self.admin, self.keys = library, load, load.record, admin, set()
         self.serial, self.slots, self.told, self.ended = itertools.count(), {}, {}, threading.Event()
         self.marker = {"kept": os.urandom(12), "purged": os.urandom(12)}
         known = len(load.threads)
@@ -110,6 +116,8 @@ class Stories:
             return
         if not self.step("restore", name, second, ["--before", self.admin.log(name)[2][0]]):
             return
+        if fate == "purged" and self.slots[name] > 1:
+            self.keys |= keys_of_long_documents(self.library, self.admin)
         if self.step("purge" if fate == "purged" else "delete", name, None):
             self.told[name] = fate, second
 
@@ -123,7 +131,7 @@ def restore_and_purge(record, folder):
     """Servers and librarians fail meanwhile. Then everything is killed, 16 disks are lost, and the auditor decodes the disks."""
     with loaded(record, folder, kind=Founded) as (library, load):
         admin = issue(library, "registrar", "admin", Admin)
-        stories = Stories(load, admin)
+        stories = Stories(library, load, admin)
         six_at_a_time(library, 12)
         for librarian in 0, 1:
             library.kill(librarians=[librarian])
@@ -152,9 +160,10 @@ def restore_and_purge(record, folder):
         together(*(lambda part=part: [afterwards(name, *end) for name, end in told[part::3]] for part in range(3)))
         library.start(servers=order[34:])
         sleep(10)
-    held = on_the_disks(library, stories.marker.values())
+    held = on_the_disks(library, admin, stories.marker.values(), stories.keys)
+    record.claim("all disks together show no document without the keys", not held[None], held[None])
     record.claim("every story was told to its end", len(told) == len(stories.slots) > 1, (len(told), len(stories.slots)))
-    record.claim("the auditor can decode stripes and volumes", {name[:5] for name in held[stories.marker["kept"]]} == {"piece", "volum"})
+    record.claim("the auditor can decode stripes and volumes", {name[:5] for name in held[stories.marker["kept"]]} == {"piece", "volum", "range"}, held[stories.marker["kept"]])
     record.claim("no purged version can be decoded from the disks", not held[stories.marker["purged"]], held[stories.marker["purged"]])
     record.add(figures={"files that hold each kind of version": {fate: len(held[marker]) for fate, marker in stories.marker.items()}})
 

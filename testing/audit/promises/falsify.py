@@ -2,6 +2,7 @@
 import copy
 
 from checker import check
+from corpus import IMPORTED
 
 
 def doctor(lines):
@@ -65,8 +66,23 @@ def doctor(lines):
         ("false-alarm", "a failed verification", lambda l: read(l).update(outcome="verification")),
         ("status", "all is said to be well with 7 down", lambda l: seven_down(l, find(l, status=0))),
         ("false-outage", "an outage is reported with all up", lambda l: l.append({"status": 4, "start": l[0]["at"], "end": l[0]["at"]})),
+        ("exact", "a collection's document in place of everybody's", lambda l: find(l, op="get", outcome="ok", name="A:long-0").update(name="long-0")),
+        ("resealed", "a reseal brings back another version", lambda l: log(l).append({"name": "A:long-0", "by_admin": True, "bytes": 1})),
         ("explicit", "a crash", lambda l: read(l).update(outcome="exit 101")),
     ]
+    asked = {line.get("name") for line in lines if "op" in line}
+    unread = next((entry for entry in log(lines) if entry["name"].startswith(IMPORTED) and entry["name"] not in asked), None)
+    if unread:
+        ways += [
+            ("kept", "an imported document leaves the history", lambda l: log(l).remove(unread)),
+            ("at-most-once", "a document is imported twice", lambda l: log(l).append(unread)),
+            ("export", "an export lacks an imported document", lambda l: [line for line in l if "export" in line][-1]["export"].pop(unread["name"])),
+        ]
+    if lines[0].get("search"):
+        ways += [
+            ("searched", "a search misses its document", lambda l: next(op for op in l if op.get("found")).update(found=[], indexed=10**9)),
+            ("searched", "a search lists another document", lambda l: find(l, op="search", outcome="ok")["found"].append("other")),
+        ]
     if any("sizes" in line for line in lines):
         ways.append(("creep", "a relay gains 1 MB a second", lambda l: [
             line["sizes"].update({"relay memory": 1e6 * (line["at"] - l[0]["at"])}) for line in l if "sizes" in line]))
