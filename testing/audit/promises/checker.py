@@ -78,7 +78,7 @@ def history_of(ops, log, bad):
     for entry in log:
         before = versions[entry["name"]][-1] if versions[entry["name"]] else {}
         if entry.get("by_admin"):  # `reseal` sends each long document again
-            if entry.get("bytes") != before.get("bytes", -1):
+            if "sha" not in before or entry.get("bytes", before["bytes"]) != before["bytes"]:
                 bad("resealed", entry)
             continue
         version = {"bytes": entry.get("bytes"), "snapshot": entry["snapshot"], "start": -INF, "existed": "sha" in before}
