@@ -37,7 +37,15 @@ function revokeTheLibrarian() {
 test("after a revocation, devices go on reading, and a writer believes no receipt", async () => {
   const [bytes, state] = [noise(10), join(library.dir, "state")];
   await library.put("ruling", bytes);
-  const { reader: writer, librarians } = await library.reader("writer");
+  const { reader: writer, relays, librarians } = await library.reader("writer");
+  // A writer asks for the roster beside its write. This one is told only once the thief has given its receipt.
+  const receipted = new Promise<void>((resolve) => {
+    librarians[0].conduct = {
+      GetStatus: async (it) => it.reply({ ...(await it.honest()), state: "ready", reaches_servers: true }),
+      Write: (it) => resolve(it.reply({ snapshot: 9, existed: false })),
+    };
+  });
+  relays[0].conduct = { GetRoster: (it) => receipted.then(() => it.pass()) };
   const settling = await library.reader("writer");
   const { reader } = await library.reader("reader", { state });
   assertFound(await reader.get("ruling"), bytes);
@@ -56,8 +64,9 @@ test("after a revocation, devices go on reading, and a writer believes no receip
   assertFound(await reader.get("ruling"), bytes);
   assertFound(await (await library.reader("reader", { state })).reader.get("ruling"), bytes);
 
-  librarians[0].conduct = { Write: (it) => it.reply({ snapshot: 9, existed: false }) };
-  await assert.rejects(writer.put("new", bytes), /no librarian/);
+  await assert.rejects(writer.put("new", bytes), { kind: "unknown-outcome", message: /gave a receipt/ });
+  await writer.status();
+  await assert.rejects(writer.put("newer", bytes), /no librarian/);
   settling.librarians[0].conduct = { Settle: (it) => it.reply(new Uint8Array()) };
   await assert.rejects(settling.reader.settle(9), { kind: "unknown-outcome" });
   for (const { status } of await lateOutcomes) assert.equal(status, "rejected", "a late reply was believed");
