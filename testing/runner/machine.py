@@ -1,7 +1,7 @@
 """Runs jobs side by side, and divides the processor's cores between them.
 
-A job that meets a real clock gets cores of its own, and the longest such job goes first. A job that only computes may use
-every core, but only while its holder leaves it idle. Most tests of real processes wait for most of the time.
+A job that meets a real clock gets cores of its own, and the longest such job goes first. Jobs that only compute share
+every core.
 """
 
 import os

@@ -3,7 +3,7 @@
 import json
 import re
 import subprocess
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -81,20 +81,28 @@ class Suites:
         self._rust = Built("", target, self._page)
         planted = target / "planted"
         self._planted = Built("planted ", planted, {"LANTERNFOLD": f"{planted}/target/debug/lanternfold"})
+        self._with_a_clock: list[Job] = []
         self._on_a_quiet_machine: list[Job] = []
 
     def run(self) -> None:
         if self._build():
             builds = self._with_planted_bugs, self._with_the_card, self._with_the_release_build, self._with_the_wheel
             side_by_side(self._usual, *builds)
+        # Compilers slow these through the caches and the disk, however low their priority.
+        self._run(self._with_a_clock)
         # These look for leaks of a millisecond or less, which they would miss beside work that fills the other cores.
-        self._test(*self._on_a_quiet_machine)
+        self._run(self._on_a_quiet_machine)
 
     def _wants(self, name: str) -> bool:
         return bool(re.search(self._chosen, name))
 
-    def _test(self, *jobs: Job) -> None:
+    def _run(self, jobs: Iterable[Job]) -> None:
         self._machine.run(*(job for job in jobs if self._wants(job.name)))
+
+    def _test(self, *jobs: Job) -> None:
+        """Runs those that only compute, and keeps those that meet a real clock for later."""
+        self._with_a_clock.extend([job for job in jobs if job.cores])
+        self._run(job for job in jobs if not job.cores)
 
     def _build(self) -> bool:
         folder, tests = self._rust.folder, "--locked --workspace --tests"
