@@ -75,6 +75,8 @@ pub enum RecordError {
     Quoting,
     #[error("the input ends in the middle of it")]
     CutOff,
+    #[error("no line break ends it, so the pipe may have broken off; if it is whole, add one, or import the file")]
+    Unended,
     #[error("it is longer than 256 MiB, or has more than 16,384 cells")]
     TooLong,
     #[error("some of its letters come out garbled, since its encoding is not known; save it as UTF-8")]
@@ -103,6 +105,7 @@ struct Entries<R> {
     /// JSON has none.
     heading: Option<Heading>,
     tally: Tally,
+    is_piped: bool,
 }
 
 type Found<T> = (Lines, Result<T, RecordError>);
@@ -116,13 +119,20 @@ impl<R: Read> Records<R> {
             heading
         });
         let tally = quoting.map(Tally::given).unwrap_or_default();
-        let (mut start, mut dated) = (Entries { input: Input::new(input.ahead())?, heading, tally }, Vec::new());
+        let mut start = Entries { input: Input::new(input.ahead())?, heading, tally, is_piped: false };
+        let mut dated = Vec::new();
         while let Some((_, entry)) = start.next()? {
             dated.extend(entry.iter().flat_map(row::dates).map(str::to_owned));
         }
         let habits = DateHabits::shown_by(dated.iter().map(String::as_str));
         let Entries { heading, tally, .. } = start;
-        Ok(Self { entries: Entries { input, heading, tally }, layout, habits })
+        Ok(Self { entries: Entries { input, heading, tally, is_piped: false }, layout, habits })
+    }
+
+    /// A spreadsheet may leave out a file's last line break. In a pipe, that is the only sign that its feeder has failed.
+    pub fn piped(mut self, is_piped: bool) -> Self {
+        self.entries.is_piped = is_piped;
+        self
     }
 }
 
@@ -167,7 +177,12 @@ impl<R: Read> Entries<R> {
             None => self.input.parse(|ahead, _| object(ahead))?.map(|(entry, bytes)| (Some(Ok(entry)), bytes)),
             Some(heading) => {
                 let cells = self.input.parse(|ahead, is_all| self.tally.read(ahead, is_all, heading.separator))?;
-                cells.map(|cells| (heading.entry(cells.values).transpose(), cells.bytes))
+                let ahead = self.input.ahead();
+                cells.map(|cells| {
+                    let is_unended = self.is_piped && cells.bytes == ahead.len();
+                    let entry = heading.entry(cells.values).transpose();
+                    (entry.map(|entry| if is_unended { Err(RecordError::Unended) } else { entry }), cells.bytes)
+                })
             }
         };
         Ok(read.inspect(|&(_, bytes)| self.input.pass(bytes)).map(|(entry, _)| entry).transpose())

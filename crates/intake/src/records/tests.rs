@@ -79,3 +79,19 @@ fn a_stream_of_something_else_is_refused_from_its_start_and_one_that_fails_is_no
     let input = b"name,text\n".chain(io::repeat(b'\n').take(5 << 20)).chain(folder);
     assert!(matches!(records(input, None), Err(StreamError::Io(_))));
 }
+
+#[test]
+fn wherever_a_pipe_breaks_off_no_text_comes_out_cut_short() {
+    let whole = "id,plain_text\n1,Affirmed.\n2,\"Reversed \"\"in part\"\".\"\n3,Not affirmed.\n";
+    let texts = |end: usize, is_piped| {
+        let layout = Layout::new(vec!["id".into()], vec!["plain_text".into()]);
+        let records = Records::new(&whole.as_bytes()[..end], layout, None).unwrap().piped(is_piped);
+        Vec::from_iter(records.filter_map(|found| Some(found.unwrap().1.ok()?.text)))
+    };
+    let all = texts(whole.len(), true);
+    assert_eq!(all, ["Affirmed.", "Reversed \"in part\".", "Not affirmed."]);
+    for end in whole.find('1').unwrap()..whole.len() {
+        assert!(all.starts_with(&texts(end, true)), "{:?}", &whole[..end]);
+    }
+    assert_eq!(texts(whole.len() - 1, false), all);
+}

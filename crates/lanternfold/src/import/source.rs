@@ -140,6 +140,7 @@ fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
 
 fn records(Import { source, prefix, name_field, text_field, quoting }: Import, progress: ProgressBar) -> Result<All> {
     let is_piped = source == Path::new("-");
+    let is_file = !is_piped && source.is_file();
     let shown = if is_piped { "standard input".into() } else { source.display().to_string() };
     let unreadable = move |why: &dyn std::fmt::Display| bad_input!("{shown}: {why}");
     let input: Box<dyn Read + Send> = match is_piped {
@@ -152,7 +153,7 @@ fn records(Import { source, prefix, name_field, text_field, quoting }: Import, p
         let note = Note::new(name.as_str(), bytes, &[&encode(&details), text.as_bytes()]);
         Ok(Document { place, name, details, bytes, note, body: Body::Text(text.into()) })
     };
-    Ok(Box::new(records.map(move |found| {
+    Ok(Box::new(records.piped(!is_file).map(move |found| {
         let (lines, record) = found.map_err(|why| unreadable(&why))?;
         let document = record.map_err(|why| bad_input!("{why}").into()).and_then(|it| document(lines.to_string(), it));
         Ok(document.map_or_else(|why| Found::Bad(lines.to_string(), why), Found::Document))

@@ -49,6 +49,16 @@ fn another_device_stores_a_file_that_goes_in_chunks_once_and_then_no_more() {
 }
 
 #[test]
+#[should_panic(expected = "it was stored again")]
+fn known_bug_two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone() {
+    let user = User::with_library(0);
+    user.write("in/exhibit", crate::random_bytes(5 << 20));
+    user.sync(&[]);
+    user.sync(&["--state", "other"]);
+    assert_eq!(user.sync(&[]), [0, 0, 0, 1], "it was stored again");
+}
+
+#[test]
 fn a_change_of_the_same_length_is_noticed_in_the_folder_and_in_the_library() {
     let user = User::with_library(0);
     user.write("in/a.txt", "Affirmed.");
