@@ -94,3 +94,12 @@ Only that second stage compares the two, so only it now requires that they are n
 
 The seal made a full seat of the wiretap's library 32 bytes longer, so that it no longer ended in the last lane. Damage aimed at its filler then met only filler in every seat, and the planted
 reader that does not check it went unnoticed. We first moved the aim, which did not help: with six down, that damage reaches only the last three lanes. The stage's slots are now shorter by those 32 bytes.
+
+## A receipt that outran a roster
+
+A clean run at `7818ce40` failed one test of 435. A writer asks for the roster beside its write, and the test of a revoked librarian expected the roster to come first. That once, the thief's receipt did,
+and the writer rightly said that the outcome was unknown. In every run that passed, no receipt had been given at all. The test now holds the roster back until one has.
+
+To find more of its kind, we ran the tests of real processes three to a core, beside compilers, with a load average of 350. No Rust test failed. Eleven files of the Node and browser tests did, nearly all because
+their taps run on the test's own thread, which then fell silent for the 800 ms after which a reader gives up on a relay. So starving finds little but deadlines.
+It did show which tests have the least slack, and the tests that meet a clock now begin only when the builds and the simulation have ended.
