@@ -2,7 +2,7 @@
 
 use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 
-use crate::prose::{Gap, Prose};
+use crate::prose::{Gap, Look, Prose};
 
 const BLOCKS: &str = "address article aside blockquote body caption center dd details div dl dt fieldset figcaption \
     figure footer form h1 h2 h3 h4 h5 h6 header hr html legend li main nav ol option p pre section summary table ul";
@@ -41,26 +41,17 @@ pub fn read(file: &[u8], prose: &mut Prose) -> Option<()> {
 pub fn read_text(page: &str, prose: &mut Prose) {
     let mut emitter = DefaultEmitter::default();
     emitter.naively_switch_states(true);
-    // The element that is being passed over, and how many of its name are open.
-    let (mut unseen, mut is_preformatted) = (None::<(Vec<u8>, usize)>, false);
+    let ([mut unseen, mut struck, mut raised], mut is_preformatted) = (<[Within; 3]>::default(), false);
     for Ok(token) in Tokenizer::new_with_emitter(page, emitter) {
-        if let Some((name, open)) = &mut unseen {
-            match token {
-                Token::StartTag(tag) if *tag.name == *name => *open += 1,
-                Token::EndTag(tag) if *tag.name == *name => *open -= 1,
-                _ => {}
-            }
-            unseen.take_if(|(_, open)| *open == 0);
+        if unseen.has(&token, is_unseen) {
             continue;
         }
+        prose.look.is_struck = struck.has(&token, is_struck);
+        prose.look.is_raised = raised.has(&token, |tag| is_one_of("sup", &tag.name));
         let (name, is_start) = match token {
             Token::String(text) => {
                 let add = if is_preformatted { Prose::lines } else { Prose::words };
                 add(prose, &String::from_utf8_lossy(&text));
-                continue;
-            }
-            Token::StartTag(tag) if is_unseen(&tag) => {
-                unseen = Some((tag.name.to_vec(), 1));
                 continue;
             }
             Token::StartTag(tag) => (tag.name, true),
@@ -72,8 +63,6 @@ pub fn read_text(page: &str, prose: &mut Prose) {
             b"tr" => prose.break_row(),
             b"td" | b"th" if is_start => prose.break_cell(),
             name if is_one_of(BLOCKS, name) => prose.gap(Gap::Paragraph),
-            // A footnote's mark would otherwise lengthen the word or the number before it.
-            b"sup" if is_start => prose.gap(Gap::Raised),
             _ => {}
         }
         if name[..] == *b"pre" {
@@ -81,11 +70,41 @@ pub fn read_text(page: &str, prose: &mut Prose) {
         }
     }
     // Where it was never closed, a browser would have guessed at its end.
-    prose.is_partial |= unseen.is_some();
+    prose.is_partial |= unseen.0.is_some();
+    prose.look = Look::default();
+}
+
+/// The outermost open element of some kind, and how many of its name are open.
+#[derive(Default)]
+struct Within(Option<(Vec<u8>, usize)>);
+
+impl Within {
+    /// Takes the next token, and says whether it is a part of such an element.
+    fn has(&mut self, token: &Token, is_of_kind: fn(&StartTag<()>) -> bool) -> bool {
+        match (&mut self.0, token) {
+            (None, Token::StartTag(tag)) if !tag.self_closing && is_of_kind(tag) => {
+                self.0 = Some((tag.name.to_vec(), 1));
+            }
+            (None, _) => return false,
+            (Some((name, open)), Token::StartTag(tag)) if *tag.name == *name => *open += 1,
+            (Some((name, open)), Token::EndTag(tag)) if *tag.name == *name => *open -= 1,
+            _ => {}
+        }
+        self.0.take_if(|(_, open)| *open == 0);
+        true
+    }
+}
+
+fn has_style(tag: &StartTag<()>, wanted: &str) -> bool {
+    let style = tag.attributes.get(&b"style"[..]);
+    style.is_some_and(|style| String::from_utf8_lossy(style).to_ascii_lowercase().replace(' ', "").contains(wanted))
+}
+
+fn is_struck(tag: &StartTag<()>) -> bool {
+    is_one_of("del s strike", &tag.name) || has_style(tag, "line-through") && !is_one_of(UNCLOSED, &tag.name)
 }
 
 fn is_unseen(tag: &StartTag<()>) -> bool {
-    let style = tag.attributes.get(&b"style"[..]).map(|style| String::from_utf8_lossy(style).replace(' ', ""));
-    let is_hidden = tag.attributes.contains_key(&b"hidden"[..]) || style.is_some_and(|it| it.contains("display:none"));
-    !tag.self_closing && (is_one_of(UNSEEN, &tag.name) || is_hidden && !is_one_of(UNCLOSED, &tag.name))
+    let is_hidden = tag.attributes.contains_key(&b"hidden"[..]) || has_style(tag, "display:none");
+    is_one_of(UNSEEN, &tag.name) || is_hidden && !is_one_of(UNCLOSED, &tag.name)
 }

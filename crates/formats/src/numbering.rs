@@ -40,6 +40,8 @@ struct Level {
     pattern: String,
     /// Whether it writes the levels above it in digits too.
     is_legal: bool,
+    /// How many of the top levels make it count afresh, if not all that are above it.
+    restarted_by: Option<u32>,
     count: Option<u32>,
 }
 
@@ -91,6 +93,7 @@ impl Numbering {
                     "start" => level.start = element.number("val").unwrap_or_default(),
                     "numFmt" => level.format = element.get("val").unwrap_or_default(),
                     "lvlText" => level.pattern = element.get("val").unwrap_or_default(),
+                    "lvlRestart" => level.restarted_by = element.number("val"),
                     "isLgl" => level.is_legal = true,
                     _ => {}
                 }
@@ -108,7 +111,9 @@ impl Numbering {
         let next = levels[at].count.map_or(levels[at].start, |count| count.saturating_add(1));
         levels[at].count = list.restarts[at].take().or(Some(next));
         levels[..at].iter_mut().for_each(|above| above.count = above.count.or(Some(above.start)));
-        levels[at + 1..].iter_mut().for_each(|below| below.count = None);
+        for below in &mut levels[at + 1..] {
+            below.count.take_if(|_| below.restarted_by.is_none_or(|top| at < top as usize));
+        }
 
         let own = &levels[at];
         let mut label = if own.format == "bullet" { "•".into() } else { own.pattern.clone() };

@@ -13,7 +13,18 @@ pub struct Prose {
     /// Whether the row of a table has taken more than a line so far.
     is_tall_row: bool,
     is_in_row: bool,
+    /// Of the letters to come, and of the last one.
+    pub look: Look,
+    last_look: Look,
     pub is_partial: bool,
+}
+
+/// As much of the formatting as changes what the words say.
+#[derive(Clone, Copy, Default)]
+pub struct Look {
+    pub is_struck: bool,
+    /// A footnote's mark must not lengthen the number before it, though `9th` is one word.
+    pub is_raised: bool,
 }
 
 /// Of several gaps together, the widest counts.
@@ -21,8 +32,6 @@ pub struct Prose {
 pub enum Gap {
     #[default]
     None,
-    /// A space before a digit, and nothing before a letter, as in `9th`.
-    Raised,
     Space,
     Tab,
     Line,
@@ -83,13 +92,15 @@ impl Prose {
     }
 
     pub fn append(&mut self, other: Extract) {
+        self.look = Look::default();
         self.gap(Gap::Paragraph);
         other.text.trim_end().chars().for_each(|letter| self.letter(letter));
         self.gap(Gap::Paragraph);
         self.is_partial |= other.is_partial;
     }
 
-    pub fn finish(self) -> Extract {
+    pub fn finish(mut self) -> Extract {
+        self.text += if self.last_look.is_struck { "]" } else { "" };
         Extract { text: if self.text.is_empty() { self.text } else { self.text + "\n" }, is_partial: self.is_partial }
     }
 
@@ -97,9 +108,21 @@ impl Prose {
         if self.text.len() >= MAX_BYTES {
             return self.is_partial = true;
         }
+        let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
+        if look.is_raised && !last.is_raised && letter.is_ascii_digit() {
+            self.gap(Gap::Space);
+        }
         let gap = std::mem::take(&mut self.gap);
+        // Each paragraph says so for itself, since one may be quoted alone.
+        let is_still_struck = look.is_struck && last.is_struck && gap < Gap::Paragraph;
+        if last.is_struck && !is_still_struck {
+            self.text += "]";
+        }
         if !self.text.is_empty() {
-            self.text += ["", if letter.is_ascii_digit() { " " } else { "" }, " ", "\t", "\n", "\n\n"][gap as usize];
+            self.text += ["", " ", "\t", "\n", "\n\n"][gap as usize];
+        }
+        if look.is_struck && !is_still_struck {
+            self.text += "[struck out: ";
         }
         self.is_tall_row |= self.is_in_row && gap >= Gap::Line;
         self.is_in_row = true;

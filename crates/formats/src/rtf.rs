@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1252};
 use rtf_grimoire::tokenizer::{Token, read_token};
 
-use crate::prose::{Gap, Prose};
+use crate::prose::{Gap, Look, Prose};
 
 /// Groups with no words of the document's. So is any other that is marked with `\*` and is not known here.
 const UNSEEN: &str = "colortbl filetbl info listoverridetable listtable nonesttables nonshppict pict pntxta pntxtb \
@@ -27,6 +27,7 @@ struct Group {
     is_font_table: bool,
     is_hidden: bool,
     is_deleted: bool,
+    look: Look,
     font: Option<i32>,
     /// How many characters follow a Unicode one, for readers that cannot show it. Usually one.
     stand_ins: Option<usize>,
@@ -99,7 +100,8 @@ impl Reader {
             "line" => self.write(Prose::break_line),
             "tab" => self.write(|prose| prose.gap(Gap::Tab)),
             "emspace" | "enspace" | "qmspace" => self.write(|prose| prose.gap(Gap::Space)),
-            "super" => self.write(|prose| prose.gap(Gap::Raised)),
+            "super" | "sub" | "nosupersub" => self.group.look.is_raised = word == "super" && is_on,
+            "strike" | "striked" => self.group.look.is_struck = is_on,
             "cell" | "nestcell" => self.write(Prose::break_cell),
             "trowd" | "row" | "nestrow" => self.write(Prose::break_row),
             "chftn" => {
@@ -110,7 +112,10 @@ impl Reader {
             "uc" => self.group.stand_ins = number.and_then(|count| count.try_into().ok()),
             "v" => self.group.is_hidden = is_on,
             "deleted" => self.group.is_deleted = is_on,
-            "plain" => self.group = Group { is_hidden: false, is_deleted: false, font: None, ..self.group },
+            "plain" => {
+                self.group =
+                    Group { is_hidden: false, is_deleted: false, look: Look::default(), font: None, ..self.group }
+            }
             "f" => self.group.font = number,
             "fonttbl" => self.group.is_font_table = true,
             "fcharset" => {
@@ -154,9 +159,11 @@ impl Reader {
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Prose)) {
-        let Group { is_unseen, is_aside, is_font_table, is_hidden, is_deleted, .. } = self.group;
+        let Group { is_unseen, is_aside, is_font_table, is_hidden, is_deleted, look, .. } = self.group;
         if !(is_unseen || is_font_table || is_hidden || is_deleted) {
-            write(&mut self.prose[usize::from(is_aside)]);
+            let prose = &mut self.prose[usize::from(is_aside)];
+            prose.look = look;
+            write(prose);
         }
     }
 }

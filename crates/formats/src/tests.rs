@@ -108,6 +108,63 @@ fn a_web_page_gives_what_a_browser_would_show_in_any_encoding() {
     }
 }
 
+fn odt(styles: &str, body: &str) -> Vec<u8> {
+    zipped(&[("styles.xml", styles), ("content.xml", &format!("<office:text>{body}</office:text>"))])
+}
+
+#[test]
+fn words_that_are_struck_out_or_raised_are_not_read_as_ordinary_ones() {
+    let word = docx_with(
+        r#"<p><pPr><rPr><strike/></rPr></pPr><r><rPr><strike val="0"/></rPr><t>It is </t></r><r><rPr><strike/></rPr><t>now </t></r>
+        <r><rPr><rStyle val="Gone"/></rPr><t>granted </t></r><r><t>denied under 1983</t></r>
+        <r><rPr><vertAlign val="superscript"/></rPr><t>1</t></r><r><rPr><vertAlign val="superscript"/></rPr><t>2</t></r>
+        <r><rPr><dstrike/></rPr><t> today</t></r></p>"#,
+        "styles",
+        r#"<style styleId="Gone"><rPr><strike/></rPr></style>"#,
+    );
+    let open_document = odt(
+        r#"<styles><style name="T1"><text-properties text-line-through-style="solid"/></style>
+        <style name="T2"><text-properties text-position="super 58%" text-line-through-style="none"/></style></styles>"#,
+        r#"<p>It is <span style-name="T1">now <span style-name="Bold">granted </span></span>denied under
+        1983<span style-name="T2">12</span><span style-name="T1"> today</span></p>"#,
+    );
+    let rtf =
+        r"{\rtf1 It is \strike now \strike0 {\striked1 granted }denied under 1983{\super 1}{\super 2}\strike  today}";
+    let html = "<p>It is <del>now <del></del><s>gran</s>ted </del>denied<B STYLE='DISPLAY: none'> not</B> under
+        1983<sup>12</sup><span style='text-decoration: line-through'> today";
+    for file in [word, open_document, rtf.into(), html.into()] {
+        assert_eq!(text(file), "It is [struck out: now granted] denied under 1983 12 [struck out: today]\n");
+    }
+}
+
+#[test]
+fn a_form_shows_which_boxes_are_ticked() {
+    let field = |state| format!("<r><fldChar><ffData><checkBox>{state}</checkBox></ffData></fldChar></r>");
+    let fields =
+        [r#"<default val="0"/><checked/>"#, r#"<default val="1"/><checked val="0"/>"#, r#"<default val="1"/>"#];
+    let symbols =
+        r#"<r><sym font="Wingdings" char="F0A8"/><sym font="Wingdings" char="F0FE"/><sym font="X" char="41"/></r>"#;
+    assert_eq!(text(docx(&(fields.map(field).concat() + symbols), "")), "☒☐☒☐☒\u{fffd}\n");
+}
+
+#[test]
+fn a_note_with_a_mark_of_its_own_takes_no_number() {
+    let body = r#"<p><r><t>Brief</t><footnoteReference customMarkFollows="1" id="1"/><t>*</t></r></p>
+        <p><r><t>Void.</t><footnoteReference id="2"/></r></p>"#;
+    let notes = r#"<footnote id="1"><p><r><t>* By consent.</t></r></p></footnote><footnote id="2"><p><r><t>Id.</t></r></p></footnote>"#;
+    assert_eq!(text(docx(body, notes)), "Brief*\n\nVoid.[1]\n\n* By consent.\n\n[1] Id.\n");
+}
+
+#[test]
+fn a_complaints_paragraphs_can_count_on_across_its_headings() {
+    let lists = r#"<abstractNum abstractNumId="4"><lvl ilvl="0"><start val="1"/><numFmt val="upperRoman"/><lvlText val="%1."/></lvl>
+        <lvl ilvl="1"><start val="1"/><lvlRestart val="0"/><lvlText val="%2."/></lvl></abstractNum>
+        <num numId="1"><abstractNumId val="4"/></num>"#;
+    let body =
+        [0, 1, 1, 0, 1].map(|at| format!(r#"<p><pPr><numPr><ilvl val="{at}"/><numId val="1"/></numPr></pPr></p>"#));
+    assert_eq!(text(docx_with(&body.concat(), "numbering", lists)).replace("\n\n", " "), "I. 1. 2. II. 3.\n");
+}
+
 const MAIL: &str = "From: =?utf-8?Q?Ib=C3=A1=C3=B1ez?= <i@example.org>\r\nSubject: Notice\r\n of hearing\r\n\
     Content-Type: multipart/mixed; boundary=a\r\n\r\n--a\r\nContent-Type: multipart/alternative; boundary=b\r\n\r\n\
     --b\r\n\r\nUse a browser.\r\n--b\r\nContent-Type: text/html\r\nContent-Transfer-Encoding: base64\r\n\r\nPGI+TW92ZWQuPC9iPg==\r\n\

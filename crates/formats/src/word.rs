@@ -1,10 +1,10 @@
 //! Word's files (`.docx`), read as if every tracked change had been accepted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::numbering::{Membership, Numbering};
 use crate::package::{Element, Package, Step, Then};
-use crate::prose::{Gap, Prose};
+use crate::prose::{Gap, Look, Prose};
 
 /// The parts that follow the body, by the ends of their relationships' types.
 const ASIDES: [&str; 5] = ["/footnotes", "/endnotes", "/comments", "/header", "/footer"];
@@ -13,23 +13,29 @@ const ASIDES: [&str; 5] = ["/footnotes", "/endnotes", "/comments", "/header", "/
 struct Numbers {
     /// Of each footnote, and of each endnote, by its id. They count in the order in which they are called.
     notes: [HashMap<String, usize>; 2],
+    /// Likewise those that have a mark of their own, such as `*`, and so do not count.
+    marked_notes: [HashSet<String>; 2],
     paragraphs: Numbering,
 }
 
+/// By the ids of their styles.
+type Looks = HashMap<String, Look>;
+
 pub fn read(package: &mut Package, prose: &mut Prose) -> Option<()> {
     let body = related(package, "", "/officeDocument")?.pop()?;
-    let mut numbers = Numbers::default();
+    let (mut numbers, mut looks) = (Numbers::default(), Looks::new());
     for part in related(package, &body, "/styles").unwrap_or_default() {
         numbers.paragraphs.read_styles(package, &part);
+        read_looks(package, &part, &mut looks);
     }
     for part in related(package, &body, "/numbering").unwrap_or_default() {
         numbers.paragraphs.read_lists(package, &part);
     }
     // A spreadsheet or a presentation has another root.
-    read_part(package, &body, prose, &mut numbers).filter(|root| root == "document")?;
+    read_part(package, &body, prose, &mut numbers, &looks).filter(|root| root == "document")?;
     for kind in ASIDES {
         for part in related(package, &body, kind).unwrap_or_default() {
-            prose.is_partial |= read_part(package, &part, prose, &mut numbers).is_none();
+            prose.is_partial |= read_part(package, &part, prose, &mut numbers, &looks).is_none();
         }
     }
     Some(())
@@ -50,9 +56,52 @@ fn related(package: &mut Package, part: &str, kind: &str) -> Option<Vec<String>>
     Some(parts)
 }
 
+/// Programs that compare two drafts strike words out by a style.
+fn read_looks(package: &mut Package, part: &str, looks: &mut Looks) {
+    let mut id = String::new();
+    package.walk(part, |step| {
+        match step {
+            Step::Open("style", style) => id = style.get("styleId").unwrap_or_default(),
+            Step::Open(name, element) => note_look(looks.entry(id.clone()).or_default(), name, &element),
+            _ => {}
+        }
+        Then::Enter
+    });
+}
+
+fn note_look(look: &mut Look, name: &str, element: &Element) {
+    match name {
+        // A style's line is taken off by `strike` alone. Files often say that there is no double one beside a single.
+        "strike" => look.is_struck = is_on(element.get("val")),
+        "dstrike" => look.is_struck |= is_on(element.get("val")),
+        "vertAlign" => look.is_raised = element.get("val").is_some_and(|place| place == "superscript"),
+        _ => {}
+    }
+}
+
+fn is_on(value: Option<String>) -> bool {
+    !matches!(value.as_deref(), Some("0" | "false" | "off"))
+}
+
+/// A sign from a font of pictures. Forms use these as boxes, and any other at least leaves a trace.
+fn symbol(element: &Element) -> &'static str {
+    let code = element.get("char").and_then(|code| u16::from_str_radix(&code, 16).ok());
+    match (element.get("font").as_deref(), code.map(|code| code as u8)) {
+        (Some("Wingdings"), Some(0x6f..=0x72 | 0xa8)) => "☐",
+        (Some("Wingdings"), Some(0x78 | 0xfd | 0xfe)) => "☒",
+        _ => "\u{fffd}",
+    }
+}
+
 /// Returns the name of its root element.
-fn read_part(package: &mut Package, part: &str, prose: &mut Prose, numbers: &mut Numbers) -> Option<String> {
-    let (mut root, mut is_in_text, mut is_hidden) = (None, false, false);
+fn read_part(
+    package: &mut Package,
+    part: &str,
+    prose: &mut Prose,
+    numbers: &mut Numbers,
+    looks: &Looks,
+) -> Option<String> {
+    let (mut root, mut is_in_text, mut is_hidden, mut is_ticked) = (None, false, false, false);
     // Only within a paragraph's properties.
     let mut paragraph = None::<Membership>;
     package.walk(part, |step| {
@@ -72,10 +121,8 @@ fn read_part(package: &mut Package, part: &str, prose: &mut Prose, numbers: &mut
                 label.inspect(|label| prose.words(&format!("{label} ")));
             }
             Step::Open(name, element) if let Some(paragraph) = &mut paragraph => paragraph.note(name, &element),
-            Step::Open("vanish", element) => {
-                is_hidden = !matches!(element.get("val").as_deref(), Some("0" | "false" | "off"));
-            }
-            Step::Open("r" | "p", _) | Step::Close("r") => is_hidden = false,
+            Step::Open("vanish", element) => is_hidden = is_on(element.get("val")),
+            Step::Open("r" | "p", _) | Step::Close("r") => (is_hidden, prose.look) = Default::default(),
             _ if is_hidden => {}
             Step::Open("t", _) => is_in_text = true,
             Step::Close("t") => is_in_text = false,
@@ -84,21 +131,29 @@ fn read_part(package: &mut Package, part: &str, prose: &mut Prose, numbers: &mut
             Step::Open("tab" | "ptab", _) => prose.gap(Gap::Tab),
             Step::Open("br" | "cr", _) => prose.break_line(),
             Step::Open("noBreakHyphen", _) => prose.words("-"),
+            Step::Open("sym", element) => prose.words(symbol(&element)),
+            Step::Open("default" | "checked", element) => is_ticked = is_on(element.get("val")),
+            Step::Open("checkBox", _) => is_ticked = false,
+            Step::Close("checkBox") => prose.words(if is_ticked { "☒" } else { "☐" }),
             Step::Open("tr", _) | Step::Close("tr") => prose.break_row(),
             Step::Close("tc") => prose.break_cell(),
             Step::Open("footnote" | "endnote", note) if note.get("type").is_some_and(|kind| kind != "normal") => {
                 return Then::Skip;
             }
             Step::Open(name @ ("footnoteReference" | "endnoteReference"), call) => {
-                prose.mark(&label(name, &call, numbers));
+                label(name, &call, numbers).inspect(|label| prose.mark(label));
             }
             Step::Open(name @ ("footnote" | "endnote"), note) => {
-                prose.mark(&label(name, &note, numbers));
+                label(name, &note, numbers).inspect(|label| prose.mark(label));
                 prose.gap(Gap::Space);
             }
             Step::Open("comment", _) => prose.words("Comment: "),
             // A whole file within this one.
             Step::Open("altChunk" | "OLEObject", _) => prose.is_partial = true,
+            Step::Open("rStyle", style) => {
+                prose.look = style.get("val").and_then(|id| looks.get(&id).copied()).unwrap_or_default();
+            }
+            Step::Open(name, element) => note_look(&mut prose.look, name, &element),
             _ => {}
         }
         Then::Enter
@@ -106,10 +161,15 @@ fn read_part(package: &mut Package, part: &str, prose: &mut Prose, numbers: &mut
     root
 }
 
-fn label(name: &str, note: &Element, numbers: &mut Numbers) -> String {
-    let is_endnote = name.starts_with("end");
+fn label(name: &str, note: &Element, numbers: &mut Numbers) -> Option<String> {
+    let (is_endnote, id) = (name.starts_with("end"), note.get("id").unwrap_or_default());
+    let marked = &mut numbers.marked_notes[usize::from(is_endnote)];
+    if marked.contains(&id) || note.get("customMarkFollows").is_some_and(|value| is_on(Some(value))) {
+        marked.insert(id);
+        return None;
+    }
     let numbers = &mut numbers.notes[usize::from(is_endnote)];
     let next = numbers.len() + 1;
-    let number = numbers.entry(note.get("id").unwrap_or_default()).or_insert(next);
-    if is_endnote { format!("endnote {number}") } else { number.to_string() }
+    let number = numbers.entry(id).or_insert(next);
+    Some(if is_endnote { format!("endnote {number}") } else { number.to_string() })
 }
