@@ -3,6 +3,7 @@ from os import PathLike
 from .errors import Error
 
 class Client:
+    process: int
     def __init__(
         self, profile: str | PathLike[str], state: str | PathLike[str] | None, direct: bool, sandbox: list[str]
     ) -> None: ...

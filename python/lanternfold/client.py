@@ -28,15 +28,16 @@ class Client:
         With `direct`, the servers are asked without a relay.
         """
         self._opened: _native.Client | None = _native.Client(profile, state, direct, SANDBOX)
-        self._process = os.getpid()
+        self._owns_connections = True
 
     def collection(self, title: str | None) -> "Client":
         """A client for this collection, or with None for everybody's. It shares this one's connections.
 
-        Its searches cover everybody's collection too.
+        Its searches cover everybody's collection too. Closing it leaves this one open.
         """
         scoped = copy.copy(self)
         scoped._opened = self._client.collection(title)
+        scoped._owns_connections = False
         return scoped
 
     def get(self, name: str, *, long: int | None = None) -> bytes:
@@ -112,7 +113,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections. Until then, a client that has been used asks a relay for news twice a second."""
-        if self._opened:
+        if self._opened and self._owns_connections:
             self._client.close()
             self._opened = None
 
@@ -127,7 +128,7 @@ class Client:
         if self._opened is None:
             raise BadInput("this client is closed")
         # Its threads are gone, so a call would never end.
-        if os.getpid() != self._process:
+        if os.getpid() != self._opened.process:
             raise BadInput("a client does not outlive a fork; make one in each process")
         return self._opened
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import socket
 import subprocess
 import sys
@@ -88,7 +89,8 @@ class Package(unittest.TestCase):
 
     def test_a_collection_is_read_only_by_its_members(self) -> None:
         with Client("library/writer-A.toml", "member") as member:
-            member.collection("A").put("privileged", b"Settle.")
+            with member.collection("A") as scoped:
+                scoped.put("privileged", b"Settle.")
             self.assertEqual(member.collection("A").names(), ["privileged"])
             (hit,) = member.collection("A").search("privileged").documents
             self.assertEqual(member.collection("A").get(hit.name), b"Settle.")
@@ -110,6 +112,16 @@ class Package(unittest.TestCase):
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.reader.close()
         self.assertRaisesRegex(BadInput, "closed", self.reader.get, "a")
+
+    def test_a_child_process_can_let_go_of_the_client_that_it_inherited(self) -> None:
+        inherited = Client("library/reader.toml", "forked")
+        self.assertRaises(NotFound, inherited.get, "absent")
+        if (child := os.fork()) == 0:
+            signal.alarm(120)
+            del inherited
+            os._exit(0)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertRaises(NotFound, inherited.get, "absent")
 
     def test_the_example_of_the_readme_runs_and_the_package_has_type_hints(self) -> None:
         (example,) = re.findall(r"```python\n(.*?)```", (ROOT / "python/README.md").read_text(), re.DOTALL)

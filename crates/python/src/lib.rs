@@ -26,6 +26,18 @@ struct Client {
     sandbox: Arc<Sandbox>,
     names: Mutex<Option<Arc<NameSearch>>>,
     runtime: Arc<Runtime>,
+    /// The one that has its threads.
+    #[pyo3(get)]
+    process: u32,
+}
+
+impl Drop for Client {
+    /// After a fork it would wait for ever for threads that did not come along.
+    fn drop(&mut self) {
+        if self.process != std::process::id() {
+            std::mem::forget((self.client.clone(), self.runtime.clone()));
+        }
+    }
 }
 
 #[pymethods]
@@ -40,12 +52,19 @@ impl Client {
             sandbox: Sandbox::new(sandbox, std::thread::available_parallelism()?.get().min(8)).into(),
             names: Mutex::default(),
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?.into(),
+            process: std::process::id(),
         })
     }
 
     fn collection(&self, title: Option<&str>) -> Self {
         let client = title.map_or_else(|| self.client.everybodys(), |title| self.client.collection(title));
-        Self { client, sandbox: self.sandbox.clone(), names: Mutex::default(), runtime: self.runtime.clone() }
+        Self {
+            client,
+            sandbox: self.sandbox.clone(),
+            names: Mutex::default(),
+            runtime: self.runtime.clone(),
+            process: self.process,
+        }
     }
 
     /// For each name its bytes, or the exception to raise.
@@ -71,12 +90,6 @@ impl Client {
     }
 
     fn search(&self, py: Python, request: &str) -> PyResult<String> {
-        if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
-            let found = self.wait(py, self.client.search_text(About::Names, parse(request)?))?;
-            if found.indexed.is_some() {
-                return Ok(json!(found.page).to_string());
-            }
-        }
         let request: SearchRequest = parse(request)?;
         if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
             let found = self.wait(py, self.client.search_text(About::Names, request))?;
