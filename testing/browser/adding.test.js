@@ -44,6 +44,15 @@ test("a Word brief and a mail are added plainly, and open as their words", async
   for (const name of ["lease.docx", "notice.eml"]) await library.command("rm", name);
 });
 
+test("a file that can be read only in part says so to its reader", async () => {
+  await library.put("order.rtf", "{\\rtf1 The motion is granted, unless");
+  const reader = await enter(library.page("reader"), { isNew: true });
+  await open(reader, "order.rtf");
+  await sees(reader, ".sheet", "granted, unless");
+  await library.command("rm", "order.rtf");
+  await sees(reader, "#gap", "cannot be shown");
+});
+
 test("no file that will not serve readers is shown as plainly added", async () => {
   const [page, sound] = [await enterToWrite(), rulingPdf("Oak v. Elm", "20-1")];
   const locked = `${sound}`.replace("/Root", `/Encrypt << /Filter /Standard /V 1 /R 2 /P -4 /O <${"1".repeat(64)}> /U <${"2".repeat(64)}> >> /ID [<01> <01>] /Root`);

@@ -78,8 +78,10 @@ impl Desk {
             }
             // Markup with no words in it is shown as it is written.
             Question::Decode => match lanternfold_formats::read(&self.document) {
-                Some(extract) if !extract.text.is_empty() => json!(extract.text),
-                _ => json!(lanternfold_text::decode(&self.document)?.text),
+                Some(extract) if !extract.text.is_empty() => {
+                    json!({ "text": extract.text, "isPartial": extract.is_partial })
+                }
+                _ => json!({ "text": lanternfold_text::decode(&self.document)?.text }),
             },
             Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
             Question::Extract => json!(Inspection::from(lanternfold_formats::read(&self.document)?)),

@@ -10,6 +10,8 @@ const AT_ONCE = 1000;
 /** What leads from one listing to the next. It is fit for `postMessage(update, update.transfer)`. */
 export interface ListingUpdate {
   snapshot: number;
+  /** The title of the collection whose documents it lists beside everybody's. */
+  collection: string | null;
   transfer: ArrayBuffer[];
   /** @internal */
   since: number;

@@ -393,8 +393,9 @@ export class Reader {
   updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
   updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
   async updateListing({ stored = false }: { stored?: boolean } = {}): Promise<ListingUpdate | undefined> {
+    const collection = this.#collection;
     const update = await this.#network.updateListing(stored);
-    return update && { ...update, module: this.#module };
+    return update && { ...update, collection, module: this.#module };
   }
 
   /** Every node's state, as a relay reports it. */

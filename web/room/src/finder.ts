@@ -221,7 +221,7 @@ export function startFinder(library: Library, openings: Openings) {
         "span",
         { class: "details" },
         [
-          ...(hit.inCollection ? [`In ${library.collection}`] : []),
+          ...(hit.inCollection ? [`In ${hit.collection}`] : []),
           ...facts,
           size(hit.bytes),
           ...(hit.parts > 1 ? ["long"] : []),

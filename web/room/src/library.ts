@@ -76,9 +76,10 @@ export interface Overview {
 }
 
 export class Library {
-  readonly search = async (query: Query) => (await this.#catalog).search(query);
+  readonly search = async (query: Query) => this.#placed(await (await this.#catalog).search(query));
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
-  readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
+  readonly rank = async (...asked: Parameters<Catalog["rank"]>) =>
+    this.#placed(await (await this.#catalog).rank(...asked));
   /** In a large library it asks the library, in a way that shows whether the name exists. That is for writers. */
   readonly lookUp = async (name: string, collection = this.collection) => {
     const hit = await (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name));
@@ -97,6 +98,8 @@ export class Library {
   /** Until then only names can be searched. */
   readonly connected: Promise<void>;
   #catalog!: Promise<Remote<Catalog>>;
+  /** The collection whose names that has. It follows `collection` only after a while. */
+  #listed: string | null = null;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
@@ -150,7 +153,7 @@ export class Library {
     this.collection = collection;
     const chosen = this.#reader.choose(collection);
     return this.#inTurn(async () => {
-      await Promise.all([chosen, (await this.#catalog).keepNoMore()]);
+      await chosen;
       await this.#index(await this.#stored());
       this.#note({ collection });
     });
@@ -239,7 +242,12 @@ export class Library {
     const found = textPageOf(page, Listing.empty);
     return {
       ...found,
-      documents: found.documents.map((hit, at) => ({ ...hit, hint: hints![at], snapshot: page.indexed! })),
+      documents: found.documents.map((hit, at) => ({
+        ...hit,
+        collection: hints![at].collection,
+        hint: hints![at],
+        snapshot: page.indexed!,
+      })),
     };
   }
 
@@ -269,7 +277,8 @@ export class Library {
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
   citedBy({ name, collection, details }: Pick<Hit, "name" | "collection" | "details">): Promise<Found | ReaderError> {
-    return this.#found({ citing: name, citations: details.citations, inCollection: Boolean(collection) });
+    const subject = { citing: name, citations: details.citations, inCollection: Boolean(collection) };
+    return this.#found(subject, collection ?? this.collection);
   }
 
   /** In a large library, the cases of this name or citation. It takes one search. */
@@ -283,12 +292,20 @@ export class Library {
     return found instanceof ReaderError ? found : { ...found, hits: found.hits.filter(({ inferred }) => inferred) };
   }
 
-  async #found(subject: Subject, after?: string, earlier: Hit[] = []): Promise<Found | ReaderError> {
+  /** A search covers only the collection that is chosen, so it must be the one that is meant. */
+  async #found(
+    subject: Subject,
+    meant = this.collection,
+    after?: string,
+    earlier: Hit[] = [],
+  ): Promise<Found | ReaderError> {
+    if (meant !== this.collection)
+      return new ReaderError("input", `choose the collection ${meant ?? "Everybody’s"} first`);
     if (this.isLarge) {
       const page = await this.searchLarge(subject, { after, limit: Infinity });
       if (page instanceof ReaderError) return page;
       const hits = [...earlier, ...page.documents];
-      return { ...page, hits, more: page.next ? () => this.#found(subject, page.next, hits) : undefined };
+      return { ...page, hits, more: page.next ? () => this.#found(subject, meant, page.next, hits) : undefined };
     }
     const delivery = await this.searchText(subject);
     if (delivery instanceof ReaderError) return delivery;
@@ -388,7 +405,17 @@ export class Library {
     if (this.isLarge || typeof update === "number") {
       const snapshot = typeof update === "number" ? update : (this.overview.catalog?.snapshot ?? 0);
       this.#note({ catalog: { snapshot, documents: 0, courts: [] } });
-    } else if (update) this.#note({ catalog: await (await this.#catalog).update(transfer(update, update.transfer)) });
+    } else if (update) {
+      const catalog = await (await this.#catalog).update(transfer(update, update.transfer));
+      this.#listed = update.collection;
+      this.#note({ catalog });
+    }
+  }
+
+  /** A result may be acted on after another collection has been chosen, which has its own document of that name. */
+  #placed<Results extends { documents: Hit[] }>(page: Results): Results {
+    const documents = page.documents.map((hit) => ({ ...hit, collection: hit.inCollection ? this.#listed : null }));
+    return { ...page, documents };
   }
 
   /** Each update of the listing builds on the one before. */

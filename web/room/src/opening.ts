@@ -26,7 +26,8 @@ const WHAT_THE_ORIGINAL_SHOWS =
 const NOT_ALLOWED = "This library keeps long documents, but its owner has not allowed fetching them.";
 const CHANGED = "This document has changed since the list of names was made. Check that it is the one that you wanted.";
 const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
-const UNSURE_TEXT = "The list of names is out of date, so this may be another upload and not the PDF’s own text.";
+const UNSURE_TEXT =
+  "The list of names does not vouch for this, so it may be another upload and not the PDF’s own text.";
 
 /** For so long a relay's status may not yet show the outage that it has refused a retrieval for. */
 const LEARNING_MS = 10_000;
@@ -140,7 +141,8 @@ export class Openings {
     await Promise.all([this.#viewer, this.#library.refresh()]);
     const lookingUp = this.#library.isLarge ? undefined : this.#library.lookUp(name, collection);
     const [listed] = await Promise.all([lookingUp, sleep(LINK_DELAY_MS)]);
-    opening.choice = { ...listed, ...opening.choice };
+    // One that is not in the list may be long, and must not be the cause of a long retrieval if it has a text.
+    opening.choice = { ...(listed ?? { text: `${name}.txt` }), ...opening.choice };
     if (!signal.aborted) this.#retrieve(opening);
   }
 

@@ -37,7 +37,7 @@ export interface Page {
 }
 
 export interface Hit extends Listed {
-  /** Once it has been opened, the title of its collection, since another may be chosen later. */
+  /** The title of its collection, since another may be chosen later. */
   collection?: string | null;
   near: SearchHit["near"];
   /** Whether a typed citation, docket number or year is not among its details, and no other typed number singles it out. */

@@ -25,9 +25,9 @@ const catalog = {
     keptAs = label;
     if (kept) finder.restore(kept);
   },
-  /** A collection's names are not left on the device. */
-  keepNoMore: () => void (keptAs = undefined),
   update(update: ListingUpdate) {
+    // A collection's names are not left on the device.
+    if (update.collection !== null) keptAs = undefined;
     if (finder.update(update) && keptAs && finder.documents >= FEWEST_DOCUMENTS_KEPT) {
       setTimeout(() => keptAs && keep(keptAs, finder.data!), AFTER_RESULTS_MS);
     }

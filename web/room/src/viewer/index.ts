@@ -88,8 +88,9 @@ async function show(engine: Engine, dictionary: Dictionary, bytes: Uint8Array, g
   const onGap = () => signal.aborted || place.onGap();
 
   if (!isPdf(bytes)) {
-    const text = await ask({ ask: "decode" });
+    const { text, isPartial } = (await ask({ ask: "decode" })) ?? {};
     if (!text?.trim()) return;
+    if (isPartial) onGap();
     const source = new Source(pagesOf(text), ask, dictionary, onGap);
     const layout = await showText(source, await source.whole(), place, form);
     return layout && shown(source, layout, place);

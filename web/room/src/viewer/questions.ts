@@ -8,7 +8,7 @@ export interface Questions {
   /** At `scale` pixels to the point. */
   draw: { given: { page: number; scale: number }; answer: { width: number; hasGap: boolean; pixels: ArrayBuffer } };
   /** The document as a text. */
-  decode: { given: {}; answer: string };
+  decode: { given: {}; answer: { text: string; isPartial?: boolean } };
   /** Word's files, mail and the like, as one page. */
   extract: { given: {}; answer: Inspection };
   citations: { given: { texts: string[]; most: number }; answer: Citation[][] };

@@ -26,6 +26,9 @@ const ACKNOWLEDGING = "Waiting for the servers to acknowledge…";
 /** It `wasInDoubt` if an earlier try may have been stored. */
 type Entry = Change & { row: HTMLElement; wasInDoubt?: boolean };
 
+/** A name is another document in each collection. */
+const placeOf = (name: string, collection?: string | null) => JSON.stringify([name, collection]);
+
 export class Batch {
   /** Lets the person go on with a correction that was refused, and resolves to the change that they then want. */
   onRefusedCorrection?: (change: Change) => Promise<Change | undefined>;
@@ -51,8 +54,7 @@ export class Batch {
     onClick("retry-all", () => [...this.#retries.values()].forEach((retry) => retry()));
   }
 
-  submit(changes: Change[]) {
-    const { collection } = this.#library;
+  submit(changes: Change[], collection = this.#library.collection) {
     const placed = (change: Change): Change => ({ collection, ...change, next: change.next && placed(change.next) });
     const entries = changes.map((change) => ({ ...placed(change), row: make("li", { tabindex: "-1" }) }));
     this.#show(entries.map(({ row }) => row));
@@ -68,7 +70,8 @@ export class Batch {
   /** Resolves once the list shows what this person has done to the name. */
   async catchUp(name: string) {
     await this.#lastByName.get(name);
-    if ((this.#madeAt.get(name) ?? 0) > listedAt(this.#library)) await this.#library.refresh();
+    if ((this.#madeAt.get(placeOf(name, this.#library.collection)) ?? 0) > listedAt(this.#library))
+      await this.#library.refresh();
   }
 
   #show(rows: HTMLElement[]) {
@@ -96,14 +99,15 @@ export class Batch {
 
   async #write(entry: Entry) {
     const { name, file, details } = entry;
+    const place = placeOf(name, entry.collection);
     this.#sending.add(entry);
     this.#report(entry, undefined, ACKNOWLEDGING);
     // A correction sends all the details that the form showed.
-    const seen = () => (details ? entry.seen : entry.seen && Math.max(entry.seen, this.#madeAt.get(name) ?? 0));
+    const seen = () => (details ? entry.seen : entry.seen && Math.max(entry.seen, this.#madeAt.get(place) ?? 0));
     const sending = Promise.resolve(this.#lastByName.get(name))
       .then(() => send(this.#library, this.#viewer, { ...entry, seen: seen() }))
       .catch((error: Error) => failed(new ReaderError("input", error.message)))
-      .then((outcome) => (outcome.is === "made" && this.#madeAt.set(name, outcome.receipt.snapshot), outcome));
+      .then((outcome) => (outcome.is === "made" && this.#madeAt.set(place, outcome.receipt.snapshot), outcome));
     this.#lastByName.set(name, sending);
     let outcome = await sending;
     this.#sending.delete(entry);

@@ -30,11 +30,9 @@ export function startChanging(library: Library, batch: Batch) {
   function row(name: string) {
     const action = (verb: string, ask: (hit: Hit, seen: number) => Promise<Change | undefined>) => {
       const act = async () => {
-        const change = await ask(
-          shown.hits.find((hit) => hit.name === name)!,
-          shown.seen,
-        );
-        if (change) batch.submit([change]);
+        const hit = shown.hits.find((hit) => hit.name === name)!;
+        const change = await ask(hit, shown.seen);
+        if (change) batch.submit([change], hit.collection);
       };
       return Object.assign(button(`${verb}…`, act), { ariaLabel: `${verb} ${name}` });
     };
