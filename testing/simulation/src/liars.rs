@@ -236,8 +236,7 @@ fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_di
 }
 
 #[test]
-#[should_panic(expected = "the liars were not corrected")]
-fn known_bug_464_a_reader_corrects_three_liars_although_an_honest_server_is_over_a_second_away() {
+fn a_reader_corrects_three_liars_although_an_honest_server_is_over_a_second_away() {
     correct_three_liars_with_a_server_at(1200 * MILLISECOND);
 }
 
