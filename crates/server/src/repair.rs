@@ -1,6 +1,7 @@
 //! Filling the gaps in the shard: at once for a query that waits, and otherwise at a pace that leaves room for queries.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,7 +11,7 @@ use lanternfold_net::gather::{fetch_piece, stripe_pieces};
 use lanternfold_protocol::catalog::Piece;
 use lanternfold_protocol::timing::{LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Refusal, offload};
+use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
@@ -45,11 +46,7 @@ impl Server {
                     Ok((piece, fetched_bytes)) => {
                         rested_at = rested_at.max(Instant::now()).min(Instant::now() + RETRY_PAUSE);
                         rested_at += Duration::from_secs_f64(fetched_bytes as f64 / BYTES_PER_SECOND);
-                        let bytes = Resident::new(&piece.data);
-                        self.change(|inventory| {
-                            inventory.hold(piece.label, bytes);
-                            inventory.unsaved.insert(File::Piece(root));
-                        });
+                        self.fill_gap(root, piece);
                     }
                     Err(refusal) => {
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
@@ -58,6 +55,15 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// `piece` must have been checked against `root`.
+    pub(crate) fn fill_gap(&self, root: Digest, piece: Piece) {
+        let bytes = Resident::new(&piece.data);
+        self.change(|inventory| {
+            inventory.hold(piece.label, bytes);
+            inventory.unsaved.insert(File::Piece(root));
+        });
     }
 
     fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
@@ -72,20 +78,29 @@ impl Server {
         let holders: Vec<_> = members.librarians.iter().filter(|peer| !peer.health().is_doubtful()).collect();
         let copy = any_of(holders, USUAL_CALL, |peer| fetch_piece(peer, root, share));
         if let Ok(Ok(piece)) = timeout(LARGE_CALL, copy).await {
+            self.is_rebuilding.store(false, Relaxed);
             let fetched_bytes = piece.data.len();
             return Ok((piece, fetched_bytes));
         }
 
-        let pieces = stripe_pieces(&members, root).await?;
-        offload(move || {
-            let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
-            let piece = match pieces.iter().find(|(other, _)| *other == share) {
-                Some((_, copy)) => copy.clone(),
-                None => Piece { label: pieces[0].1.label.clone(), data: scheme.rebuild(&known, share).into() },
-            };
-            let fetched_bytes = piece.data.len() * scheme.seats;
-            if piece.is(&root, share) { Ok((piece, fetched_bytes)) } else { Err(Refusal::Malformed) }
-        })
-        .await
+        let piece = rebuild(&members, root, share).await;
+        self.is_rebuilding.store(piece.is_ok(), Relaxed);
+        let piece = piece?;
+        let fetched_bytes = piece.data.len() * scheme.seats;
+        Ok((piece, fetched_bytes))
     }
+}
+
+/// The piece of `share` under `root`, from the other shares' pieces, and checked.
+pub(crate) async fn rebuild(members: &Members, root: Digest, share: usize) -> Result<Piece, Refusal> {
+    let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, root).await?);
+    offload(move || {
+        let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
+        let piece = match pieces.iter().find(|(other, _)| *other == share) {
+            Some((_, copy)) => copy.clone(),
+            None => Piece { label: pieces[0].1.label.clone(), data: scheme.rebuild(&known, share).into() },
+        };
+        if piece.is(&root, share) { Ok(piece) } else { Err(Refusal::Malformed) }
+    })
+    .await
 }

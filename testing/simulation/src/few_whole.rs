@@ -17,6 +17,7 @@ use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::readers::tapped;
+use crate::rebuilding::withhold_help;
 use crate::run::in_a_large_library;
 use crate::shape::Shape;
 use crate::wide_rows::{name, put};
@@ -240,6 +241,7 @@ fn a_retrieval_that_finds_no_room_is_told_of_the_rebuilding_and_not_of_overload(
 #[test]
 fn servers_rebuild_without_resting_while_readers_wait_for_them() {
     holds_once(with_a_backlog(), async |load| {
+        withhold_help(load);
         let waited = wait_after_an_outage_moves(load, 7).await;
         // By the simulated clock. Three pieces at a time take nearly two minutes.
         assert!(waited < 60 * SECOND, "{waited:?}");
@@ -249,6 +251,7 @@ fn servers_rebuild_without_resting_while_readers_wait_for_them() {
 #[test]
 fn status_reports_an_outage_while_too_many_servers_have_too_much_to_catch_up_on() {
     holds_once(with_a_backlog(), async |load| {
+        withhold_help(load);
         let reader = load.person(Role::Reader).client;
         let status = async {
             sleep(5 * SECOND).await;

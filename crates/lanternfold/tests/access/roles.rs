@@ -86,6 +86,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::Purge), &[Admin]),
         (write(Change::GiveUp(Vec::new())), &[Admin]),
         (ReadRegister.into(), &[Server]),
+        (Rebuild(GetPiece { root: digest, share: 0 }).into(), &[Server]),
         (GetLacking.into(), &[Admin]),
         (Settle(1).into(), &[Writer, Admin]),
         (GetProof { snapshot: 1, is_settled: false, with_manifests: false }.into(), &[Writer, Admin]),

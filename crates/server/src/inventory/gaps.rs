@@ -108,6 +108,12 @@ impl Gaps {
         due.map(|&(_, root)| root).find(|root| !started.contains(root))
     }
 
+    /// Those that are due, that no query waits for and that no try has failed at. [`Self::next`] comes to the first of them last.
+    pub fn last_in_line(&self) -> impl Iterator<Item = Digest> {
+        let (queue, due) = (self.queues.get(&[false, false, true]), ..(Instant::now(), Digest::default()));
+        queue.into_iter().flat_map(move |queue| queue.range(due).rev()).map(|&(_, root)| root)
+    }
+
     fn update(&mut self, root: Digest, change: impl FnOnce(Gap) -> Gap) {
         if let Some(gap) = self.take(root) {
             self.put(root, change(gap));

@@ -87,6 +87,7 @@ impl HostileServer {
             | Request::GetTile(_)
             | Request::GetVote(_)
             | Request::GetPiece(_)
+            | Request::Rebuild(_)
                 if has(Trick::Garble) =>
             {
                 Ok(garble(&truth.await?))
