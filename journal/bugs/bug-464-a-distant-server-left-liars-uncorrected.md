@@ -1,5 +1,7 @@
 # Bug 464: a server that was 300 ms away left three liars uncorrected
 
+**Later:** a reader now [waits 1.5 s for one server that stalls](#one-silent-server), and the test that was expected to fail passes. A new reader still does without a server that far away.
+
 **Partly fixed.** It is a remainder of [bug 341](bug-341-a-late-answer-left-liars-uncorrected.md), and gives no wrong bytes.
 
 **How it showed.** Found by a tester of the readers' fixes, in a review made within the project, apart from the code. With three liars, and one honest server at a round trip of 0.30 or 0.35 s, 24 of 24 runs of `get --direct` failed verification.
@@ -21,3 +23,10 @@ longer than 0.8 s for a key ([bug 340](bug-340-a-first-pin-lacked-keys.md)). Tha
 
 **Looked at again,** by reading, and left open. A reader may not wait longer only after decoding has failed, since that would show. So it would have to wait at every read, and until a distant server's first reply nothing tells it from one that has stopped.
 Every `get --direct` would then take seconds longer while any server is paused or cut off, which the test named above forbids. Remembered round trips would help only a reader that stays open.
+
+## One silent server
+
+One silent server cannot be told from one that has stopped, but it can be told from six. A reader that has heard from it before now waits for a lone one as long as for any spare answer, 1.5 s, and for several 0.5 s as before.
+That holds at every read, whatever the decoding would find. It costs an open reader without a relay up to a second more, just after one server has stopped.
+
+A new process has never heard from that server, and does not wait for its key. There it counts as down, and 39 answers correct two liars. Waiting would cost every `get --direct` seconds while any server is cut off, so that stays.

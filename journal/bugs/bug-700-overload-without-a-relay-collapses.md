@@ -1,5 +1,7 @@
 # Bug 700: without a relay, overload collapses
 
+**Fixed later:** readers [hold back from servers that are full](#holding-back). The first part is the entry as it stood.
+
 **Open, and only half explained.** This was entry A15 of [bug 360](bug-360-older-entries.md), which had waited for a quiet machine. No answer was wrong, no write was refused, and the slowest refusal took 4.4 s.
 
 **How it showed.** At `0c7ccfc`, with 40 servers on 4 cores and the generator on others. Each row is one run.
@@ -31,3 +33,17 @@ but the time that is left for scans cannot bring it near 80%. The same story ans
 **Why it is not fixed.** Asking the queue before opening the query would save only a part of the first cause, and none of the second. Admitting whole retrievals is what a relay is for, and doing it without one is a new design. We tried neither.
 
 **What to do.** Read through relays, and run at least two, since the Rust reader turns to the servers when none works.
+
+## Holding back
+
+A reader without a relay pins before it sends queries, and each attestation has its server's load. A server whose queue is full now says so there, and a reader that hears it from more than 8 of 21 is refused for overload without sending any.
+Nine would have refused it anyway, four liars cannot say it alone, and it rests on no name and no decoding. A limit kept by each reader was not built: most readers have one read at a time, or have just started.
+
+| When is a queue full? | Reads answered, in the test's 20 s at three times the capacity. 400 is the capacity |
+| --- | --- |
+| Never | 116 to 156 |
+| While it stands, and half of its room is taken | 312, 330, 343, 344. The test asks for 320, and passed its first run by luck |
+| **The same, or it was full within 3 s** | 382 to 389, in 12 runs |
+
+The first rule defeated itself: readers held back, so the queue emptied and no longer stood, and it took 3 s of flooding to stand again. The counts include reads that ended after the 20 s.
+A burst is still refused nothing, since a queue must first have stood. It is full only if the direct readers' line is the longest, so a relay's flood does not shut them out. A refused read still costs its pin.

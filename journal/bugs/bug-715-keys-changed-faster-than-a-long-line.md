@@ -31,3 +31,15 @@ The Rust reader is unchanged. It leaves the relay as early, but then asks the se
 **Cost.** Such a read is refused later than the 2 to 3 s that it took, and has sent more sets of queries by then. No format changes.
 We wrote "after up to 4.4 s", the usual deadline, and that was wrong. A tester, in a review made within the project, apart from the code, measured 5.6 to 6.0 s on real processes,
 with a relay that kept reporting changed keys. That is over the 5 s that are promised, and another way into [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md).
+
+## Tried again, and still open
+
+We guessed that the relay's own stale keys were much of it: it looks at its servers twice a second, which nearly doubles the time in which a restart spoils a query.
+So we had it look at all of them before every pin. In the test's story that changed nothing. Both with it and without, reads complete at 2, 3, 4 and 5 restarts a second, and fail at 6 and 8. We took it out again.
+
+That is the limit of any retry. With 5 down, 3 more answers can be spared, and a key is at least 600 ms old when its query arrives: 3 / 0.6 s is 5 a second. The test has 8. Two designs would pass it, and neither is built:
+
+| Design | Why not yet |
+| --- | --- |
+| The relay keeps the 30 answers that it got, and the reader seals the same queries again for the new keys | The half that sends has only sealed queries, and with the plain ones and the aim it would know the name. So the secret half would seal, in a new exchange that a relay can call for |
+| A server gets its key back after a restart, from its disk or from shares held by its peers | Whoever steals its disk then opens the recorded queries of the last two hours |
