@@ -212,3 +212,10 @@ fn no_edit_of_a_byte_makes_a_reader_panic() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it is not as in print")]
+fn known_bug_notes_that_start_at_seven_and_a_line_from_a_style_sheet_are_read_as_they_print() {
+    let read = [r"{\rtf1\ftnstart7 Void.\chftn}", "<style>i { text-decoration: line-through }</style><i>granted</i>"];
+    assert_eq!(read.map(text), ["Void.[7]\n", "[struck out: granted]\n"], "it is not as in print");
+}
