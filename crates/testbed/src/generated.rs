@@ -15,6 +15,9 @@ use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
+/// About what a long document keeps in its seat.
+const STUB_BYTES: usize = 100;
+
 /// Written as `documents:sizes:seed`, such as `20000:full:7`, and then `:cases` for case names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generated {
@@ -42,6 +45,9 @@ pub enum Sizes {
     Texts,
     /// Nine such texts to each PDF. Those have a median of 200 KB, go up to 200 MB, and do not compress.
     Real,
+    /// What a plain read scans of `real`, and far quicker to make: noise, as long as each text once compressed, or as a
+    /// PDF, or as the stub of a PDF that is longer than a slot.
+    Scanned,
     /// A few words each, so that ten million fit one machine: for when only the count matters.
     Tiny,
 }
@@ -55,6 +61,11 @@ impl Sizes {
             Self::Tiny => (16 + draws[1] as usize % 48).min(slot_bytes),
             Self::Real if self.is_pdf(draws) => texts::length_of_pdf(draws).min(Limits { slot_bytes }.document_bytes()),
             Self::Texts | Self::Real => texts::length(draws).min(slot_bytes),
+            Self::Scanned => match Self::Real.length(slot_bytes, draws) {
+                length if length > slot_bytes => STUB_BYTES.min(slot_bytes),
+                length if Self::Real.is_pdf(draws) => length,
+                length => length / 3,
+            },
         }
     }
 
@@ -138,6 +149,7 @@ impl fmt::Display for Sizes {
             Self::Full => "full",
             Self::Texts => "texts",
             Self::Real => "real",
+            Self::Scanned => "scanned",
             Self::Tiny => "tiny",
         })
     }

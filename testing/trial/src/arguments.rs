@@ -98,6 +98,9 @@ pub struct Run {
     /// The devices do not send their queries ahead
     #[arg(long, requires = "readers", conflicts_with = "web")]
     pub no_preparing: bool,
+    /// Each retrieval opens a search's result: its name is located 3 s before it is due, and it goes by that hint
+    #[arg(long, requires = "start_at")]
+    pub hinted: bool,
     /// Records where each retrieval's milliseconds went, as JSON lines
     #[arg(long, value_name = "FILE")]
     pub times: Option<PathBuf>,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use lanternfold_client::{Cause, Class, Client, Course, Error, Limits, Options, Profile, Testing, Traffic};
+use lanternfold_client::{Cause, Class, Client, Course, Error, Hint, Limits, Options, Profile, Testing, Traffic};
 use lanternfold_history::{Action, Digest, Micros, Operation, Outcome, Refusal};
 use lanternfold_node::cores;
 use rand::Rng;
@@ -142,14 +142,16 @@ impl Clients {
         requests: impl IntoIterator<Item = Request> + Send + 'static,
         clock: Clock,
     ) -> Vec<Operation> {
-        self.offer_timed(requests, clock).await.0
+        self.offer_timed(requests, clock, None).await.0
     }
 
-    /// As [`Self::offer`], and also the times of the retrievals that succeeded.
+    /// As [`Self::offer`], and also the times of the retrievals that succeeded. With `locate_ahead`, each name is
+    /// located so long before its retrieval is due. A look-up that is late, or fails, counts against the retrieval.
     pub async fn offer_timed(
         &self,
         requests: impl IntoIterator<Item = Request> + Send + 'static,
         clock: Clock,
+        locate_ahead: Option<Duration>,
     ) -> (Vec<Operation>, Vec<Times>) {
         let (readers, writer, runtime) = (self.readers.clone(), self.writer.clone(), Handle::current());
         // Never holds more than the trace does.
@@ -162,8 +164,12 @@ impl Clients {
                 let reader = &readers[devices.len() % readers.len()];
                 let device = devices.entry(request.client).or_insert_with(|| Testing(reader).another_device()).clone();
                 let (writer, record) = (writer.clone(), record.clone());
-                std::thread::sleep(clock.instant(request.at).saturating_duration_since(Instant::now()));
-                runtime.spawn(async move { _ = record.send(perform(request, &device, &writer, clock).await) });
+                let begin = clock.instant(request.at) - locate_ahead.unwrap_or_default();
+                std::thread::sleep(begin.saturating_duration_since(Instant::now()));
+                runtime.spawn(async move {
+                    let hint = if locate_ahead.is_some() { locate(&request, &device, clock).await } else { Ok(None) };
+                    _ = record.send(perform(request, hint, &device, &writer, clock).await);
+                });
             }
             _ = dispatched.send(());
         });
@@ -178,8 +184,19 @@ impl Clients {
     }
 }
 
+/// Returns when the request is due.
+async fn locate(request: &Request, device: &Client, clock: Clock) -> Result<Option<Hint>, Error> {
+    let hint = match request.verb {
+        Verb::Get => device.locate(std::slice::from_ref(&request.name)).await.map(|mut hints| hints.remove(0)),
+        _ => Ok(None),
+    };
+    tokio::time::sleep_until(clock.instant(request.at).into()).await;
+    hint
+}
+
 async fn perform(
     Request { at, client, name, verb }: Request,
+    hint: Result<Option<Hint>, Error>,
     device: &Client,
     writer: &Client,
     clock: Clock,
@@ -202,8 +219,10 @@ async fn perform(
     let attempt = async {
         let receipt = match verb {
             Verb::Get | Verb::GetLong => {
-                let retrieved =
-                    device.get_as(&name, if verb == Verb::Get { Class::Plain } else { Class::Sixteen }).await?;
+                let retrieved = match hint? {
+                    Some(hint) => device.get_by(&hint).await?,
+                    None => device.get_as(&name, if verb == Verb::Get { Class::Plain } else { Class::Sixteen }).await?,
+                };
                 course = Some(retrieved.course);
                 return Ok(Outcome::Read {
                     snapshot: retrieved.snapshot,

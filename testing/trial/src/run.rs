@@ -30,6 +30,8 @@ use crate::workload::Workload;
 pub const GENESIS: u64 = 1;
 /// More readers than this share their threads.
 const READERS_WITH_THREADS: u16 = 32;
+/// From a search's look-up to the opening of one of its results.
+const CHOOSING_A_RESULT: Duration = Duration::from_secs(3);
 
 /// Returns whether every promise was kept.
 pub fn run(run: Run) -> Result<bool> {
@@ -96,11 +98,12 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
 
     eprintln!("offering {} operations (seed {seed})", trace.requests.len());
     let clock = Clock::new(run.start_at)?;
-    tokio::time::sleep_until(clock.instant(Duration::ZERO).into()).await;
+    let locate_ahead = run.hinted.then_some(CHOOSING_A_RESULT);
+    tokio::time::sleep_until((clock.instant(Duration::ZERO) - locate_ahead.unwrap_or_default()).into()).await;
     // Parts that share a machine with the nodes would otherwise each count them.
     let mut meter = Meter::start((part.index == 0).then_some(node_list));
     let (sent_before, received_before) = clients.reader_traffic();
-    let load = async { Ok(clients.offer_timed(trace.requests, clock).await) };
+    let load = async { Ok(clients.offer_timed(trace.requests, clock, locate_ahead).await) };
     let sabotage = async {
         let Some(saboteur) = &mut saboteur else { return Ok(()) };
         saboteur.carry_out(&trace.faults, clock, &mut meter).await

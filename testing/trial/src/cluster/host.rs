@@ -9,14 +9,15 @@ use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_librarian::register::{Register, RegisterError};
 use lanternfold_node::bad_input;
 use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
-use lanternfold_node::settings::{NodeSettings, read_binary, read_toml, write, write_binary};
+use lanternfold_node::settings::{NodeSettings, read_binary, read_toml, write, write_binary, write_toml};
+use lanternfold_node::workers::WorkerSettings;
 use lanternfold_node::{allow_many_connections, cores, stop_signal};
 use lanternfold_protocol::Membership;
 use lanternfold_protocol::trust::{Role, Roster, Signed};
 use lanternfold_testbed::local::{Process, supervise};
 use tokio::time::{Instant, sleep};
 
-use super::{Part, Planned, part_file};
+use super::{Part, Planned, PlannedWorker, part_file};
 
 /// Names the library, and is written before any node starts. Once it is there, nothing is ever founded again.
 const SETTLED: &str = "settled";
@@ -61,14 +62,18 @@ impl Host {
         let claim = claim(dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let process = |node: &Planned| Process::new(node.role, node.index, node.settings.listen, dir, logs, program);
         let mut nodes: Vec<Process> = part.nodes.iter().map(process).collect();
+        let workers = part.workers.iter().map(|worker| furnish(worker, dir, logs, program));
+        let workers = workers.collect::<Result<Vec<_>>>()?;
 
-        let library = part.nodes.first().context("the plan gives this host no node")?.settings.library.to_string();
-        if !dir.join(SETTLED).exists() {
-            settle(plan, part, &nodes).await?;
-            write(&dir.join(SETTLED), library.as_bytes())?;
-        } else if std::fs::read_to_string(dir.join(SETTLED))? != library {
-            return Err(bad_input!("{} belongs to another plan; choose another --data", dir.display()).into());
+        if let Some(library) = part.nodes.first().map(|node| node.settings.library.to_string()) {
+            if !dir.join(SETTLED).exists() {
+                settle(plan, part, &nodes).await?;
+                write(&dir.join(SETTLED), library.as_bytes())?;
+            } else if std::fs::read_to_string(dir.join(SETTLED))? != library {
+                return Err(bad_input!("{} belongs to another plan; choose another --data", dir.display()).into());
+            }
         }
+        nodes.extend(workers);
         nodes.iter_mut().try_for_each(Process::start)?;
         lanternfold_testbed::local::list(&nodes, dir)?;
         for node in &mut nodes {
@@ -83,6 +88,15 @@ impl Host {
     }
 }
 
+/// A worker holds nothing that lasts, so its files are written at every start.
+fn furnish(planned: &PlannedWorker, dir: &Path, logs: &Path, program: &Path) -> Result<Process> {
+    let mut worker = Process::worker(planned.index, planned.share, planned.settings.listen, dir, program);
+    worker.log = logs.join(worker.log.file_name().expect("a log is a file"));
+    create_private_folder(&worker.settings.with_file_name(""))?;
+    write_toml(&worker.settings.with_file_name(WorkerSettings::KEYS), &planned.keys)?;
+    write_toml(&worker.settings, &planned.settings).map(|()| worker)
+}
+
 /// Gives each node files of its own, and in a library that is still new, its part of the genesis.
 async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
     let roster: Signed<Roster> = read_binary(&plan.join("roster"))?;
@@ -90,7 +104,7 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
     let members = Membership::new(part.nodes[0].settings.library, roster.clone(), dialer, |_| Ok(()))?.members();
 
     let mut all_settings = Vec::new();
-    for (Planned { settings, keys, .. }, node) in part.nodes.into_iter().zip(nodes) {
+    for (Planned { settings, keys, workers, .. }, node) in part.nodes.into_iter().zip(nodes) {
         let cores = cores().div_ceil(nodes.iter().filter(|other| other.role == node.role).count());
         let settings = match node.role {
             Role::Server => NodeSettings {
@@ -100,7 +114,9 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
             },
             _ => NodeSettings { message_threads: Some(cores), ..settings },
         };
-        all_settings.push(node.furnish(&settings, &keys)?);
+        let settings = node.furnish(&settings, &keys)?;
+        workers.iter().try_for_each(|list| write_toml(&settings.worker_list(), list))?;
+        all_settings.push(settings);
         write_binary(&node.settings.with_file_name("roster"), &roster)?;
     }
     // A machine that lost its whole disk lost the mark too, so the others are asked. Its servers then start empty.

@@ -5,6 +5,7 @@ mod host;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -12,10 +13,11 @@ use host::Host;
 use indicatif::ProgressBar;
 use lanternfold_disk::create_private_folder;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write_binary, write_toml};
+use lanternfold_node::workers::{Listed, WorkerList, WorkerSettings};
 use lanternfold_node::{BadInput, bad_input, require};
 use lanternfold_protocol::catalog::Sizing;
 use lanternfold_protocol::keyring::Keyring;
-use lanternfold_protocol::trust::{Role, SigningKey};
+use lanternfold_protocol::trust::{Node, Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
 use lanternfold_testbed::local::DEFAULT_PORT;
@@ -44,6 +46,12 @@ pub struct Plan {
     /// A host for each librarian
     #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     librarians: Vec<String>,
+    /// A host for each worker. They are dealt out to the servers in turn
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    workers: Vec<String>,
+    /// How many of a server's workers it takes to hold its shard [default: four fifths]
+    #[arg(long, value_name = "S", requires = "workers")]
+    slices: Option<NonZero<u8>>,
     /// The first port on every host
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
@@ -62,6 +70,7 @@ struct Part {
     #[serde(with = "lanternfold_protocol::trust::encoding::armored")]
     keyring: Keyring,
     nodes: Vec<Planned>,
+    workers: Vec<PlannedWorker>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +78,16 @@ struct Planned {
     role: Role,
     index: usize,
     settings: NodeSettings,
+    keys: NodeKeys,
+    /// Of a server that has any.
+    workers: Option<WorkerList>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PlannedWorker {
+    index: usize,
+    share: usize,
+    settings: WorkerSettings,
     keys: NodeKeys,
 }
 
@@ -101,18 +120,27 @@ impl Plan {
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated, &[])?)?;
 
+        let empty = || Part { generated, keyring: Keyring::founding(&tenant), nodes: Vec::new(), workers: Vec::new() };
         let mut parts: BTreeMap<&str, Part> = BTreeMap::new();
-        for ((role, index, host, port), keys) in assignments.into_iter().zip(keys) {
+        for (&(role, index, host, port), keys) in assignments.iter().zip(keys) {
+            let mut list = WorkerList { slices: self.slices, ..WorkerList::default() };
+            let own = self.workers.iter().enumerate().skip(index).step_by(scheme.servers);
+            for (number, host) in own.filter(|_| role == Role::Server) {
+                let (part, signing) = (parts.entry(plain(host)?).or_insert_with(empty), SigningKey::generate());
+                let port =
+                    self.nth_port(host, assignments.iter().filter(|it| it.2 == host).count() + part.workers.len())?;
+                list.workers.push(Listed(Node { address: format!("{host}:{port}"), key: signing.public() }));
+                let (server, listen) = (keys.signing.public(), SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
+                let settings = WorkerSettings { server, listen, scan: None, scan_threads: None };
+                part.workers.push(PlannedWorker { index: number, share: index, settings, keys: NodeKeys { signing } });
+            }
+            list.check()?;
             let listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
             let etcd = self.shape.etcd().filter(|_| role == Role::Librarian);
             let settings =
                 NodeSettings { etcd, ..lanternfold_testbed::node_settings(tenant.public(), role, index, listen) };
-            let part = parts.entry(host).or_insert_with(|| Part {
-                generated,
-                keyring: Keyring::founding(&tenant),
-                nodes: Vec::new(),
-            });
-            part.nodes.push(Planned { role, index, settings, keys });
+            let workers = Some(list).filter(|list| !list.workers.is_empty());
+            parts.entry(host).or_insert_with(empty).nodes.push(Planned { role, index, settings, keys, workers });
         }
         parts.par_iter().try_for_each(|(host, part)| {
             create_private_folder(&part_file(dir, host).with_file_name(""))?;
@@ -145,18 +173,26 @@ impl Plan {
             (Role::Relay, self.relays.iter().collect()),
             (Role::Librarian, self.librarians.iter().collect()),
         ];
-        let (mut assignments, mut next_port) = (Vec::new(), BTreeMap::new());
+        let (mut assignments, mut taken) = (Vec::new(), BTreeMap::new());
         for (role, hosts) in roles {
             for (index, host) in hosts.into_iter().enumerate() {
-                let is_plain = host.starts_with(char::is_alphanumeric) && !host.contains(['/', ':', ' ']);
-                require!(is_plain, "`{host}` is not a host's name or IPv4 address");
-                let port = next_port.entry(host).or_insert(self.port..=u16::MAX).next();
-                let port = port.ok_or_else(|| bad_input!("{host} runs out of ports; choose a lower --port"))?;
-                assignments.push((role, index, host.as_str(), port));
+                let taken = taken.entry(host).or_insert(0);
+                assignments.push((role, index, plain(host)?, self.nth_port(host, *taken)?));
+                *taken += 1;
             }
         }
         Ok(assignments)
     }
+
+    fn nth_port(&self, host: &str, nth: usize) -> Result<u16, BadInput> {
+        (self.port..=u16::MAX).nth(nth).ok_or_else(|| bad_input!("{host} runs out of ports; choose a lower --port"))
+    }
+}
+
+fn plain(host: &str) -> Result<&str, BadInput> {
+    let is_plain = host.starts_with(char::is_alphanumeric) && !host.contains(['/', ':', ' ']);
+    require!(is_plain, "`{host}` is not a host's name or IPv4 address");
+    Ok(host)
 }
 
 fn part_file(plan: &Path, host: &str) -> PathBuf {

@@ -46,6 +46,18 @@ fn a_host_builds_its_servers_once_and_never_founds_them_again() {
 }
 
 #[test]
+fn planned_workers_serve_their_server() {
+    shell(
+        r#"lanternfold-trial cluster plan plan --servers localhost --librarians localhost --port $PORT \
+            --workers localhost --documents 100 --slot-bytes 8192 --sizes scanned
+        lanternfold-trial cluster run plan localhost --data data >out & HOST=$!
+        until grep -qs started out; do kill -0 $HOST; sleep 0.1; done
+        until lanternfold worker list data/nodes/server-00 >list; grep -q ^serving list; do sleep 0.1; done
+        kill $HOST; wait $HOST"#,
+    );
+}
+
+#[test]
 fn a_librarians_host_that_starts_before_etcd_waits_for_it() {
     shell(
         r#"ETCD=http://127.0.0.1:$((PORT + 1)) PEER=http://127.0.0.1:$((PORT + 2))
