@@ -39,6 +39,13 @@ Nothing was found in the order of a commit's steps, in taking over, in the secon
 
 The unread fixes `91675fcb`, `3f1e6189`, `5c4819e1` and `fa8303de` are right, apart from the test in 10.
 
+Two runs on real processes, each once and on 2 cores, found nothing either:
+
+- **Features together, after the mending.** A large library with a collection and three librarians took 44 random steps of `put`, `sync`, `import`, `rm`, `purge` and `restore`, with documents of up to 7 MiB that often had the same bytes.
+  After 26 steps a new library was founded from its export. Four exports, each but the first made from the one before, matched a model of the documents, and lost no version.
+- **Rebuilding by peers,** in a build from shortly before it was added. Of 40 servers with 18,000 documents, 4 were wiped. While they rebuilt, 2 others were paused, one of the 4 was killed and started, and a document was replaced. Then a long one was purged.
+  After 30 s all 40 had the same files. With only 24 left running, those 4 among them, the export was whole. Two tries before it had failed, the second for certain because the script started the killed server before its port was free.
+
 ## What is left
 
 None of these was reproduced.
