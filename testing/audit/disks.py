@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from blake3 import blake3
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from links import Fields
 
@@ -44,16 +45,21 @@ def data_of(piece: bytes) -> bytes:
     raise ValueError("no piece")
 
 
-def seat_of(by_point: dict[int, bytes], seat: int) -> bytes:
+def value_at(by_point: dict[int, bytes], at: int) -> bytes:
     points, terms = sorted(by_point)[:SEATS], []
     for point in points:
         weight = 1
         for other in set(points) - {point}:
-            weight = TIMES[weight][over(seat ^ other, point ^ other)]
+            weight = TIMES[weight][over(at ^ other, point ^ other)]
         terms.append(by_point[point].translate(TIMES[weight]))
-    lanes = add(*terms)
-    width = len(lanes) // LANES
-    return b"".join(lanes[at : at + 64] for column in range(0, width, 64) for at in range(column, len(lanes), width))
+    return add(*terms)
+
+
+def seats_of(by_point: dict[int, bytes]) -> list[bytes]:
+    values = [value_at(by_point, at) for at in range(SEATS)]
+    width = len(values[0]) // LANES
+    dealt = [(lane, lane * width + column) for column in range(0, width, 64) for lane in range(LANES)]
+    return [b"".join(values[(seat + lane) % SEATS][at : at + 64] for lane, at in dealt) for seat in range(SEATS)]
 
 
 def decoded(folders: list[Path], pattern: str = "[pv]*e-*") -> Iterator[tuple[str, list[bytes]]]:
@@ -65,7 +71,7 @@ def decoded(folders: list[Path], pattern: str = "[pv]*e-*") -> Iterator[tuple[st
                 pieces[file.name][SEATS + share] = data_of(file.read_bytes())
     for name, by_point in pieces.items():
         if len(by_point) >= SEATS:
-            yield name, [seat_of(by_point, seat) for seat in range(SEATS)]
+            yield name, seats_of(by_point)
 
 
 def derive(key: bytes, label: bytes, context: bytes) -> bytes:
@@ -77,9 +83,10 @@ class Keyring:
 
     def __init__(self, profile: Path) -> None:
         fields, self.leaves = Fields(base64.b64decode(tomllib.loads(profile.read_text())["keys"] + "==")), {}
-        fields.uint()
+        self.naming, _edition = {}, fields.uint()
         for _ in range(fields.uint()):
-            collection, _title, _naming = fields.uint(), fields.take(fields.uint()), fields.take(32)
+            collection, _title = fields.uint(), fields.take(fields.uint())
+            self.naming[collection] = fields.take(32)
             assert fields.take(3) == b"\0\0\1", "the keys have changed"
             self.leaves[collection] = fields.take(32)
 
@@ -87,13 +94,24 @@ class Keyring:
         key = derive(derive(self.leaves[collection], purpose, context), b"cipher", b"")
         return bytes(ChaCha20Poly1305(key).decrypt(sealed[4:16], sealed[16:], b""))
 
+    def contents(self, name: str, seats: list[bytes]) -> Iterator[bytes]:
+        """A stripe of a wide row has neither items nor records, and gives nothing."""
+        for opening in [self.items(seats)] if name.startswith("volume") else map(self.records, seats):
+            with contextlib.suppress(InvalidTag, ValueError, OverflowError):
+                yield from opening
+
     def items(self, seats: list[bytes]) -> Iterator[bytes]:
         volume = Fields(b"".join(seats))
         for _ in range(volume.uint()):
-            yield self.open(STAFF, b"archive", volume.uint().to_bytes(8, "little"), volume.take(volume.uint()))
+            item = self.open(STAFF, b"archive", volume.uint().to_bytes(8, "little"), volume.take(volume.uint()))
+            yield item
+            with contextlib.suppress(InvalidTag, ValueError):  # it is a page of the log
+                version = Fields(item)
+                name, _details = version.take(version.uint()), version.take(version.uint())
+                _length, _is_text, stored = version.uint(), version.take(1), version.take(version.uint())
+                yield self.open(EVERYBODY, b"record", derive(self.naming[EVERYBODY], b"tag", name), stored)
 
     def records(self, seat: bytes) -> Iterator[bytes]:
-        """A seat of a wide row has none, and fails to open."""
         rest = seat[PATH_BYTES:]
         while rest := rest.lstrip(b"\0"):
             end = 36 + int.from_bytes(rest[:4]) % 2**31

@@ -85,9 +85,11 @@ def lying_front(record, folder):
         watch.ended.set()
         watch.thread.join()
         front.lies, outcomes = {"no news", "old pin"}, []
-        for _ in range(3):  # these may only fail, so they are no part of the record
-            record.call(load.rooms[0], "put", load.hot[0], os.urandom(99))
-            outcomes.append(watch.device.call("get", load.hot[0], None)["outcome"])
+        # Otherwise it would turn from the liar to the librarian, which relays as a last resort.
+        with library.dropping([f"out meta skgid {DECEIVED} tcp dport {library.nodes['librarians', 0]['ports']}"]):
+            for _ in range(3):  # these may only fail, so they are no part of the record
+                record.call(load.rooms[0], "put", load.hot[0], os.urandom(99))
+                outcomes.append(watch.device.call("get", load.hot[0], None)["outcome"])
         record.claim("a replayed pin admits nothing", set(outcomes) <= {"refused", "verification"}, outcomes)
         front.lies = set()
         record.call(watch.device, "get", load.hot[0])

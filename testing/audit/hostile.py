@@ -20,7 +20,7 @@ def falsify(node):
 
     Damage to its shard would not do: the server finds that by itself, well within the 30 s that relays have."""
     symbols = subprocess.run(["nm", "-C", PROGRAM], capture_output=True, text=True).stdout
-    (offset,) = re.findall(r"^(\w+) [tT] .*::Mask::apply$", symbols, re.M)
+    (offset,) = re.findall(r"^(\w+) [tT] .*::add_keystream$", symbols, re.M)
     process = Path(f"/proc/{node['process'].pid}")
     base = (process / "maps").read_text().split("-")[0]
     with open(process / "mem", "r+b", buffering=0) as memory:

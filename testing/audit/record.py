@@ -209,7 +209,7 @@ class Room:
         life, query = self.life, {"name": name}
         if op == "put":
             query["title"] = digest(body)
-        elif slots > 1:
+        elif op == "get" and slots > 1:
             query["long"] = slots
         try:
             status, headers, data = self.request(op.upper(), "document?" + urlencode(query), body)

@@ -113,7 +113,7 @@ def greedy_reader(record, folder):
         rooms = [Room(f"glutton-{i}", folder / "glutton.toml", folder, direct=i == 2) for i in range(3)]
         library.kill(servers=shuffled()[:6])
         heard, enough, known, began = [], threading.Event(), len(load.threads), now()
-        for room in rooms * 16:
+        for room in rooms * 48:  # so many, since each waits for a while before it is refused
             load.repeat(lambda room: heard.extend(one["outcome"] for one in room.several(["doc-000001"] * 16)), room, 0.1, until=enough)
         sleep(20)
         enough.set()

@@ -8,7 +8,6 @@ from collections import defaultdict
 from pathlib import Path
 from time import sleep
 
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher
 from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
 
@@ -16,6 +15,8 @@ from disks import Keyring, decoded
 from faults import SETTLE, loaded, shuffled
 from record import EXITS, SLOT, Command, digest, now, together
 from tenancy import Founded
+
+BODY_OF_A_STUB, KEY_IN_A_STUB = 96, slice(44, 76)
 
 
 class Admin(Command):
@@ -52,16 +53,10 @@ def on_the_disks(library, admin, markers, keys):
     for name, seats in decoded([node["data"] for node in library.pick(servers=range(40))]):
         if any(marker in seat for marker in markers for seat in seats):
             held[None].add(name)
-        if name.startswith("volume"):
-            opened += [(name, item) for item in keyring.items(seats)]
-            continue
-        for seat in seats:
-            try:
-                opened += [(name, body) for body in keyring.records(seat)]
-            except (InvalidTag, ValueError):
-                ranges.append((name, seat))
+        opened += [(name, body) for body in keyring.contents(name, seats)]
+        ranges += [(name, seat) for seat in seats]
     # A long version begins with its marker, under a key that its stub has. Those of the purged ones were noted in time.
-    keys = keys | {body[at:at + 32] for _, body in opened if len(body) < 600 for at in range(len(body) - 31)}
+    keys = keys | {body[KEY_IN_A_STUB] for _, body in opened if len(body) == BODY_OF_A_STUB}
     starts = {Cipher(ChaCha20(key, bytes(16)), None).encryptor().update(marker): marker for key in keys for marker in markers}
     for name, body in opened + [(name, starts.get(seat[:12], b"")) for name, seat in ranges]:
         for marker in markers:
@@ -71,11 +66,9 @@ def on_the_disks(library, admin, markers, keys):
 
 
 def keys_of_long_documents(library, admin):
-    """From the stubs that the disks hold now."""
-    keyring, keys = Keyring(Path(admin.profile)), set()
-    for _, seats in decoded([node["data"] for node in library.pick(servers=range(40))], "volume-*"):
-        keys |= {item[at:at + 32] for item in keyring.items(seats) if len(item) < 600 and b"story/" in item for at in range(len(item) - 31)}
-    return keys
+    """From the stubs that the archive holds now."""
+    keyring, volumes = Keyring(Path(admin.profile)), decoded([node["data"] for node in library.pick(servers=range(40))], "volume-*")
+    return {body[KEY_IN_A_STUB] for volume in volumes for body in keyring.contents(*volume) if len(body) == BODY_OF_A_STUB}
 
 
 class Stories:

@@ -12,8 +12,9 @@ from corpus import name_of, text_of
 
 
 def attempt(load: Load, words: list[Any], killed_after: float | None = None) -> bool:
+    """It has a credential of its own, since it may use up all of that one's rate."""
     library, start = load.library, now()
-    command = [PROGRAM, *words, "--profile", library.writer, "--state", library.work / words[0]]
+    command = [PROGRAM, *words, "--profile", library.home / "writer.toml", "--state", library.work / words[0]]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
         try:
             message = process.communicate(timeout=killed_after)[1]
