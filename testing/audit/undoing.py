@@ -103,7 +103,7 @@ class Stories:
         name, fate = f"story/{number}", ["purged", "kept"][number % 2]
         self.slots[name] = 4 if number % 3 == 2 else 1
         size = self.slots[name] * SLOT - 100
-        first, second, third = (b"".join(self.marker[fate] + os.urandom(988) for _ in range(size // 1000)) for _ in range(3))
+        first, second, third = (self.marker[fate] + os.urandom(size - 12) for _ in range(3))
         steps = ("put", first), ("put", second), ("restore", first), ("restore", first), ("delete", None), ("restore", first), ("put", third)
         if not all(self.step(op, name, holds) for op, holds in steps):
             return

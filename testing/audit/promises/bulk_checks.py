@@ -58,5 +58,7 @@ def check_searches(ops: list[Line], bad: Bad, figures: collections.Counter[str])
         else:
             allowed = [own] if is_indexed and op["end"] < delete.get("start", INF) else [own, []]
         figures["searches that had to find their document"] += allowed == [own]
-        if op["found"] not in allowed:
+        if allowed == [own] and not op["found"] and op.get("unsearched"):
+            figures["searches that missed theirs, and said that some were unsearched"] += 1
+        elif op["found"] not in allowed:
             bad("searched", op)

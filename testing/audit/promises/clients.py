@@ -245,7 +245,8 @@ class Load:
         return note(**line)
 
     def get(self, device, name, slots=1):
-        return self.call(device, "get", name, slots=slots)
+        # The page's driver stays in everybody's collection.
+        return self.call(device, "get", name.rpartition(":")[2] if device.name.endswith("page") else name, slots=slots)
 
     def body(self, name, length, compresses=False) -> bytes:
         """No two versions of a name have one length, so that the log tells them apart."""

@@ -80,7 +80,7 @@ def doctor(lines):
         ]
     if lines[0].get("search"):
         ways += [
-            ("searched", "a search misses its document", lambda l: next(op for op in l if op.get("found")).update(found=[], indexed=10**9)),
+            ("searched", "a search misses its document", lambda l: next(op for op in l if op.get("found")).update(found=[], indexed=10**9, unsearched=0)),
             ("searched", "a search lists another document", lambda l: find(l, op="search", outcome="ok")["found"].append("other")),
         ]
     if any("sizes" in line for line in lines):

@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 
 from bulk import Importer
 from clients import Command, Load
-from common import MEMBERS, PATIENCE, PROGRAM, ask, note, now, run
+from common import MEMBERS, PATIENCE, PROGRAM, ask, note, now, run, sleep
 from corpus import name_of, word_of
 
 
@@ -16,6 +16,7 @@ class Searchers:
     def __init__(self, load: Load, importer: Importer, pace: float) -> None:
         self.load, self.importer, self.library = load, importer, load.library
         self.story: dict[str, Any] = {}
+        self.missed: set[int] = set()
         words = ["index", "--follow", "--profile", self.library.home / "admin.toml"]
         with open(self.library.work / "indexer.log", "a") as log:
             self.indexer = subprocess.Popen(
@@ -52,14 +53,29 @@ class Searchers:
     @staticmethod
     def answer(data: str | bytes) -> dict[str, Any]:
         page = json.loads(data)
-        return {"outcome": "ok", "indexed": page["indexed"] or 0, "found": [one["name"] for one in page["documents"]]}
+        found = [one["name"] for one in page["documents"]]
+        return {"outcome": "ok", "indexed": page["indexed"] or 0, "unsearched": page["unsearched"], "found": found}
 
     def find_imported(self) -> None:
         if self.indexer.returncode is None and self.indexer.poll() is not None:
             note(broken="alive", at=now(), node="indexer", code=self.indexer.returncode)
         number, start = self.importer.choose(), now()
         device, search = self.load.lots.choice([("command", self.by_command), ("room-a", self.by_room)])
-        note(op="search", device=device, name=name_of(number), start=start, **search(word_of(number)), end=now())
+        line = note(op="search", device=device, name=name_of(number), start=start, **search(word_of(number)), end=now())
+        if not line.get("found") and number < self.importer.sent:
+            self.missed.add(number)
+
+    def find_the_missed(self) -> None:
+        """Once writes have ended, the indexer must catch up. Then nothing excuses a miss."""
+        deadline = now() + 2 * self.load.bulk_patience
+        for number in self.load.lots.sample(sorted(self.missed), min(60, len(self.missed))):
+            while self.by_room(word_of(number)).get("found") != [name_of(number)]:
+                if now() > deadline:
+                    note(broken="searched", at=now(), name=name_of(number), message="it was never found")
+                    break
+                sleep(2)
+            else:
+                note(counted_as="documents that were found later", at=now())
 
     def find_own(self) -> None:
         """A document is stored, found once it is indexed and only by those who may read it, deleted, and not found."""
@@ -74,7 +90,7 @@ class Searchers:
             return
         word, name = story["word"], story["name"]
         line = note(op="search", device="command", name=name, start=now(), **self.by_command(word), end=now())
-        if line.get("indexed", 0) >= story["snapshot"]:
+        if line.get("indexed", 0) >= story["snapshot"] and (line["found"] or not line["unsearched"]):
             if ":" in name and self.by_command(word, "reader").get("found"):
                 note(broken="members-only", at=now(), name=name, by="a search")
             load.call(load.rooms[1], "delete", name)
