@@ -36,8 +36,12 @@ Following a link could have chosen its collection. That would also have moved th
 Nothing was found in the checking of tokens, passes and tickets, in the local API's guard and its `collection` parameter, or in what the two halves send for a missing, forged, long or forbidden name.
 Two guesses were wrong: an empty title does not mean everybody's collection, and a hint does not outlive a deletion and a new upload.
 
+Later changes to search were tried with the command, in a small and a large library of seven documents. Both documents of one name were found, also a page at a time, and corrected details were withheld.
+`purge` and `reseal` ended well beside a following indexer and a writer. The opening of lists outside the network worker was only read.
+
 ## What is left
 
+- `--citing` for a collection's document found the collection's two citers and neither of everybody's two, in both libraries, and did not say so.
 - Footnotes of Word and RTF count from 1, even if the file starts elsewhere or anew in each section. HTML's lists have no numbers.
 - A line through words is missed if only a style sheet or a Word paragraph's style draws it.
 - A link into a collection that is not chosen opens without a title, and its caution blames the list's age.
