@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Head, Listing, Manifest, ReadersPart, SnapshotId, TextIndex};
+use lanternfold_protocol::catalog::{Head, Manifest, Part, ReadersPart, SealedListing, SnapshotId, TextIndex};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::handover::{self, Aim, Order, PostedOrder, PostedReplies, Purpose, Replies, Spooled};
 use crate::search::Round;
 pub use crate::secret::apart::{Opened, PostedHint, Retrieval, SecretHalf, Wish};
+pub use crate::secret::listing::PostedListing;
 use crate::state::Mark;
 use crate::threads::Threads;
 use crate::{Class, Client, Error, Given, Options};
@@ -26,7 +27,7 @@ pub struct Apart {
     /// The snapshot whose index the secret half has.
     posted_index: Mutex<Option<SnapshotId>>,
     /// The listing that the last update led to.
-    posted_listing: Mutex<Option<Listing>>,
+    posted_listing: Mutex<SealedListing>,
 }
 
 impl Apart {
@@ -110,12 +111,18 @@ impl Apart {
         }
     }
 
-    /// The listing's snapshot, and for [`Listing::updated`] what has changed since the last call. Sends nothing.
+    /// The listing's snapshot, and for [`PostedListing::updated`] what has come since the last call. Sends and opens nothing.
     pub async fn update_of_listing(&self, scoped: &Client) -> Option<(u64, Vec<u8>)> {
         self.client.network.listing.load().await;
-        let listing = scoped.searched_listing().ok()??;
-        let older = self.posted_listing.lock().replace(Listing::clone(&listing));
-        Some((listing.snapshot(), listing.update_from(older.as_ref())))
+        let (sealed, keyring) = (SealedListing::clone(&*self.client.network.listing.view()?), self.keyring());
+        keyring.sealer(scoped.scope()).ok()?;
+        let older = std::mem::replace(&mut *self.posted_listing.lock(), sealed.clone());
+        Some((sealed.id().number, encode(&(&*keyring, scoped.scope(), Bytes::from(sealed.update_from(&older))))))
+    }
+
+    /// Whether it has a listing, and knows of a later snapshot than that one's.
+    pub fn is_listing_behind(&self) -> bool {
+        self.client.network.listing.id().is_some_and(|id| Some(id.number) < self.client.steps().snapshot())
     }
 
     /// Whether there is a listing to be had without sending.

@@ -4,16 +4,18 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use js_sys::{Array, Reflect, Uint8Array};
 use lanternfold_client::apart::Apart;
 use lanternfold_client::{Client, Error};
-use lanternfold_protocol::catalog::{Manifest, SealedListing};
-use lanternfold_protocol::keyring::{CollectionId, Keyring};
+use lanternfold_protocol::catalog::{Manifest, ReadersPart, SealedListing};
 use lanternfold_protocol::trust::Roster;
+use lanternfold_protocol::trust::encoding::encode;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
+use wasm_bindgen::JsValue;
 
 use crate::line::Line;
-use crate::values::{Outcome, Problem, plain_details, to_js};
+use crate::values::{Outcome, Problem, to_js, with_field};
 
 pub struct Half {
     pub apart: Arc<Apart>,
@@ -96,7 +98,10 @@ impl Half {
             self.tell(json!({ "about": now.about }));
         }
         if now.since != told.since || !commits.is_empty() {
-            self.tell(json!({ "since": now.since, "commits": Vec::from_iter(commits.iter().map(|it| commit(it, &self.apart.keyring(), self.scoped().scope()))) }));
+            let keys = Uint8Array::from(&encode(&*self.apart.keyring())[..]);
+            let news = with_field(&json!({ "since": now.since }), "keys", keys);
+            _ = Reflect::set(&news, &"commits".into(), &Array::from_iter(commits.iter().map(|it| commit(it))));
+            self.line.surroundings.tell(news);
         }
         for ((of, new), old) in
             ["index", "listing", "download", "upload"].into_iter().zip(now.progress).zip(told.progress)
@@ -110,19 +115,10 @@ impl Half {
     }
 }
 
-/// What a commit did to each document of everybody's collection and of the `chosen` one, if the device has the key yet.
-fn commit(manifest: &Manifest, keyring: &Keyring, chosen: CollectionId) -> Value {
-    let own = if chosen.is_titled() { changes(manifest, keyring, chosen) } else { Vec::new() };
-    json!({ "snapshot": manifest.number, "changes": changes(manifest, keyring, CollectionId::EVERYBODY), "inCollection": own })
-}
-
-fn changes(manifest: &Manifest, keyring: &Keyring, collection: CollectionId) -> Vec<Value> {
-    let tables = Vec::from_iter(SealedListing::of(manifest).merged(keyring, collection, true).flatten());
-    let changes = tables.iter().flat_map(|table| table.changes()).map(|(name, listed)| {
-        let details = listed.map_or(json!({}), |listed| plain_details(listed.details));
-        json!({ "name": name, "isText": listed.is_some_and(|listed| listed.is_text), "details": details })
-    });
-    changes.collect()
+/// The names that a commit changed, sealed. Opening them here would hold up only the pages that have chosen their collection.
+fn commit(manifest: &Manifest) -> JsValue {
+    let sealed = Uint8Array::from(&SealedListing::of(manifest).to_bytes()[..]);
+    with_field(&json!({ "snapshot": manifest.number }), "sealed", sealed)
 }
 
 /// Fields as JavaScript spells them, without those that are null.

@@ -2,19 +2,23 @@
 
 use std::sync::Arc;
 
+use lanternfold_client::apart::PostedListing;
 use lanternfold_client::search::{Hit, NameSearch};
 use lanternfold_client::vetting::Caution;
 use lanternfold_client::{Listed, Name};
+use lanternfold_protocol::catalog::{Part, SealedListing};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
+use lanternfold_protocol::trust::encoding::decode;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
 use crate::values::{Outcome, Problem, from_js, name_of, plain_details, to_js};
 use crate::vetting::told;
 
-/// It never changes.
+/// It never changes. Beside the documents, it has what the next update builds on, and why they did not open.
 #[wasm_bindgen]
 #[derive(Default)]
-pub struct Listing(pub(crate) Arc<lanternfold_client::Listing>);
+pub struct Listing(pub(crate) Arc<lanternfold_client::Listing>, PostedListing, Option<Unopened>);
 
 #[wasm_bindgen]
 pub struct Names(NameSearch);
@@ -35,12 +39,24 @@ impl Listing {
         Self::default()
     }
 
+    /// One that does not open is empty and has a `problem`, and still takes the next update.
     pub fn updated(&self, update: &[u8]) -> Outcome<Self> {
-        let listing = self.0.updated(update).map_err(|_| Problem::input("the update is not for this listing"))?;
-        Ok(Self(Arc::new(listing)))
+        let mut posted = self.1.updated(update).map_err(|_| Problem::input("the update is not for this listing"))?;
+        let opened = posted.open();
+        let problem = opened.as_ref().err().copied();
+        Ok(Self(opened.unwrap_or_default().into(), posted, problem))
     }
 
-    /// The update that leads here from any other.
+    pub fn problem(&self) -> Option<String> {
+        self.2.map(|why| format!("the list of names cannot be opened: {why}"))
+    }
+
+    /// Undoes `whole`.
+    pub fn kept(whole: &[u8]) -> Outcome<Self> {
+        let listing = lanternfold_client::Listing::default().updated(whole);
+        Ok(Self(listing.map_err(|_| Problem::input("that is no listing's data"))?.into(), Default::default(), None))
+    }
+
     pub fn whole(&self) -> Vec<u8> {
         self.0.update_from(None)
     }
@@ -69,6 +85,22 @@ impl Listing {
     pub fn displaced_text(&self, name: &str) -> Outcome<JsValue> {
         Ok(told(Caution::of_displaced_text(&name_of(name)?, &self.0)))
     }
+}
+
+/// What a commit did to each document of a collection, unless the keys for that are lacking.
+#[wasm_bindgen(js_name = changesIn)]
+pub fn changes_in(sealed: Vec<u8>, keys: &[u8], title: Option<String>) -> JsValue {
+    let open = || {
+        let (sealed, keyring) = (SealedListing::parse(&[sealed.into()]).ok()?, decode::<Keyring>(keys).ok()?);
+        let collection = title.map_or(Some(CollectionId::EVERYBODY), |title| keyring.find(&title))?;
+        let tables = sealed.merged(&keyring, collection, true).collect::<Result<Vec<_>, _>>().ok()?;
+        let changes = tables.iter().flat_map(|table| table.changes()).map(|(name, listed)| {
+            let details = listed.map_or(json!({}), |listed| plain_details(listed.details));
+            json!({ "name": name, "isText": listed.is_some_and(|listed| listed.is_text), "details": details })
+        });
+        Some(to_js(&Vec::from_iter(changes)))
+    };
+    open().unwrap_or(JsValue::UNDEFINED)
 }
 
 #[wasm_bindgen]

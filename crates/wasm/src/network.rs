@@ -226,13 +226,16 @@ impl NetworkHalf {
         }
     }
 
-    /// What has changed in the listing since the last call, if there is a listing. It is refreshed first, unless `stored`.
+    #[wasm_bindgen(js_name = refreshListing)]
+    pub async fn refresh_listing(&self) -> Outcome<f64> {
+        let snapshot = self.half.run(self.client().refresh_listing()).await?;
+        self.half.scoped().require_member()?;
+        Ok(snapshot as f64)
+    }
+
+    /// What has changed in the listing since the last call, if there is a listing. Sends nothing.
     #[wasm_bindgen(js_name = updateListing)]
-    pub async fn update_listing(&self, stored: bool) -> Outcome<JsValue> {
-        if !stored {
-            self.half.run(self.client().refresh_listing()).await?;
-            self.half.scoped().require_member()?;
-        }
+    pub async fn update_listing(&self) -> Outcome<JsValue> {
         let Some((snapshot, bytes)) = self.half.apart.update_of_listing(&self.half.scoped()).await else {
             return Ok(JsValue::UNDEFINED);
         };

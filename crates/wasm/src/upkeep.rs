@@ -82,19 +82,19 @@ impl Upkeep {
                 None => self.half.client().refresh().await,
             }
         };
-        let problem = self.half.run(refresh).await.err();
-        let mut check = json!({ "of": "listing" });
-        problem.iter().for_each(|problem| check["problem"] = json!(problem));
+        let outcome = self.half.run(refresh).await;
+        let check = match &outcome {
+            Ok(snapshot) => json!({ "of": "listing", "snapshot": snapshot }),
+            Err(problem) => json!({ "of": "listing", "problem": problem }),
+        };
         self.half.tell(json!({ "check": check }));
-        problem.is_none()
+        outcome.is_ok()
     }
 
     /// Whether a relay's news has told of a snapshot that the listing lacks. Without news the index moves only when a
     /// document is opened, and then a refresh would follow each opening.
     fn is_listing_behind(&self) -> bool {
-        let client = self.half.client();
-        let is_behind = client.listing().is_some_and(|listing| Some(listing.snapshot()) < client.steps().snapshot());
-        is_behind && !client.is_large() && self.half.apart.is_following()
+        self.half.apart.is_listing_behind() && !self.half.client().is_large() && self.half.apart.is_following()
     }
 
     /// Returns whether all is well.

@@ -1,6 +1,7 @@
 /** Every document's name and details: what listing and searching need, and a retrieval does not. */
 
 import type { Bytes } from "./bytes.ts";
+import { ReaderError } from "./error.ts";
 import { inModule, useModule, wasm } from "./module.ts";
 import type { Caution, Listed } from "./types.ts";
 
@@ -44,12 +45,23 @@ export class Listing implements Iterable<Listed> {
 
   /** A listing from its `data`. It is quicker than the first update, which must still be applied when it comes. */
   static from({ snapshot, since, bytes }: ListingData): Listing {
-    return new Listing(snapshot, since, () => Listing.empty.held.updated(bytes));
+    return new Listing(snapshot, since, () => wasm.Listing.kept(bytes));
   }
 
   /** @internal */
   get held(): wasm.Listing {
+    const problem = this.#built().problem();
+    if (problem) throw new ReaderError("unavailable", problem);
+    return this.#built();
+  }
+
+  #built(): wasm.Listing {
     return typeof this.#held === "function" ? (this.#held = inModule(this.#held)) : this.#held;
+  }
+
+  /** @internal A collector does not know how much memory hangs on it. */
+  free() {
+    if (this !== Listing.empty) this.#built().free();
   }
 
   get data(): ListingData {
@@ -61,9 +73,13 @@ export class Listing implements Iterable<Listed> {
     return (this.#size ??= this === Listing.empty ? 0 : this.held.size());
   }
 
+  /**
+   * Opens the update, which takes longer for a larger collection. So let nothing that is sent wait for it. If it does not
+   * open, reading the result throws, and the result still takes the next update.
+   */
   updated({ snapshot, since, bytes, module }: ListingUpdate): Listing {
     useModule(module);
-    const held = inModule(() => this.held.updated(bytes));
+    const held = inModule(() => this.#built().updated(bytes));
     return new Listing(snapshot, since, held);
   }
 

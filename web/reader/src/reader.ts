@@ -8,7 +8,7 @@ import type { Listing, ListingUpdate } from "./listing.ts";
 import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import { sleep, withinPause } from "./network/waiting.ts";
-import { type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
+import { type Commit, type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
 import { rankText, type SearchRequest, type TextDelivery } from "./search.ts";
 import type { SecretHalf } from "./secret.ts";
 import type { Session } from "./session/session.ts";
@@ -86,8 +86,10 @@ export class Reader {
   #retrievals = 0;
   #onCheck?: (check: Check) => void;
   #collection: string | null = null;
-  #recent = new RecentCommits();
-  #recentInCollection = new RecentCommits();
+  /** As they were when the last commit came. */
+  #keys!: Bytes;
+  readonly #openCommit = ({ sealed }: Commit, title: string | null) => wasm.changesIn(sealed, this.#keys, title);
+  #recent = new RecentCommits(this.#openCommit);
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
@@ -121,12 +123,10 @@ export class Reader {
     this.#network = connect<NetworkHalf, News>(toNetwork.port1, signal, (news) => {
       if ("about" in news) this.#about = news.about;
       if ("check" in news) this.#onCheck?.(news.check);
-      if ("since" in news && news.since !== this.#recent.since) {
-        [this.#recent, this.#recentInCollection] = [new RecentCommits(news.since), new RecentCommits(news.since)];
-      }
-      for (const { snapshot, changes, inCollection = [] } of "commits" in news ? news.commits : []) {
-        this.#recent.note({ snapshot, changes });
-        this.#recentInCollection.note({ snapshot, changes: inCollection });
+      if ("commits" in news) {
+        if (news.since !== this.#recent.since) this.#recent = new RecentCommits(this.#openCommit, news.since);
+        this.#keys = news.keys;
+        for (const commit of news.commits) this.#recent.note(commit);
       }
       if ("progress" in news) onProgress?.(news.progress);
       if ("renewed" in news) session.note(config, news.renewed);
@@ -167,7 +167,6 @@ export class Reader {
     checkTitle(collection);
     this.#collection = collection;
     await this.#network.choose(collection);
-    this.#recentInCollection = new RecentCommits(this.#recent.since);
   }
 
   get canWrite(): boolean {
@@ -234,7 +233,7 @@ export class Reader {
    * the name may have been another case's. It sends nothing, and gives `undefined` if the two are too far apart to tell.
    */
   detailsAt(name: string, snapshot: number, listed?: DetailsAt, collection = this.#collection): Details | undefined {
-    return this.#recentIn(collection)?.detailsAt(name.normalize(), snapshot, listed);
+    return this.#recent.detailsAt(name.normalize(), snapshot, listed, collection);
   }
 
   /**
@@ -242,12 +241,7 @@ export class Reader {
    * it in. `orText` goes by the name alone, and another upload may have taken that.
    */
   isTextAt(name: string, snapshot: number, listed?: ListedAt, collection = this.#collection): boolean | undefined {
-    return this.#recentIn(collection)?.isTextAt(name.normalize(), snapshot, listed);
-  }
-
-  #recentIn(collection: string | null): RecentCommits | undefined {
-    if (collection === null) return this.#recent;
-    return collection === this.#collection ? this.#recentInCollection : undefined;
+    return this.#recent.isTextAt(name.normalize(), snapshot, listed, collection);
   }
 
   /**
@@ -393,9 +387,15 @@ export class Reader {
   updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
   updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
   async updateListing({ stored = false }: { stored?: boolean } = {}): Promise<ListingUpdate | undefined> {
+    if (!stored) await this.refreshListing();
     const collection = this.#collection;
-    const update = await this.#network.updateListing(stored);
+    const update = await this.#network.updateListing();
     return update && { ...update, collection, module: this.#module };
+  }
+
+  /** All of `updateListing` that the network sees. It resolves to the snapshot that a `stored` update then leads to. */
+  refreshListing(): Promise<number> {
+    return this.#network.refreshListing();
   }
 
   /** Every node's state, as a relay reports it. */

@@ -125,6 +125,8 @@ function rank(
 /** The newest listing with an index of its names. Indexing 400,000 takes seconds, so give it a worker of its own. */
 export class Finder {
   #listing = Listing.empty;
+  /** The same, unless the last update did not open. */
+  #latest = Listing.empty;
   #names?: wasm.Names;
   #kept?: wasm.Names;
 
@@ -157,13 +159,16 @@ export class Finder {
    * then can no longer be used.
    */
   update(update: ListingUpdate): boolean {
-    const [listing, names] = [this.#listing, this.#kept ?? this.#names];
-    [this.#listing, this.#kept] = [listing.updated(update), undefined];
-    this.#names = names?.updated(this.#listing.held) ?? new wasm.Names(this.#listing.held);
+    const [listing, latest, names] = [this.#listing, this.#latest, this.#kept ?? this.#names];
+    this.#latest = latest.updated(update);
+    if (latest !== listing) latest.free();
+    const { held } = this.#latest;
+    [this.#listing, this.#kept] = [this.#latest, undefined];
+    this.#names = names?.updated(held) ?? new wasm.Names(held);
     const isAnew = !names?.isBasedOn(this.#names);
     // A collector does not know how much memory hangs on these.
     names?.free();
-    if (listing !== Listing.empty) listing.held.free();
+    listing.free();
     return isAnew;
   }
 

@@ -2,48 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, afterEach, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { beginSignIn, finishSignIn, loadProfile, Session } from "../src/node/index.ts";
+import { beginSignIn, finishSignIn, Session } from "../src/node/index.ts";
 import { assertFound, noise } from "./support/documents.ts";
-import { Library } from "./support/library.ts";
+import { startWithProvider, visit } from "./support/sign-in.ts";
 
-const { TestProvider } = await import(new URL("../../../testing/browser/support/provider.js", import.meta.url).href);
-const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
-const library = await Library.start(["--sign-in", provider.writeSettings(dir), "--librarians", "3"]);
-const roles = { rolesClaim: "roles", readers: ["caseworker"], writers: ["clerk"] };
-const config = {
-  ...(await loadProfile(join(library.home, "reader.toml"))).config,
-  signIn: { issuer: provider.issuer, clientId: "lanternfold", scope: "openid", ...roles },
-};
-afterEach(() => library.closeReaders());
-after(() => Promise.all([library.stop(), provider.stop(), rmSync(dir, { recursive: true })]));
-
-/** Follows the provider's redirects as a browser would, and gives the name when it is asked for. */
-async function visit(url: URL, login: string): Promise<URL> {
-  const cookies = new Map<string, string>();
-  while (url.origin === provider.issuer) {
-    const form = url.pathname.startsWith("/interaction/") && { method: "POST", body: new URLSearchParams({ login }) };
-    const response = await fetch(url, {
-      redirect: "manual",
-      headers: { cookie: [...cookies.values()].join("; ") },
-      ...form,
-    });
-    for (const cookie of response.headers.getSetCookie()) cookies.set(cookie.split("=")[0], cookie.split(";")[0]);
-    url = new URL(response.headers.get("location")!, url);
-  }
-  return url;
-}
-
-async function signIn(login: string, everyMs?: number) {
-  const { url, pending } = await beginSignIn(config, "http://127.0.0.1/");
-  const signedIn = await finishSignIn(config, pending, await visit(url, login));
-  const session = await Session.ofSignIn(config, signedIn, { everyMs });
-  return { session, signedIn, ...(await library.reader("reader", { config, session })) };
-}
+const { provider, library, config, signIn } = await startWithProvider(["--librarians", "3"]);
 
 test("roles come from the provider, and no node is sent the refresh token", async () => {
   const [clara, ada, bytes] = [await signIn("clara"), await signIn("ada"), noise(100)];

@@ -103,18 +103,24 @@ export class Library {
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
+  #fetches: Promise<unknown>;
   #nextRefresh?: Promise<ReaderError | undefined>;
+  /** The snapshot of the listing that the device has. The catalog follows later, and later still in a large collection. */
+  #fetched?: number;
+  #hasChosen = false;
 
   constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
     this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
-    this.connected = this.#connect(config, session, programs);
+    this.#fetches = this.connected = this.#connect(config, session, programs);
     // A catalog kept from last time can be searched while the library is out of reach.
     this.#inTurn(async () => {
       const stored = this.connected.then(() => this.#stored());
       // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
       const label = `${programs.version} ${config.library}`;
       const restored = config.via || this.#catalog.then((catalog) => catalog.restore(label, programs.module));
-      await this.#index((await Promise.all([stored, restored]))[0]);
+      const [update] = await Promise.all([stored, restored]);
+      this.#fetched ??= update?.snapshot;
+      await this.#index(update);
     }).catch(() => {});
   }
 
@@ -151,6 +157,7 @@ export class Library {
   /** It sends nothing. */
   choose(collection: string | null): Promise<void> {
     this.collection = collection;
+    this.#hasChosen = true;
     const chosen = this.#reader.choose(collection);
     return this.#inTurn(async () => {
       await chosen;
@@ -216,7 +223,7 @@ export class Library {
     if (objection) return new ReaderError("verification", objection);
     // The listing must have the documents that the index has. Whether it does is public.
     const keepUp = async ({ switched }: { switched: number }) => {
-      if ((this.overview.catalog?.snapshot ?? 0) < switched) await this.refresh();
+      if ((this.#fetched ?? 0) < switched) await (this.refresh(), this.#fetches);
     };
     const search = async () => {
       await this.connected;
@@ -226,6 +233,7 @@ export class Library {
       // It may have met a newer index. Catching up only after a success would show that the blocks verified.
       const newest = await this.#reader.textIndex();
       if (newest.switched !== index.switched) await keepUp(newest);
+      await this.#inTurn(async () => {});
       return fetching;
     };
     return this.#attempt(search());
@@ -344,32 +352,49 @@ export class Library {
     await Promise.all([this.refresh(), askStatus()]);
   }
 
-  /** Resolves once search shows a snapshot no older than this call. Calls that wait together share one refresh. */
+  /**
+   * Resolves once search shows a snapshot no older than this call. Calls that wait together share one refresh. Its requests
+   * never wait for the catalog, which may be opening a collection.
+   */
   refresh(): Promise<ReaderError | undefined> {
-    return (this.#nextRefresh ??= this.#inTurn(async () => {
-      this.#nextRefresh = undefined;
-      const update = await this.#attempt(this.#newest());
-      const refreshProblem = update instanceof ReaderError ? update : undefined;
-      if (!(update instanceof ReaderError)) await this.#index(update);
-      this.#note({ refreshProblem, download: undefined });
-      return refreshProblem;
-    }));
+    if (this.#nextRefresh) return this.#nextRefresh;
+    const fetch = () => ((this.#nextRefresh = undefined), this.#attempt(this.#fetchNewest()));
+    const fetched = (this.#fetches = this.#fetches.then(fetch, fetch));
+    return (this.#nextRefresh = fetched.then((outcome) => this.#noteFetch(outcome)));
   }
 
-  async #newest(): Promise<ListingUpdate | number> {
+  /**
+   * Refreshes and looks a name up, for a retrieval that leaves after `pause`. Once a collection has been chosen, the
+   * catalog gets no longer than that.
+   */
+  async lookUpAfresh(name: string, collection: string | null | undefined, pause: () => Promise<unknown>) {
+    const refreshed = this.refresh();
+    const listed = refreshed.then(() => (this.isLarge ? undefined : this.lookUp(name, collection)));
+    const paused = (this.#hasChosen ? this.#fetches : refreshed).then(pause);
+    const inTime = this.#hasChosen ? Promise.race([listed, paused.then(() => undefined)]) : listed;
+    return (await Promise.all([inTime, paused]))[0];
+  }
+
+  async #fetchNewest(): Promise<number> {
     // A new device has yet to learn how large the library is.
-    const snapshot = this.isLarge || !this.overview.catalog ? await this.#reader.refresh() : 0;
-    return this.isLarge ? snapshot : this.#reader.updateListing();
+    const snapshot = this.isLarge || this.#fetched === undefined ? await this.#reader.refresh() : 0;
+    return this.isLarge ? snapshot : this.#reader.refreshListing();
   }
 
   #noteCheck(check: Check) {
     const problem = check.problem && new ReaderError(check.problem.kind, check.problem.message);
     this.#noteProblem(problem);
-    if (check.of === "status") return this.#noteStatus(problem ?? check.status!);
-    this.#inTurn(async () => {
+    if (check.of === "status") this.#noteStatus(problem ?? check.status!);
+    else this.#noteFetch(problem ?? check.snapshot!);
+  }
+
+  #noteFetch(outcome: number | ReaderError): Promise<ReaderError | undefined> {
+    const problem = outcome instanceof ReaderError ? outcome : void (this.#fetched = outcome);
+    return this.#inTurn(async () => {
       const failed = (error: Error) => new ReaderError("unavailable", `the list of names cannot be read: ${error}`);
       const refreshProblem = problem ?? (await this.#index(await this.#stored()).then(() => undefined, failed));
       this.#note({ refreshProblem, download: undefined });
+      return refreshProblem;
     });
   }
 
@@ -401,10 +426,9 @@ export class Library {
   }
 
   /** Of a large library there is only the number of a snapshot. */
-  async #index(update: ListingUpdate | number | undefined) {
-    if (this.isLarge || typeof update === "number") {
-      const snapshot = typeof update === "number" ? update : (this.overview.catalog?.snapshot ?? 0);
-      this.#note({ catalog: { snapshot, documents: 0, courts: [] } });
+  async #index(update: ListingUpdate | undefined) {
+    if (this.isLarge) {
+      this.#note({ catalog: { snapshot: this.#fetched ?? 0, documents: 0, courts: [] } });
     } else if (update) {
       const catalog = await (await this.#catalog).update(transfer(update, update.transfer));
       this.#listed = update.collection;

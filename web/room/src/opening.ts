@@ -138,9 +138,8 @@ export class Openings {
     else this.#trail.add(opening);
     const signal = this.#begin(opening);
     this.#showWaiting();
-    await Promise.all([this.#viewer, this.#library.refresh()]);
-    const lookingUp = this.#library.isLarge ? undefined : this.#library.lookUp(name, collection);
-    const [listed] = await Promise.all([lookingUp, sleep(LINK_DELAY_MS)]);
+    const pause = () => this.#viewer.then(() => sleep(LINK_DELAY_MS));
+    const listed = await this.#library.lookUpAfresh(name, collection, pause);
     // One that is not in the list may be long, and must not be the cause of a long retrieval if it has a text.
     opening.choice = { ...(listed ?? { text: `${name}.txt` }), ...opening.choice };
     if (!signal.aborted) this.#retrieve(opening);

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::catalog::run::{Run, SEGMENT_BYTES};
 use crate::catalog::{Blob, Fork, Manifest, Part, ReadersPart, Section, SnapshotId, Spool, Table};
 use crate::keyring::{CollectionId, Keyring, Unopened};
-use crate::trust::encoding::Malformed;
+use crate::trust::encoding::{Malformed, decode, encode};
 
 /// The names and details of every collection at one snapshot, unopened. Clones share the runs.
 #[derive(Clone, Default)]
@@ -47,6 +47,20 @@ impl SealedListing {
     pub fn then<'a>(mut self, manifests: impl IntoIterator<Item = &'a Manifest>) -> Self {
         self.runs.extend(manifests.into_iter().map(|it| Arc::new(Run::logged(it.id(), it.named.clone()))));
         self
+    }
+
+    /// What leads here from `older`, for a copy in another of this program's workers.
+    pub fn update_from(&self, older: &Self) -> Vec<u8> {
+        let kept = self.runs.iter().zip(&older.runs).take_while(|(own, older)| Arc::ptr_eq(own, older)).count();
+        let new = Self { runs: self.runs[kept..].into(), checkpoint: 0 };
+        encode(&(kept, self.runs[..kept].last().map(|run| run.id), Bytes::from(new.to_bytes())))
+    }
+
+    /// This copy after what [`Self::update_from`] gave. It fails if that leads from another.
+    pub fn updated(&self, update: &[u8]) -> Result<Self, Malformed> {
+        let (kept, from, new): (usize, Option<SnapshotId>, Bytes) = decode(update)?;
+        let kept = self.runs.get(..kept).filter(|kept| kept.last().map(|run| run.id) == from).ok_or(Malformed)?;
+        Ok(Self { runs: [kept, &Self::parse(&[new])?.runs].concat(), checkpoint: 0 })
     }
 
     /// Those that have ever had a name.
