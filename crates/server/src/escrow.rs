@@ -1,12 +1,15 @@
 //! Rosters with their locked keys, kept beside the pieces, so that the data folders and the recovery keys alone give back
 //! the library. A server cannot open them.
 //!
-//! A thief of the root key could publish one of junk. So beside the newest, the first with each secret and with each
-//! collection stays for good.
+//! A thief of the root key could publish one of junk, or give back a right that the tenant took away. So beside the newest,
+//! the first with each secret, each collection and each change of members stays for good.
+
+use std::time::Duration;
 
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Roster, Signed};
 use lanternfold_protocol::{Members, Refusal};
+use tokio::time::sleep;
 
 use crate::Server;
 use crate::store::File;
@@ -16,16 +19,19 @@ impl Server {
         loop {
             let members = self.members();
             if self.store_keys().await.is_ok() {
-                self.drop_needless_roster().await;
+                let versions = self.kept_versions().await;
+                self.drop_needless_rosters(&versions[versions.len().saturating_sub(3)..], f64::INFINITY).await;
             }
             self.membership.until_replaced(&members).await;
         }
     }
 
-    /// Reads the newest file back, and mends it.
-    pub(crate) async fn scrub_keys(&self) {
+    /// Reads the newest file back and mends it, and finishes any dropping that a crash has interrupted.
+    pub(crate) async fn scrub_keys(&self, bytes_per_second: f64) {
         *self.stored_roster.lock().await = 0;
-        _ = self.store_keys().await;
+        if self.store_keys().await.is_ok() && self.members().roster.version > 1 {
+            self.drop_needless_rosters(&self.kept_versions().await, bytes_per_second).await;
+        }
     }
 
     /// Returns once the newest roster is on disk.
@@ -52,19 +58,27 @@ impl Server {
         None
     }
 
-    /// The last but one, if the one before it gives the same keys.
-    async fn drop_needless_roster(&self) {
-        let [.., first, second, _] = self.kept_versions().await[..] else { return };
-        let extent = |kept: Option<Signed<Roster>>| Some(kept?.unchecked().ok()?.keys.extent());
-        let (earlier, later) = (extent(self.kept_roster(first).await), extent(self.kept_roster(second).await));
-        if earlier.is_some() && earlier == later {
-            self.store.remove(&[File::Keys(second)]).await;
+    /// Of all but the last, those that are damaged, or give the same keys to the same members as the one before.
+    async fn drop_needless_rosters(&self, versions: &[u64], bytes_per_second: f64) {
+        let mut earlier = None;
+        for &version in &versions[..versions.len().saturating_sub(1)] {
+            // A disk that fails to read may yet recover.
+            let Some(bytes) = self.store.read(File::Keys(version)).await else { continue };
+            let given = self.signed_roster(&bytes).map(|(_, it)| (it.keys.extent(), it.keys.edition));
+            if given.is_none_or(|given| earlier.replace(given) == Some(given)) {
+                self.store.remove(&[File::Keys(version)]).await;
+            }
+            sleep(Duration::from_secs_f64(bytes.len() as f64 / bytes_per_second)).await;
         }
     }
 
     async fn kept_roster(&self, version: u64) -> Option<Signed<Roster>> {
-        let signed: Signed<Roster> = decode(&self.store.read(File::Keys(version)).await?).ok()?;
-        signed.open(&self.members().library).is_ok().then_some(signed)
+        Some(self.signed_roster(&self.store.read(File::Keys(version)).await?)?.0)
+    }
+
+    fn signed_roster(&self, bytes: &[u8]) -> Option<(Signed<Roster>, Roster)> {
+        let signed: Signed<Roster> = decode(bytes).ok()?;
+        signed.open(&self.members().library).ok().map(|roster| (signed, roster))
     }
 
     /// Oldest first.

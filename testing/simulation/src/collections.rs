@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use lanternfold_client::{Client, Error, Options};
 use lanternfold_operations::tenant::People;
-use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Right};
+use lanternfold_protocol::keyring::{CollectionId, Collections, Keyring, Member, NoKey, Right};
 use lanternfold_protocol::messages::{Call, GetKeys, OfferRoster, Request};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{PublicKey, Role, Roster, Signed};
@@ -141,6 +141,44 @@ fn what_was_written_under_a_thiefs_secret_opens_although_its_last_roster_lacks_t
         tenant::replace_root(library, true).await;
         assert_reads(&reader, "brief").await;
     });
+}
+
+/// The tenant's folder is a backup from before both changes.
+#[test]
+fn a_right_that_a_thief_gave_back_does_not_outlast_its_root_key() {
+    type Change = fn(&mut Roster, &mut Collections, PublicKey);
+    let ways: [(Change, _); 3] = [
+        (|_, collections, key| _ = collections.remove(A, &Member::Key(key)), None),
+        (|_, collections, key| collections.add(A, Member::Key(key), Right::Read).unwrap(), Some(Right::Read)),
+        (|roster, _, key| roster.revoked.extend([key]), None),
+    ];
+    for (take_away, left) in ways {
+        holds(Shape::small(), async |load| {
+            let library = &load.library;
+            let [(stayer, stayers), (_, leavers)] = [(); 2].map(|()| person(library, Role::Writer));
+            create(library).await;
+            add(library, stayers, Right::Write).await;
+            add(library, leavers, Right::Write).await;
+            let (mut roster, root) = (Roster::clone(&library.roster()), library.root());
+            let give_back =
+                |_: &mut Roster, it: &mut Collections, key| it.add(A, Member::Key(key), Right::Write).unwrap();
+            for change in [take_away, give_back, give_back] {
+                let mut vault = roster.keys.open(&root).unwrap();
+                roster.version += 1;
+                change(&mut roster, &mut vault.collections, leavers);
+                vault.lock(&mut roster, &root, &[]).unwrap();
+                for node in stayer.members().peers() {
+                    node.call(OfferRoster(Signed::new(&roster, &root))).await.unwrap();
+                }
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+
+            tenant::replace_root(library, true).await;
+            let collections = library.roster().keys.open(&library.root()).unwrap().collections;
+            let rights = [stayers, leavers].map(|key| collections.right(A, &Member::Key(key)));
+            assert_eq!(rights, [Some(Right::Write), left]);
+        });
+    }
 }
 
 #[test]

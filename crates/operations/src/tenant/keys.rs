@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::{read_binary, read_roster};
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::keyring::{Member, Vault};
 use lanternfold_protocol::messages::GetKeptRoster;
+use lanternfold_protocol::timing::NODE_PATIENCE;
+use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, Roster};
+use tokio::time::Instant;
 
 use super::publish::ask;
 use super::{BASIS, ROSTER, RecoveryKey, Tenant};
@@ -53,9 +55,14 @@ impl Tenant {
         }
         let own = vault.collections.clone();
         let mut undone = if later.is_empty() { BTreeMap::new() } else { self.kept_rosters().await? };
-        undone.extend(later.iter().map(|roster| ((roster.version, roster.keys.extent()), roster.clone())));
+        undone.extend(later.iter().map(|roster| (in_order(roster), roster.clone())));
         let undone = undone.into_values().filter(|roster| roster.version < first.version);
-        undone.filter_map(|roster| roster.keys.recover(&recovery).ok()).for_each(|later| vault.absorb(later));
+        for roster in undone {
+            roster.revoked.iter().for_each(|&key| vault.collections.expel(&Member::Key(key)));
+            if let Ok(later) = roster.keys.recover(&recovery) {
+                vault.absorb(later);
+            }
+        }
 
         let (titles, mut lost) = (BTreeMap::from_iter(own.iter()), Vec::new());
         for (id, member, right) in
@@ -70,21 +77,42 @@ impl Tenant {
         Ok((vault, lost))
     }
 
-    /// A node shows only its newest roster, but servers keep those that brought a secret or a collection.
+    /// A node shows only its newest roster, but servers keep those that changed the keys or the members. Each of those
+    /// reached a write quorum, so enough servers must show all that they have.
     async fn kept_rosters(&self) -> Result<BTreeMap<(u64, Digest), Roster>> {
-        let (ours, kept) = (self.last_published()?.1, Mutex::new(BTreeMap::new()));
-        let collect = async |server: &Peer| {
-            let mut after = ours.version;
-            while let Some(signed) = server.call(GetKeptRoster { after }).await?
-                && let Some(roster) = self.open_published(&signed, &ours.charters).filter(|it| it.version > after)
+        let (ours, network, mut kept) = (self.last_published()?.1, self.dialer(), BTreeMap::new());
+        let (mut reached, mut finished) =
+            (BTreeMap::from_iter(ours.servers.iter().map(|it| (it.key, ours.version))), 0);
+        // A server that works with the thief could show new ones for ever.
+        let mut enough_since = None;
+        while !reached.is_empty() {
+            if finished >= ours.scheme.seats && enough_since.get_or_insert_with(Instant::now).elapsed() > NODE_PATIENCE
             {
-                after = roster.version;
-                kept.lock().expect("nothing panics under it").insert((after, roster.keys.extent()), roster);
+                break;
             }
-            Ok(())
-        };
-        ask(&self.dialer(), ours.servers.iter(), collect).await;
-        Ok(kept.into_inner().expect("nothing panics under it"))
+            let asked = std::mem::take(&mut reached);
+            let next = async |server: &Peer| server.call(GetKeptRoster { after: asked[&server.node.key] }).await;
+            for (server, signed) in
+                ask(&network, ours.servers.iter().filter(|it| asked.contains_key(&it.key)), next).await
+            {
+                // What follows a roster of another root key is no concern of this one's.
+                let roster = signed.and_then(|signed| self.open_published(&signed, &ours.charters));
+                if let Some(roster) = roster.filter(|it| it.version > asked[&server]) {
+                    reached.insert(server, roster.version);
+                    kept.insert(in_order(&roster), roster);
+                } else {
+                    finished += 1;
+                }
+            }
+        }
+        ensure!(
+            finished >= ours.scheme.seats,
+            crate::unavailable(format!(
+                "nothing was changed: only {finished} servers have shown the rosters that they keep, and those say \
+                 whom you have removed. Try again"
+            ))
+        );
+        Ok(kept)
     }
 
     /// A draft that was made from the last published roster. A command that was refused has left its change nowhere else.
@@ -93,4 +121,9 @@ impl Tenant {
         let is_current = read_binary::<Digest>(&self.dir.join(BASIS)).ok()? == self.basis_of(&draft).ok()?;
         (draft.is_draft && is_current).then_some(draft)
     }
+}
+
+/// A thief can sign a second roster of any version, and that must not take the place of the tenant's.
+fn in_order(roster: &Roster) -> (u64, Digest) {
+    (roster.version, Digest::of(&encode(roster)))
 }

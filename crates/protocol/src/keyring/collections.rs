@@ -136,6 +136,11 @@ impl Collections {
         was_member
     }
 
+    /// Removes a member from all.
+    pub fn expel(&mut self, member: &Member) {
+        self.members.remove(member);
+    }
+
     /// What a member may do in a collection.
     pub fn right(&self, collection: CollectionId, member: &Member) -> Option<Right> {
         self.members.get(member)?.get(&collection).copied()
