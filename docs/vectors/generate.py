@@ -81,7 +81,7 @@ class World:
             + option(None)
             + listed([])  # No epochs.
             + uint(0)  # It has never had three librarians.
-            + bytes(42)  # No keys are locked into it.
+            + bytes(43)  # No keys are locked into it.
         )
         return (root or self.tenant).signed("lanternfold roster 4", roster)
 

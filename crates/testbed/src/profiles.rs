@@ -34,7 +34,8 @@ pub fn hand_out(
             people.push(member);
         }
     }
-    vault.lock(&mut roster, tenant, &Vec::from_iter(people.iter().map(|(_, _, key)| key.public())))?;
+    vault.collections.unrecorded.extend(people.iter().map(|(_, _, key)| key.public()));
+    vault.lock(&mut roster, tenant, &[])?;
     roster.validate()?;
     let (signed, vault) = (Signed::new(&roster, tenant), roster.keys.open(tenant)?);
     for (name, role, secret_key) in people {

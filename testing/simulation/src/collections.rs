@@ -143,6 +143,23 @@ fn what_was_written_under_a_thiefs_secret_opens_although_its_last_roster_lacks_t
     });
 }
 
+#[test]
+fn members_read_their_collections_after_a_removal_while_no_librarian_runs() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let [(writer, writers), (leaver, leavers), (stayer, stayers)] = [(); 3].map(|()| person(library, Role::Writer));
+        create(library).await;
+        for key in [writers, leavers, stayers] {
+            add(library, key, Right::Write).await;
+        }
+        remove(library, leavers).await;
+        writer.collection("A").put(name("offer"), "half").await.unwrap();
+        library.machine("librarian-0").kill();
+        assert_eq!(stayer.collection("A").get(&name("offer")).await.unwrap().bytes, Some("half".into()));
+        assert!(matches!(leaver.collection("A").get(&name("offer")).await, Err(Error::NotAuthorised(_))));
+    });
+}
+
 /// The tenant's folder is a backup from before both changes.
 #[test]
 fn a_right_that_a_thief_gave_back_does_not_outlast_its_root_key() {

@@ -53,6 +53,8 @@ impl Tenant {
         if let Some(draft) = self.current_draft().and_then(|draft| draft.keys.recover(&recovery).ok()) {
             vault.supersede(&draft);
         }
+        // Their credentials end with the old root key.
+        vault.collections.unrecorded.clear();
         let own = vault.collections.clone();
         let mut undone = if later.is_empty() { BTreeMap::new() } else { self.kept_rosters().await? };
         undone.extend(later.iter().map(|roster| (in_order(roster), roster.clone())));

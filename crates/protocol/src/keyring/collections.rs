@@ -1,6 +1,6 @@
 //! Which collections there are, and who may read and write each. Only the tenant and the librarians see this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ pub struct Collections {
     /// Of the collections from 1 on.
     pub(super) titles: Vec<String>,
     members: BTreeMap<Member, BTreeMap<CollectionId, Right>>,
+    /// The keys of a test library's own profiles, which get spares although no tenant's folder has a record of them.
+    pub unrecorded: BTreeSet<PublicKey>,
 }
 
 /// Whom the tenant can add to a collection.
@@ -152,6 +154,10 @@ impl Collections {
             *rights = rights.iter().filter_map(|(&id, &own)| Some((id, own.min(other.right(id, member)?)))).collect();
         }
         self.members.retain(|_, rights| !rights.is_empty());
+    }
+
+    pub(super) fn of(&self, member: &Member) -> Vec<CollectionId> {
+        self.members.get(member).into_iter().flat_map(|rights| rights.keys().copied()).collect()
     }
 
     /// Every right that has been given.

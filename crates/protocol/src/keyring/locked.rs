@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::escrow::Escrow;
 use super::generations::Generations;
 use super::key::Key;
+use super::spares::Spares;
 use super::{CollectionId, Collections, Generation, Holding, Keyring, Vault, Wrapped};
 use crate::trust::encoding::{decode_start, encode};
 use crate::trust::{Digest, PublicKey, SigningKey};
@@ -31,10 +32,8 @@ pub struct LockedKeys {
     pub(super) escrow: Escrow,
     /// The [`Collections`], under the newest secret.
     pub(super) collections: Bytes,
-    /// Everybody's keys, under the key that is in each of the `spares`.
-    pub(super) spare: Bytes,
-    /// For credentials that were issued before this generation, by the first bytes of their keys.
-    pub(super) spares: Vec<([u8; 2], Wrapped<Key>)>,
+    /// For credentials that were issued before this generation.
+    pub(super) spares: Spares,
 }
 
 /// The keys are not wrapped for this party, or are damaged.
@@ -78,12 +77,10 @@ impl LockedKeys {
         Vault::new(self, self.escrow.open(keys).ok_or(Locked)?)
     }
 
-    /// `ring` with the newest generation of everybody's keys, if this credential has a spare. That takes no librarian.
+    /// `ring` with the newest generation of its keys, as far as this credential has spares. That takes no librarian.
     pub fn with_spare(&self, ring: &Keyring, key: &SigningKey) -> Option<Keyring> {
-        let own = self.spares.iter().filter(|(start, _)| key.public().0.starts_with(start));
-        let holding = own.filter_map(|(_, wrapped)| wrapped.open(key)).next()?.unlock(&self.spare)?;
         let mut ring = ring.clone();
-        ring.holdings.insert(CollectionId::EVERYBODY, holding);
+        ring.holdings.extend(self.spares.open(key)?);
         Some(ring)
     }
 

@@ -9,6 +9,7 @@ mod generations;
 mod key;
 mod locked;
 mod sealer;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod vault;

@@ -12,15 +12,18 @@ use super::escrow::Escrow;
 use super::generations::Generations;
 use super::key::Key;
 use super::locked::checks_of;
-use super::{Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Wrapped};
+use super::spares::Spares;
+use super::{
+    Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Member, Wrapped,
+};
 use crate::trust::encoding::{decode, encode};
 use crate::trust::{Digest, PublicKey, Recovery, Roster, SigningKey};
 
 /// Half of a roster, so that the rest always has room.
 const MOST_COLLECTIONS_BYTES: usize = Roster::MOST_BYTES / 2;
+/// Of what the collections leave of that.
+const MOST_LOCKERS_BYTES: usize = 256 << 10;
 const MOST_EXPANDED_BYTES: usize = 32 << 20;
-/// At 83 bytes each, in a roster that every device downloads.
-const MOST_SPARES: usize = 2000;
 
 /// What the keys of one roster hold.
 pub struct Vault {
@@ -149,10 +152,11 @@ impl Vault {
             (keys.edition, keys.checks) = (roster.version, checks_of(&ring));
             keys.collections = newest.lock(&compressed(&collections)?);
             if turns {
-                let key = newest.derive("spare", &now.0.to_le_bytes());
-                let owners = credentials.iter().rev().filter(|it| !roster.revoked.contains(it)).take(MOST_SPARES);
-                keys.spares = owners.map(|owner| ([owner.0[0], owner.0[1]], Wrapped::new(&key, owner))).collect();
-                keys.spare = key.lock(&ring.holdings[&CollectionId::EVERYBODY]);
+                let owners = collections.unrecorded.iter().chain(credentials.iter().rev());
+                let owners = owners.filter(|it| !roster.revoked.contains(it));
+                let owners = owners.map(|&key| (key, collections.of(&Member::Key(key))));
+                let room = MOST_LOCKERS_BYTES.min(MOST_COLLECTIONS_BYTES.saturating_sub(keys.collections.len()));
+                keys.spares = Spares::new(&ring, &newest.derive("spare", &now.0.to_le_bytes()), owners, room);
             }
         }
         roster.keys = keys;

@@ -14,11 +14,10 @@ use lanternfold_protocol::trust::{Node, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{A, add, create, person};
+use super::{A, add, create, person, remove};
 use crate::readers::Taps;
 use crate::run::run;
 use crate::shape::Shape;
-use crate::tenant::sign_and_publish;
 use crate::wide_rows::name;
 
 /// When, to whom, what, and how many bytes.
@@ -49,10 +48,13 @@ fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
         let reader = library.open(&profile, Options { follow: false, ..Options::default() }, Arc::new(tap));
         create(library).await;
         add(library, writers, Right::Write).await;
-        add(library, if is_member { profile.secret_key.public() } else { other }, Right::Read).await;
+        let member = if is_member { profile.secret_key.public() } else { other };
+        add(library, member, Right::Read).await;
         writer.put(name("earlier").within(A), "earlier").await.unwrap();
         reader.refresh().await.unwrap();
-        sign_and_publish(library, |tenant| tenant.turn_keys()).await;
+        // The roster then has no spare of the collection's new key for it.
+        remove(library, member).await;
+        add(library, member, Right::Read).await;
         writer.put(name("later").within(A), "later").await.unwrap();
         for librarian in library.machines_of(&library.roster().librarians) {
             librarian.misbehave(|honest, request| match request {
