@@ -19,7 +19,7 @@ use lanternfold_protocol::trust::encoding::decode;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::faults::{MachineFault, inject};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::readers::{Reply, tapped};
 use crate::regressions::holds;
@@ -472,4 +472,19 @@ fn servers_that_wait_for_a_librarian_after_a_blackout_are_an_outage() {
             assert!(is_outage && took < 5 * SECOND, "{relays} relays: {outcome:?} after {took:?}");
         });
     }
+}
+
+#[test]
+fn a_tried_status_gives_the_only_librarian_time_to_come_back() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, load.person(Role::Reader).client);
+        let librarian = library.machine("librarian-0");
+        inject(library, &librarian, MachineFault::Kill);
+        let come_back = async {
+            sleep(SECOND / 5).await;
+            restore(library, &librarian);
+        };
+        let status = tokio::join!(biased; reader.tried_status(), come_back).0.unwrap();
+        assert!(status.nodes.iter().any(|node| node.role == Role::Librarian && node.state == "ready"));
+    });
 }
