@@ -129,7 +129,7 @@ async fn send(library: &Arc<Library>, from: u8, to: u8, request: impl Into<Reque
 }
 
 /// Retrieves by both routes, as newcomers. Panics on wrong bytes.
-async fn read(library: &Arc<Library>) -> Result<(), Error> {
+pub async fn read(library: &Arc<Library>) -> Result<(), Error> {
     let mut outcome = Ok(());
     for direct in [true, false] {
         let client = library.client(direct);
@@ -141,6 +141,6 @@ async fn read(library: &Arc<Library>) -> Result<(), Error> {
     outcome
 }
 
-async fn write(library: &Arc<Library>) -> Result<(), Error> {
+pub async fn write(library: &Arc<Library>) -> Result<(), Error> {
     library.client(false).put("new".parse().unwrap(), "a new ruling").await.map(drop)
 }

@@ -7,6 +7,7 @@ mod decoders;
 mod edit;
 mod intruders;
 mod library;
+mod workers;
 
 pub use edit::{EDIT_BYTES, edited, edits_at};
 
@@ -24,5 +25,7 @@ pub const TEXT: Target = Target { name: "text", seeds: decoders::texts, run: dec
 pub const CALLER: Target = Target { name: "caller", seeds: intruders::calls, run: intruders::caller };
 pub const LIAR: Target = Target { name: "liar", seeds: intruders::lies, run: intruders::liar };
 pub const ROGUE: Target = Target { name: "rogue", seeds: intruders::commits, run: intruders::rogue };
+pub const ORDER: Target = Target { name: "order", seeds: workers::orders, run: workers::order };
+pub const WORKER: Target = Target { name: "worker", seeds: workers::lies, run: workers::worker };
 
-pub const TARGETS: [Target; 7] = [FRAME, MESSAGE, FILE, TEXT, CALLER, LIAR, ROGUE];
+pub const TARGETS: [Target; 9] = [FRAME, MESSAGE, FILE, TEXT, CALLER, LIAR, ROGUE, ORDER, WORKER];

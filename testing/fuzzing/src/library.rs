@@ -21,9 +21,10 @@ use lanternfold_protocol::{AccessControl, Health, Link, Membership, Network, Ref
 use lanternfold_relay::Relay;
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
-use lanternfold_server::scan::Scanner;
+use lanternfold_server::scan::{Scan, Scanner};
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_testbed::generated::{Generated, Sizes};
+use lanternfold_worker::{Crew, Pool};
 use parking_lot::Mutex;
 
 pub const SERVERS: u8 = 6;
@@ -121,13 +122,22 @@ pub struct Library {
 impl Library {
     /// Starts a new library, lets `visit` use it, and ends it.
     pub fn with<T>(tap: impl FnMut(&mut Exchange) + Send + 'static, visit: impl AsyncFnOnce(&Arc<Self>) -> T) -> T {
+        Self::with_a_worker(None, tap, visit)
+    }
+
+    /// The same, where the first server may have a way to a worker.
+    pub fn with_a_worker<T>(
+        mut worker: Option<Arc<dyn Network>>,
+        tap: impl FnMut(&mut Exchange) + Send + 'static,
+        visit: impl AsyncFnOnce(&Arc<Self>) -> T,
+    ) -> T {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         lanternfold_protocol::simulate_on_this_thread();
         runtime.block_on(async {
             let library = Arc::new(Self { nodes: Mutex::default(), tap: Mutex::new(Box::new(tap)) });
             let mut nodes = Vec::new();
             for party in 0..=LIBRARIAN {
-                nodes.push(library.start(party).await);
+                nodes.push(library.start(party, worker.take()).await);
             }
             *library.nodes.lock() = nodes;
             visit(&library).await
@@ -143,7 +153,7 @@ impl Library {
         Line { library: Arc::downgrade(self), from, to }
     }
 
-    async fn start(self: &Arc<Self>, party: u8) -> Arc<AccessControl> {
+    async fn start(self: &Arc<Self>, party: u8, worker: Option<Arc<dyn Network>>) -> Arc<AccessControl> {
         let Founding { keys, profile, genesis, disks, .. } = &*FOUNDING;
         let (key, network) = (keys[usize::from(party)].clone(), Arc::new(self.line(party, 0)));
         let membership = Membership::new(profile.library, profile.roster.clone(), network, |_| Ok(())).unwrap();
@@ -163,9 +173,14 @@ impl Library {
                 let disk = Arc::new(InMemory(Mutex::new(disks[usize::from(party)].clone())));
                 let scheme = membership.members().roster.scheme;
                 let scan = Arc::new(Scanner::new(0, scheme.lanes, scheme.answer_bytes()));
+                let crew =
+                    Crew { workers: vec![Node { address: "worker".into(), key: keys[1].public() }], ..Crew::default() };
+                let pool = worker.map(|worker| Pool::new(scan.clone(), &scheme, worker, crew));
+                let scan = pool.clone().map_or::<Arc<dyn Scan<_>>, _>(scan, |pool| pool);
                 let server = Server::open(key, Default::default(), membership.clone(), disk, scan);
                 let server = server.await.unwrap();
                 tokio::spawn(server.clone().run());
+                tokio::spawn(futures::future::OptionFuture::from(pool.map(|pool| pool.run(server.clone()))));
                 server
             }
         };

@@ -69,3 +69,13 @@ fn replies_of_a_hostile_server_or_relay() {
 fn commits_of_a_hostile_librarian() {
     survives(ROGUE, 255, 600, edited);
 }
+
+#[test]
+fn orders_to_a_worker() {
+    survives(ORDER, 100, 2000, edited);
+}
+
+#[test]
+fn replies_of_a_hostile_worker() {
+    survives(WORKER, 16, 100, |seed, script| [&seed[..1], script].concat());
+}

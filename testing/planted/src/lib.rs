@@ -5,6 +5,7 @@
 
 pub mod stops;
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{LazyLock, Mutex};
 
@@ -29,6 +30,13 @@ pub fn plant(bug: &'static str) -> Planted {
     }
     *IN_THIS_PROCESS.lock().expect("nothing panics") = Some(bug);
     Planted(())
+}
+
+thread_local! {
+    /// Whether a reader has found a document, in the simulation that runs on this thread.
+    pub static HAS_FOUND: Cell<bool> = const { Cell::new(false) };
+    /// The next simulated client to be opened sends this kind of request a millisecond later, once that is so.
+    pub static LATE_AFTER_FINDING: Cell<Option<&'static str>> = const { Cell::new(None) };
 }
 
 /// A bug that is switched on.

@@ -28,7 +28,7 @@ fn with_a_backlog() -> Shape {
     Shape { documents: 24 * 2000, ..real_code(100, 1) }
 }
 
-fn with_relays(stripes: usize) -> Shape {
+pub fn with_relays(stripes: usize) -> Shape {
     Shape { documents: 24 * stripes, relays: 2, ..real_code(100, 1) }
 }
 
@@ -43,7 +43,7 @@ fn move_the_outage(load: &Load, emptied: usize) {
 }
 
 /// The same, and nobody gives them a piece.
-async fn move_the_outage_for_good(load: &Load, are_full: bool) {
+pub async fn move_the_outage_for_good(load: &Load, are_full: bool) {
     withhold_pieces(load, are_full);
     move_the_outage(load, 6);
     sleep(5 * SECOND).await;

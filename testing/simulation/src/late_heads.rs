@@ -238,9 +238,19 @@ fn a_checkpoint_whose_naming_is_published_late_loses_no_catalog() {
     }
 }
 
-/// No server has then applied anything that it could build on.
 #[test]
 fn servers_that_start_at_a_head_whose_checkpoint_is_on_one_disk_fetch_it() {
+    start_at_a_head_whose_checkpoint_is_on(1);
+}
+
+#[test]
+#[should_panic(expected = "a server has not come by the checkpoint")]
+fn known_bug_831_servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_get_it() {
+    start_at_a_head_whose_checkpoint_is_on(0);
+}
+
+/// No server has then applied anything that it could build on.
+fn start_at_a_head_whose_checkpoint_is_on(disks: usize) {
     tell(2, small(), async |load| {
         let (library, servers) = (&load.library, &load.library.servers());
         let librarian = name_a_checkpoint_until_swapped(load).await;
@@ -251,13 +261,18 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_one_disk_fetch_it() {
         servers.iter().for_each(|machine| inject(library, machine, MachineFault::Kill));
         let named = format!("checkpoint-{}-", library.truth.lock().newest().checkpoint.number);
         for (share, machine) in servers.iter().enumerate() {
-            let files = machine.drive.files().into_iter().filter(|(name, _)| share == 0 || !name.starts_with(&named));
+            assert!(machine.drive.files().keys().any(|name| name.starts_with(&named)), "each new disk has fetched it");
+            let files =
+                machine.drive.files().into_iter().filter(|(name, _)| share < disks || !name.starts_with(&named));
             machine.drive.replace(files.collect());
             restore(library, machine);
         }
         sleep(30 * SECOND).await;
         let newest = library.truth.lock().newest().number;
-        assert!(servers.iter().all(|server| status(server).applied == newest));
+        assert!(
+            servers.iter().all(|server| status(server).applied == newest),
+            "a server has not come by the checkpoint"
+        );
         restore(library, &librarian);
         assert_readable(load).await;
     });

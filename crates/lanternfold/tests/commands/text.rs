@@ -285,6 +285,20 @@ async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_t
     assert_eq!(small.parts().await.len(), 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn documents_of_very_many_different_words_keep_no_others_out_of_the_index() {
+    let small = Small::start_with(Some(0)).await;
+    let mut indexer = small.indexer("cache", PURGING);
+    indexer.update(Goal::Exact).await.unwrap().unwrap();
+    small.put("new".into(), "eviction").await;
+    indexer.update(Goal::Following).await.unwrap().unwrap();
+    assert_eq!(small.found("eviction").await, ["new"]);
+    for case in [0, 25, 49] {
+        assert_eq!(small.found(&format!("c{case}w999")).await, [format!("case {case}")]);
+    }
+    assert!(small.found("is:scan").await.is_empty());
+}
+
 #[test]
 fn pages_of_a_search_of_the_text_neither_skip_nor_repeat_a_document_while_others_are_written() {
     let user = User::with_library(0);
