@@ -55,11 +55,12 @@ def value_at(by_point: dict[int, bytes], at: int) -> bytes:
     return add(*terms)
 
 
-def seats_of(by_point: dict[int, bytes]) -> list[bytes]:
+def seats_of(by_point: dict[int, bytes], is_volume: bool) -> list[bytes]:
     values = [value_at(by_point, at) for at in range(SEATS)]
     width = len(values[0]) // LANES
-    dealt = [(lane, lane * width + column) for column in range(0, width, 64) for lane in range(LANES)]
-    return [b"".join(values[(seat + lane) % SEATS][at : at + 64] for lane, at in dealt) for seat in range(SEATS)]
+    step = width if is_volume else 64
+    dealt = [(lane, lane * width + column) for column in range(0, width, step) for lane in range(LANES)]
+    return [b"".join(values[(seat + lane) % SEATS][at : at + step] for lane, at in dealt) for seat in range(SEATS)]
 
 
 def decoded(folders: list[Path], pattern: str = "[pv]*e-*") -> Iterator[tuple[str, list[bytes]]]:
@@ -71,7 +72,7 @@ def decoded(folders: list[Path], pattern: str = "[pv]*e-*") -> Iterator[tuple[st
                 pieces[file.name][SEATS + share] = data_of(file.read_bytes())
     for name, by_point in pieces.items():
         if len(by_point) >= SEATS:
-            yield name, seats_of(by_point)
+            yield name, seats_of(by_point, name.startswith("volume"))
 
 
 def derive(key: bytes, label: bytes, context: bytes) -> bytes:

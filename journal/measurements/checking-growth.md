@@ -1,0 +1,52 @@
+# Checking a library that grows
+
+A review made within the project, apart from the code. It brought [the list of promises](../../testing/audit/promises/list.md) up to date, taught [the recorder](../../testing/audit/README.md#the-list-of-promises-and-its-recorder)
+collections, hints, searches, `import`, `sync` and workers, built the growth run, ran the audit's older scenarios, and read the tests that have changed since `77b92d40`.
+Every run is listed. All had slots of 16 KiB, and all nodes and clients of a run shared 4 to 6 cores of a busy machine.
+
+## Before the last fixes, at `7818ce40`
+
+| Run | Seed | Reads | Writes | Faults | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| Growth, 2,000 to 50,000 documents, large from 16,666 | 226635 | 1,881 | 600 | 37 | **Broken:** findings 1 and 2 |
+| Growth, 26,000 to 650,000, large from 600,000 | 621995 | 9,990 | 2,379 | 37 | **Broken:** findings 1 and 2 |
+| Small, with searches; removals, killed imports and workers | 671975 | 1,746 | 464 | 118 | Every promise was kept |
+| Large, three librarians, workers, the page | 855995 | 2,254 | 572 | 169 | Only the recorder's own mistake with the page |
+
+No retrieval was wrong, stale or refused within the promises, and no acknowledged write was lost. The checker noticed all 32 falsifications of the third record.
+
+1. **`reseal` failed beside a following indexer.** It sealed the collection's 9 documents, then built the whole index, lost the switch to the follower, and began again. It exited with 4 after 50 s among 30,000 documents, and after 10 minutes among 390,000.
+2. **A search found nothing, and did not say that it was incomplete.** The indexer leaves what it cannot read by its deadline to a later update, but `indexed` names the whole snapshot, and in a large library `unsearched` was always 0. That befell 1 of 31 searches that had to find their document.
+   In the larger run 52 of 256 missed theirs, 51 of them while the library was still small. The recorder did not yet keep `unsearched`, so whether those admitted it is not known.
+
+### The recorder's own mistakes
+
+- Two earlier growth runs were stopped without a verdict. The recorder had given workers a setting that they do not have.
+- It took a collection's folder in an export, `1-A`, for the collection's name, and so faulted the first run's export.
+- It asked the page for `A:name` as if that were one of everybody's names, and called the 7 answers "not found" stale.
+- `import` shared its credential with the other writers, and used up its rate, so one write of the larger run was throttled. It now has its own.
+- The check of searches first allowed no miss of a document that `indexed` covers. It now allows one if the answer counts some documents as unsearched, and in return searches for up to 60 missed documents again at the end, when nothing excuses a miss.
+
+## The older scenarios
+
+Four needed mending. None was of something that no longer exists, so none was deleted.
+
+| Scenario | What had outdated it | Now |
+| --- | --- | --- |
+| `restore_and_purge` | It looked for a marker in the decoded disks, which are sealed now. Its deletes also sent a parameter that the API has since learnt to refuse | It opens records, archived versions and long documents with an admin's keys, by the protocol's description. It keeps the keys of long documents from before their purge. It also requires that no marker shows without the keys |
+| `lying_front` | A reader whose relay replays a pin now turns to the librarian, and succeeds | The librarian is out of that reader's reach meanwhile, so it must still fail |
+| `liars` | The function that it disables in a running server is inlined | It disables the one that that calls |
+| `greedy_reader` | Its reader no longer asked more than its allowance (976 of 1,484), so the limit was not put to the test | It has three times the threads |
+
+**The two Python checkers are still two.** The older one judges without the library's log, which its forks, rollbacks and runs on separate machines cannot give it, and the newer one rests on the log.
+Making them one means rewriting the verdicts of about 50 scenarios and running them all again, and the cores went to running them as they are.
+
+## Tests that changed
+
+These were read, and not run. None was loosened.
+
+- The Node test of a revoked librarian's receipt had passed on whichever of two replies came first. It now forces the order, and requires both outcomes in turn.
+- The test of sealing 7 MiB afresh has moved. It gains a real change of keys and an undoing. It now uses everybody's collection and an export, and no longer a collection and `get --long`.
+- Two tests of `few_whole` withhold the servers' new help with rebuilding, which keeps their meaning.
+- The simulation skips verifying a signature that its own thread made over the same bytes with the same key, and likewise opening a query. Anything forged or altered still takes the real path.
+- Two expected failures became ordinary tests, with their bounds unchanged.
