@@ -79,6 +79,9 @@ paths:
                           type: array
                           items: { enum: [title, citations, docket, court, date] }
                           description: Which of those were only guessed from the document, if any were. They may be wrong.
+                        outdated: { const: true, description: "In a large library: its details have changed since it was indexed, so none are given." }
+                        fingerprint: { type: string, description: "In a large library: how the SHA-256 of the version that was indexed begins" }
+                        text_fingerprint: { type: string, description: Likewise for its `text` }
                         bytes: { type: integer }
                         slots: { type: integer, description: "With more than 1 it is a long document, which takes `long`" }
                         text: { type: [string, "null"], description: The name of the ordinary document with a long PDF's text }
@@ -105,6 +108,7 @@ paths:
       description: To the servers it looks like any search of the text. A name that does not exist gives 404.
       parameters:
         - { name: name, in: query, required: true, schema: { type: string } }
+        - { name: everybodys, in: query, schema: { type: boolean }, description: "It is everybody's document, though a collection is chosen" }
         - { $ref: "#/paths/~1v1~1search/get/parameters/1" }
         - { $ref: "#/paths/~1v1~1search/get/parameters/2" }
         - { $ref: "#/paths/~1v1~1search/get/parameters/3" }
@@ -282,7 +286,7 @@ components:
                 properties:
                   indexed: { type: [integer, "null"], description: "The snapshot that was searched, or null if there is no index" }
                   without_text: { type: integer, description: "How many documents are not searched in full, such as scans" }
-                  unsearched: { type: integer, description: How many were written since the index was updated }
+                  unsearched: { type: integer, description: "How many were written too lately to be searched. A large library counts only those up to `indexed`" }
                   left_out: { type: array, items: { type: string }, description: Words that the search had no room for }
     Problem:
       description: |

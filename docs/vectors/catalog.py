@@ -261,7 +261,8 @@ class Library:
 
     def move(self, name):
         slots = (option(uint(rows[name].slot) if name in rows else None) for rows in (self.vacated, self.rows))
-        return key_of(name).to_bytes(8, "little") + b"".join(slots)
+        details = {rows[name].details for rows in (self.vacated, self.rows) if name in rows}
+        return key_of(name).to_bytes(8, "little") + b"".join(slots) + uint(len(details) > 1)
 
     def commit(self, roster, writes, text_index=None):
         """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""

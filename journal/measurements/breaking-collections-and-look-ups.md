@@ -23,8 +23,8 @@ In the runs no read gave wrong or stale bytes, and no acknowledged write was los
 | 9, read | A writer replaces a long document by a forgery with the true length and fingerprint. Each later `sync` of the true file is acknowledged and changes nothing | The fingerprint of chunks is their writer's word | An upload in chunks is always stored |
 | 10, run | After that fix, every `sync` from a second device stored an unchanged file of 5 MB again, and kept a version each time | The ledger noted no new serial for a file of unchanged length | It does now. Two devices that sync the same such file still replace each other's |
 | 11, run | `reseal` exits with 5 at any document of over 16 slots | An admin's requests had to be shorter than a chunk | The limit is raised. Rerun |
-| 12, read | In a large library a replaced document is shown and quoted under its old title | The details are the index's | The page doubts them if the length differs. Otherwise open |
-| 13, run | In a large library of 17,000 documents, with an indexer following and a write every 2 s, two of three purges exit with 4, as did a `reseal` | The follower switches every 3 s, sooner than they can rebuild | Open |
+| 12, read | In a large library a replaced document is shown and quoted under its old title | The details are the index's | [They are held against the version](../decisions/details-of-that-version.md) |
+| 13, run | In a large library of 17,000 documents, with an indexer following and a write every 2 s, two of three purges exit with 4, as did a `reseal` | The follower switches every 3 s, sooner than they can rebuild | [Either may do the work](../decisions/details-of-that-version.md#making-the-index-anew-beside-a-follower) |
 | 14, run | A CSV that is cut within its last, unquoted cell is imported with that text cut, and exit code 0 | That is also how a file with no final line break looks | Open. A repeat with the whole file mends it |
 
 ## What is left

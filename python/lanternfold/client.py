@@ -80,20 +80,21 @@ class Client:
     ) -> TextPage:
         """Searches the documents' text privately, for words, quoted phrases and citations."""
         request = _request(words, court, year, limit, after)
-        return _result(TextPage, json.loads(self._client.search_text(request, None)))
+        return _result(TextPage, json.loads(self._client.search_text(request, None, False)))
 
     def cited_by(
         self,
         name: str,
         *,
+        everybodys: bool = False,
         court: str | None = None,
         year: int | str | None = None,
         limit: int = 50,
         after: str | None = None,
     ) -> TextPage:
-        """Searches privately for the documents that cite this one."""
+        """Searches privately for the documents that cite this one, which is the collection's unless `everybodys`."""
         request = _request("", court, year, limit, after)
-        return _result(TextPage, json.loads(self._client.search_text(request, name)))
+        return _result(TextPage, json.loads(self._client.search_text(request, name, everybodys)))
 
     def put(self, name: str, document: bytes, details: Details | None = None, *, keep_details: bool = False) -> Receipt:
         """Stores or replaces a document. Details that are not given are guessed from it.

@@ -38,6 +38,10 @@ class Hit(Details):
     """Whether only other documents say that it is the cited case."""
     guessed: Sequence[str] = ()
     """Which details were guessed from the document."""
+    outdated: bool = False
+    """In a large library: its details have changed since it was indexed, so none are given."""
+    fingerprint: str | None = None
+    """In a large library: how the SHA-256 of the version that was indexed begins."""
 
 
 @dataclass(frozen=True, kw_only=True)

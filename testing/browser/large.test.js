@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { click, fill, linger, sees, settled } from "./support/browser.js";
+import { lengthened, rulingPdf } from "./support/documents.js";
 import { afterQuestions } from "./support/openings.js";
 import { spoilAnswers } from "./support/proxy.js";
 import { suite } from "./support/suite.js";
@@ -11,6 +12,7 @@ const CAPTION = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-20
 const DOCUMENTS = {
   ...Object.fromEntries(Array.from({ length: 15 }, (_, at) => [`lease-${at}.txt`, "A notice of eviction."])),
   "lafler.txt": `${CAPTION}A plea bargain calls for counsel.`,
+  "okafor.pdf": lengthened(rulingPdf("Okafor v. Quill", "18-1172")),
   "brief.txt": "His plea was no bargain. See Lafler v. Cooper, 566 U. S. 156 (2012). He was deported.",
 };
 const { library, enter, proxy } = await suite(DOCUMENTS, ["--settling-ms", "0", "--large-from", "0"]);
@@ -43,6 +45,7 @@ test("typing sends nothing, Enter searches, and a result opens and shows what ci
   await search(page, "Lafler v. Cooper", "1 document found");
   await page.keyboard.press("Enter");
   await sees(page, "main", "calls for counsel");
+  await sees(page, "#title", "Cooper");
   await click(page, "Cited by");
   await sees(page, "#cases-list", "brief");
 });
@@ -51,9 +54,22 @@ test("a document that was replaced since it was indexed is not shown under its o
   const page = await enter();
   await settled(page);
   await search(page, "lease-14.txt", "1 document found");
-  await library.put("lease-14.txt", "Another notice, of another length.");
+  await library.put("lease-14.txt", "A notice of dismissal");
   await page.keyboard.press("Enter");
   await sees(page, "#caution", "only this document’s name is shown");
+});
+
+test("another upload that takes the name of a long PDF's text is not shown as that", async () => {
+  const page = await enter();
+  await settled(page);
+  await search(page, "okafor.pdf", "found");
+  await page.keyboard.press("Enter");
+  await sees(page, "#details", "okafor.pdf.txt");
+  assert.ok(await page.$eval("#caution", ({ hidden }) => hidden));
+  await library.command("rm", "okafor.pdf.txt");
+  await library.put("okafor.pdf.txt", "Somebody's notes.");
+  await page.click("[role=option][title='okafor.pdf']");
+  await sees(page, "#caution", "not the PDF’s own text");
 });
 
 test("a search sends the same whether it finds much, nothing, or answers that do not verify", async () => {

@@ -11,6 +11,8 @@ use crate::{Admin, Doubt, Error, Mistake};
 
 /// A commit takes all the writes that wait. This many stay well within the memory that a librarian allows a credential.
 const WRITES_AT_ONCE: usize = 12;
+/// An indexer switches seconds apart, and a try takes one commit.
+const MOST_OVERTAKINGS: usize = 20;
 
 impl Admin<'_> {
     /// Stores blocks, which no reader sees before [a switch](Self::switch_text_index) names them. The next switch erases
@@ -69,6 +71,19 @@ impl Admin<'_> {
         let change =
             IndexChange::Switch { replaces: old.switched, header: header.clone(), generations: generations.clone() };
         Ok(TextIndex { switched: self.write_index(id, change).await?.snapshot, header, generations })
+    }
+
+    /// Switches to the index that is in use, or to none if there is none, and returns the snapshot that did. Whatever an
+    /// indexer has begun can then not be stored, and one that follows the library next makes all of the index anew.
+    pub async fn overtake_indexers(self) -> Result<u64, Error> {
+        for _ in 0..MOST_OVERTAKINGS {
+            let old = self.0.text_index().await?;
+            match self.switch_text_index(WriteId::random(), &old, old.header.clone(), old.generations.clone()).await {
+                Err(Error::Superseded) => {}
+                outcome => return outcome.map(|new| new.switched),
+            }
+        }
+        Err(Error::Superseded)
     }
 
     async fn write_index(self, id: WriteId, change: IndexChange) -> Result<Receipt, Error> {

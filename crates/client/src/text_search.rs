@@ -61,6 +61,10 @@ impl Client {
             return Ok(nothing);
         }
         let (is_by_name, collection) = (matches!(about, About::Names), self.scope());
+        let about = match about {
+            About::Citing(name) => About::Citing(self.scope.apply(&self.keyring(), &name)),
+            other => other,
+        };
         let subject = Subject { about, citations: Vec::new(), collection, query };
         let mut search = TextSearch::new(index, self.keyring(), self.directories.clone(), subject)?;
         let listings = match search.has_records() {
@@ -152,12 +156,7 @@ impl TextDelivery {
                 search.check()?;
                 search.rank(&blocks, &listings()?, |_| true)
             }
-            Fetched::Records(search, snapshot, hints) => {
-                let hints = hints?;
-                let (mut found, places) = search.page(snapshot, &Vec::from_iter(hints.iter().map(Option::is_some)))?;
-                found.page.documents.iter_mut().zip(places).for_each(|(hit, at)| hit.hint = hints[at].clone());
-                Ok(found)
-            }
+            Fetched::Records(search, snapshot, hints) => Ok(search.page(snapshot, &hints?)?.0),
         }
     }
 }

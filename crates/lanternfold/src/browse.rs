@@ -1,6 +1,7 @@
 //! Listing and searching, which happen on this device. The servers see that the catalog was brought up to date, and of a
 //! search of the text that it was made. In a large library a search by name is like one of the text.
 
+use std::collections::HashSet;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::sync::Arc;
 
@@ -39,9 +40,12 @@ pub struct Search {
     /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those not searched in full
     #[arg(long, requires = "words")]
     text: bool,
-    /// Search privately for the documents that cite this one of everybody's
+    /// Search privately for the documents that cite this one
     #[arg(long, value_name = "NAME", conflicts_with = "words")]
     citing: Option<Name>,
+    /// The cited document is everybody's, though --collection is searched too
+    #[arg(long, requires = "citing")]
+    everybodys: bool,
     /// Only this court, such as "9th Cir." or "Supreme Court of Ohio"
     #[arg(long)]
     court: Option<String>,
@@ -86,11 +90,12 @@ impl Ls {
 
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
-        let Self { words, text, citing, court, year: years, near, limit, offset, after, json } = self;
+        let Self { words, text, citing, everybodys, court, year: years, near, limit, offset, after, json } = self;
         let query =
             SearchRequest { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
         let client = session.reader(false)?;
-        let about = citing.map_or(if text { About::Words } else { About::Names }, About::Citing);
+        let about =
+            citing.map_or(if text { About::Words } else { About::Names }, |name| About::citing(name, everybodys));
         if !matches!(about, About::Names) {
             let both = async { futures::try_join!(client.refresh(), client.refresh_listing_unless_large()) };
             online(with_catalog_bar(&client, both))??;
@@ -177,7 +182,7 @@ fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing)
     let delay = delivery.delay();
     let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
         About::Names => showing.page(client, &found.page),
-        About::Citing(_) if found.lacks_cited => Err(Failure::not_found()),
+        _ if found.lacks_cited => Err(Failure::not_found()),
         _ => {
             warn_of_unknown_citations(&found.page);
             if showing.json {
@@ -232,6 +237,10 @@ fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
 fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()> {
     let (found, near) = page.documents.split_at(page.documents.partition_point(|hit| hit.near.is_none()));
     print(found.iter().map(|hit| &*hit.name))?;
+    let own = HashSet::<&str>::from_iter(page.documents.iter().filter(|hit| hit.in_collection).map(|hit| &*hit.name));
+    for hit in page.documents.iter().filter(|hit| !hit.in_collection && own.contains(&*hit.name)).take(MOST_WARNINGS) {
+        remark!("Two are called {}: the collection's, and everybody's. --json says which is which.", hit.name);
+    }
     for hit in found.iter().filter(|hit| hit.unconfirmed).take(MOST_WARNINGS) {
         let year = hit.details.date.map_or(String::new(), |date| format!(" ({})", date.year()));
         remark!(

@@ -21,8 +21,6 @@ use crate::session::{Session, online};
 
 /// Each may take a gigabyte, if its PDF is hostile.
 const MOST_AT_ONCE: usize = 8;
-/// Another indexer may win the switch, and then this one has to look again.
-const MOST_TRIES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Index {
@@ -51,9 +49,10 @@ impl Index {
                 Ok(())
             })?;
         }
-        let report = online(update(&mut indexer, if self.rebuild { Goal::Rebuilt } else { Goal::Exact }))??;
-        let (Report { snapshot, blocks }, (with_words, without_text)) = (report, indexer.census()?);
+        let report = online(reach(&mut indexer, if self.rebuild { Goal::Rebuilt } else { Goal::Exact }, None))??;
         let mut out = std::io::stdout().lock();
+        let Some(report) = report else { return Ok(writeln!(out, "Another indexer has just made all of it anew.")?) };
+        let (Report { snapshot, blocks }, (with_words, without_text)) = (report, indexer.census()?);
         let done = if blocks == 0 { "It was up to date".into() } else { format!("Stored {blocks} blocks") };
         writeln!(out, "The index has the text of {with_words} documents, as of snapshot {snapshot}. {done}.")?;
         if !without_text.is_empty() {
@@ -65,28 +64,22 @@ impl Index {
 }
 
 /// For `purge` and `reseal`.
-pub async fn bring_to(goal: Goal, session: &Session) -> Result<()> {
+pub async fn bring_to(goal: Goal, overtaken: Option<u64>, session: &Session) -> Result<()> {
     let (profile, spare) = (session.profile()?, tempfile::tempdir()?);
     // An indexer that follows the library from this machine holds the usual cache.
     let mut indexer = indexer(&profile, &session.state()?).or_else(|_| indexer(&profile, spare.path()))?;
-    match update(&mut indexer, goal).await {
+    match reach(&mut indexer, goal, overtaken).await {
         // The index was made all the same.
         Err(error) if matches!(error.downcast_ref(), Some(Error::Unread(..))) => Ok(()),
         outcome => outcome.map(drop),
     }
 }
 
-async fn update(indexer: &mut Indexer, goal: Goal) -> Result<Report> {
-    let mut tries = 1;
-    loop {
-        match indexer.update(goal).await {
-            Err(Error::Library(lanternfold_client::Error::Superseded) | Error::Lost(_)) if tries < MOST_TRIES => {
-                tries += 1
-            }
-            // The exit code follows from the client's own error.
-            Err(Error::Library(error)) => return Err(error.into()),
-            outcome => return Ok(outcome?.expect("only a following indexer has nothing to report")),
-        }
+async fn reach(indexer: &mut Indexer, goal: Goal, overtaken: Option<u64>) -> Result<Option<Report>> {
+    match indexer.reach(goal, overtaken).await {
+        // The exit code follows from the client's own error.
+        Err(Error::Library(error)) => Err(error.into()),
+        outcome => Ok(outcome?),
     }
 }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Catalog, Client, Error, Name, TextIndex};
+use lanternfold_client::{Catalog, Client, Error, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{NameTag, WriteId};
+use lanternfold_protocol::catalog::NameTag;
 use lanternfold_protocol::timing::RETENTION;
 use tokio::time::{Instant, sleep};
 
@@ -43,12 +43,11 @@ impl Purge {
             let receipt = receipt?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
             let why = "its words may still be in the index of the text; purge again when this is mended";
+            // An indexer may be building from a catalog that had the document.
+            let overtaken = client.admin().overtake_indexers().await.context(why)?;
             let catalog = client.admin().catalog(None).await?;
-            overtake_indexers(&client, catalog.text_index()).await.context(why)?;
-            // The very first index may have come in just before.
-            let catalog = client.admin().catalog(Some(catalog)).await?;
             if catalog.text_index().exists() {
-                crate::index::bring_to(Goal::Exact, session).await.context(why)?;
+                crate::index::bring_to(Goal::Exact, Some(overtaken), session).await.context(why)?;
                 eprintln!("Its words are out of the index of the text.");
             }
             let erased = until_erased(&client, catalog, receipt.snapshot).await?;
@@ -63,17 +62,6 @@ impl Purge {
             let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
             if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
         })?
-    }
-}
-
-/// An indexer may be building from a catalog that had the document. Switching to the index that is in use, or to none
-/// if there is none, makes its writes fail, so those words cannot arrive later.
-async fn overtake_indexers(client: &Client, index: &TextIndex) -> Result<(), Error> {
-    let (header, generations) = (index.header.clone(), index.generations.clone());
-    match client.admin().switch_text_index(WriteId::random(), index, header, generations).await {
-        // Another switch since the purge does as well.
-        Err(Error::Superseded) => Ok(()),
-        outcome => outcome.map(drop),
     }
 }
 

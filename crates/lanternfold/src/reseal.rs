@@ -18,7 +18,7 @@ pub fn run(session: &Session) -> Result<()> {
         eprintln!("{} documents are sealed under the newest keys.", progress.position());
         if client.steps().text_index().await?.exists() {
             let why = "the index of the text is still under earlier keys; run this again when that is mended";
-            crate::index::bring_to(Goal::Rebuilt, session).await.context(why)?;
+            crate::index::bring_to(Goal::Resealed, None, session).await.context(why)?;
             eprintln!("So is the index of the text.");
         }
         Ok(())

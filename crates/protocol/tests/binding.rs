@@ -69,8 +69,12 @@ impl Library {
         }
         let changed = || (0..NAMES).filter(|at| self.documents.get(at) != before.documents.get(at));
         let slot = |library: &Self, at| Some(library.documents.get(&at)?.0);
-        let moved =
-            |at| Move { key: NameKey::of(name(at).as_str()).short(), from: slot(&before, at), to: slot(self, at) };
+        let moved = |at| Move {
+            key: NameKey::of(name(at).as_str()).short(),
+            from: slot(&before, at),
+            to: slot(self, at),
+            is_redescribed: false,
+        };
         let version = |library: &Self, number| library.stripe(number).map(|(stripe, _)| stripe);
         let stripes = (0..NAMES).filter(|&number| version(self, number) != version(&before, number));
         let manifest = Manifest::new(Commit {

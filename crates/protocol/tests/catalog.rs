@@ -190,7 +190,8 @@ proptest! {
             let listed = listing.starting_with(probe.as_str()).map(|listed| (listed.name, Some(seen(listed))));
             let matching = own().filter(|(name, _)| name.as_str().starts_with(probe.as_str()));
             prop_assert!(listed.eq(matching.map(|(name, _)| (name.as_str(), due(&model, name)))));
-            let changed = outcomes.keys().filter(|it| it.collection() == collection && due(&model, it) != due(&model_before, it));
+            let differs = |name| matches!(outcomes[name], Outcome::Put(..)) || due(&model, name) != due(&model_before, name);
+            let changed = outcomes.keys().filter(|&name| name.collection() == collection && differs(name));
             let changed = changed.map(|name| (name.as_str(), due(&model, name)));
             prop_assert!(listing.changes_since(&listing_before).map(|(name, now)| (name, now.map(seen))).eq(changed));
 
@@ -378,7 +379,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         roster: 7,
         stripe_count: 1,
         named: named.clone(),
-        moves: vec![Move { key: NameKey::of("a").short(), from: Some(Slot(9)), to: Some(Slot(2)) }],
+        moves: vec![Move { key: NameKey::of("a").short(), from: Some(Slot(9)), to: Some(Slot(2)), is_redescribed: false }],
         documents: 1,
         longest_plain: 1,
         stripes: vec![(0, Some(stripe(0x55)))],
@@ -414,7 +415,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let back = bytes(&[
         "05 06",                               // attempt
         "00 00",                               // no wide rows dropped or added
-        "01 cb978112ca1bbdca 01 09 01 02",     // one key moves from slot 9 to slot 2
+        "01 cb978112ca1bbdca 01 09 01 02 00",  // one key moves from slot 9 to slot 2, and keeps its details
         "a601", &hex::encode(&named),          // its name, sealed
         "01", &write, "01",                    // one write, whose name existed
         "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
@@ -481,7 +482,7 @@ fn a_made_up_manifest_of_a_million_empty_items_is_not_parsed() {
 
 #[test]
 fn a_front_proves_its_snapshot_and_never_passes_for_the_whole_manifest() {
-    let moves = vec![Move { key: 1, from: None, to: Some(Slot(2)) }; 1000];
+    let moves = vec![Move { key: 1, from: None, to: Some(Slot(2)), is_redescribed: false }; 1000];
     let small = Manifest::new(Commit { number: 1, documents: 1000, moves, ..Commit::default() });
     assert!(Manifest::parse_for_the_index(Some(small.id()), small.front()).is_err());
     let whole = Manifest::new(Commit { brief: Some(Default::default()), ..Commit::clone(&small) });

@@ -114,8 +114,8 @@ impl Client {
         }))
     }
 
-    fn search_text(&self, py: Python, request: &str, citing: Option<&str>) -> PyResult<String> {
-        let about = citing.map(name).transpose()?.map_or(About::Words, About::Citing);
+    fn search_text(&self, py: Python, request: &str, citing: Option<&str>, everybodys: bool) -> PyResult<String> {
+        let about = citing.map(name).transpose()?.map_or(About::Words, |name| About::citing(name, everybodys));
         let request = parse(request)?;
         // So that it sees an index that was stored a moment ago.
         self.wait(py, self.client.refresh())?;

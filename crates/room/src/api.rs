@@ -78,6 +78,8 @@ async fn search_text(Extension(backend): Extension<Arc<Backend>>, query: Paramet
 struct Cited {
     #[serde(deserialize_with = "one_name")]
     name: Name,
+    #[serde(default)]
+    everybodys: bool,
     court: Option<String>,
     year: Option<Years>,
     after: Option<Cursor>,
@@ -87,9 +89,10 @@ struct Cited {
 }
 
 async fn search_citing(Extension(backend): Extension<Arc<Backend>>, cited: Parameters<Cited>) -> Reply {
-    let (Cited { name, court, year: years, after, offset, limit }, usual) = (cited.0, SearchRequest::default());
+    let (Cited { name, everybodys, court, year: years, after, offset, limit }, usual) =
+        (cited.0, SearchRequest::default());
     let query = SearchRequest { court, years, after, offset, limit: limit.unwrap_or(usual.limit), ..usual };
-    let found = backend.search_text(About::Citing(name), query).await??;
+    let found = backend.search_text(About::citing(name, everybodys), query).await??;
     if found.lacks_cited { Err(missing(found.page.snapshot)) } else { Ok(Json(found).into_response()) }
 }
 

@@ -75,6 +75,8 @@ pub struct Shelf {
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
     pub(crate) without_text: u32,
+    /// And how many have yet to be read.
+    pub(crate) unread: u32,
     /// None of them has a higher one.
     pub(crate) last_serial: u64,
     /// For each earlier part, the numbers of its documents that have since been changed or deleted, ascending.

@@ -34,7 +34,7 @@ mod statutes;
 mod text;
 mod words;
 
-pub use build::{Blocks, Builder, Built, Contents, Document, Layout, Scratch, Source};
+pub use build::{Blocks, Builder, Built, Contents, Document, Fingerprints, Layout, Scratch, Source};
 pub use cases::Case;
 pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,

@@ -92,6 +92,11 @@ impl SearchPlan {
         self.sum(|shelf| shelf.without_text)
     }
 
+    /// How many the index has without their words, since the indexer has yet to read them.
+    pub fn unread(&self) -> u64 {
+        self.sum(|shelf| shelf.unread)
+    }
+
     /// A document of this collection with a higher serial was written after the index was made, and is not searched.
     pub fn last_serial(&self, collection: u16) -> u64 {
         self.shelves.iter().rfind(|shelf| shelf.collection == collection).map_or(0, |shelf| shelf.last_serial)

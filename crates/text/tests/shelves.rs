@@ -112,3 +112,13 @@ fn in_many_runs_nothing_is_lost_and_a_long_list_is_read_as_far_as_there_are_bloc
     assert_eq!(search(&index, "\"rare word8996\"", EVERYBODY), ["8996"]);
     assert!(search(&index, "\"phrase word8996\"", EVERYBODY).is_empty());
 }
+
+#[test]
+fn documents_are_counted_until_they_have_been_read() {
+    let unread = |serial, name| Document { extent: None, is_unread: true, ..document(0, serial, name, "") };
+    let count = |index: &Index| index.plan(&Question::typed("lease"), EVERYBODY, 24, &ALL_KEYS).unwrap().unread();
+    let mut index = index_of([unread(1, "one"), unread(2, "two"), unread(3, "three")]);
+    assert_eq!(count(&index), 3);
+    add(&mut index, Scratch::MEMORY, [document(0, 1, "one", "A lease.")], &[(0, "two")]);
+    assert_eq!(count(&index), 1);
+}

@@ -65,8 +65,9 @@ impl Listing {
         self.0.iter().count()
     }
 
-    pub fn get(&self, name: &str) -> JsValue {
-        self.0.get(&Name::composed(name)).map_or(JsValue::UNDEFINED, |listed| to_js(&plain(listed)))
+    /// Of two with one name it gives the chosen collection's, unless `is_everybodys`.
+    pub fn get(&self, name: &str, is_everybodys: bool) -> JsValue {
+        self.find(name, is_everybodys).map_or(JsValue::UNDEFINED, |listed| to_js(&plain(listed)))
     }
 
     /// Up to `count` documents in name order, from `first` on.
@@ -75,9 +76,13 @@ impl Listing {
     }
 
     /// The document as a search by name would give it.
-    pub fn hit(&self, name: &str) -> JsValue {
-        let listed = self.0.get(&Name::composed(name));
-        listed.map_or(JsValue::UNDEFINED, |listed| to_js(&Hit::new(&self.0, listed.name, None, false)))
+    pub fn hit(&self, name: &str, is_everybodys: bool) -> JsValue {
+        let listed = self.find(name, is_everybodys);
+        listed.map_or(JsValue::UNDEFINED, |listed| to_js(&Hit::new(&self.0, listed)))
+    }
+
+    fn find(&self, name: &str, is_everybodys: bool) -> Option<Listed<'_>> {
+        self.0.named(&Name::composed(name)).filter(|listed| !(is_everybodys && listed.collection.is_titled())).last()
     }
 
     /// The caution for a long PDF whose text has had to give way to another document.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use js_sys::{Function, Uint8Array};
+use js_sys::{Array, Function, Uint8Array};
 use lanternfold_client::search::{Directories, SearchRequest, Subject, TextPage, TextSearch};
-use lanternfold_client::{About, Blocks, Error, Listed, Mismatch, TextIndex};
+use lanternfold_client::{About, Blocks, Error, Hint, Listed, Mismatch, TextIndex};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use serde::Deserialize;
@@ -82,8 +82,13 @@ impl Search {
     }
 
     /// The `page` that the local API would give, each document's score, and its place among the records.
-    pub fn page(self, snapshot: f64, are_present: JsValue) -> Outcome<JsValue> {
-        let (page, places) = self.0.page(snapshot as u64, &from_js::<Vec<bool>>(&are_present)?)?;
+    pub fn page(self, snapshot: f64, hints: Vec<JsValue>) -> Outcome<JsValue> {
+        let hint = |(name, parts): (_, JsValue)| {
+            let parts = parts.dyn_into::<Array>().ok()?;
+            Hint::posted(name, &[0, 1].map(|at| Uint8Array::new(&parts.get(at)).to_vec())).ok()
+        };
+        let hints = Vec::from_iter(self.0.names().into_iter().zip(hints).map(hint));
+        let (page, places) = self.0.page(snapshot as u64, &hints)?;
         Ok(with_field(&json!({ "places": places }), "ranked", with_scores(&page)))
     }
 

@@ -328,8 +328,10 @@ fn a_commit_with_one_signature_is_not_taken_from_a_lying_server() {
     holds_once(three(), async |load| {
         let (library, thief) = (&load.library, load.library.machine("librarian-0"));
         inject(library, &thief, MachineFault::Kill);
-        let mut commit =
-            Commit { moves: vec![Move { key: 1, from: None, to: None }], ..library.truth.lock().next_commit() };
+        let mut commit = Commit {
+            moves: vec![Move { key: 1, from: None, to: None, is_redescribed: false }],
+            ..library.truth.lock().next_commit()
+        };
         commit.signatures = vec![(thief.key.public(), thief.key.sign(&commit.approval(&library.key()))); 2];
         let forged = Arc::new(Manifest::new(commit));
         let (servers, served) = (library.servers(), forged.clone());

@@ -11,6 +11,7 @@
 import { ReaderError } from "./error.ts";
 import type { Config } from "./types.ts";
 
+export { hex, sha256 } from "./bytes.ts";
 export { BLOCKS_IN_A_SEARCH, RESULTS_LOCATED } from "./limits.ts";
 export { Listing, type ListingData, type ListingUpdate } from "./listing.ts";
 export { type ErrorKind, inDoubt, type Problem, ReaderError } from "./error.ts";

@@ -83,8 +83,9 @@ export class Listing implements Iterable<Listed> {
     return new Listing(snapshot, since, held);
   }
 
-  get(name: string): Listed | undefined {
-    return this === Listing.empty ? undefined : this.held.get(name);
+  /** Of two with one name it gives the chosen collection's, unless `isEverybodys`. */
+  get(name: string, isEverybodys = false): Listed | undefined {
+    return this === Listing.empty ? undefined : this.held.get(name, isEverybodys);
   }
 
   /** The caution for a long PDF whose text was not stored, since somebody had uploaded a document of that name. */
@@ -97,7 +98,7 @@ export class Listing implements Iterable<Listed> {
     for (let next = this === Listing.empty ? undefined : first; next !== undefined;) {
       const page: Listed[] = this.held.page(next, AT_ONCE + 1);
       next = page[AT_ONCE]?.name;
-      yield* page.slice(0, AT_ONCE);
+      yield* page.filter(({ name }) => name !== next);
     }
   }
 

@@ -306,7 +306,8 @@ export class Reader {
     );
     return withinPause(RANKING_MS, () => {
       if (failure) throw failure;
-      const { ranked, places } = inModule(() => search.page(switched, located.slice(0, names.length).map(Boolean)));
+      const hints = located.slice(0, names.length).map((hint) => hint?.parts);
+      const { ranked, places } = inModule(() => search.page(switched, hints));
       return { subject, switched, found: { ...ranked, hints: places.map((at: number) => located[at]) } };
     });
   }

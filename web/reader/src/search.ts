@@ -54,6 +54,11 @@ export interface SearchHit extends Details {
   bytes: number;
   slots: number;
   text: string | null;
+  /** In a large library: its details have changed since it was indexed, so none are given. */
+  outdated?: true;
+  /** In a large library, how the SHA-256 of the bytes that all this describes begins, and that of its text. */
+  fingerprint?: string;
+  text_fingerprint?: string;
 }
 
 export interface SearchTextPage extends SearchPage {
@@ -74,7 +79,7 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: (lis
   page.documents.forEach((hit, at) => {
     const listed = listedOf(hit, listing);
     if (delivery.found && filter && !filter(listed)) return;
-    const hint = hints && { hint: hints[at] };
+    const hint = hints && { hint: hints[at], fingerprint: hit.fingerprint };
     (hit.near ? near : documents).push({ ...listed, score: scores[at], inferred: hit.inferred ?? false, ...hint });
   });
   return {
@@ -97,7 +102,8 @@ export function listedOf(hit: SearchHit, listing: Listing): Listed {
     ([, value]) => value?.length,
   );
   const place = hit.in_collection && { inCollection: hit.in_collection };
-  return listing.get(name) ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known), ...place };
+  const listed = listing.get(name, !hit.in_collection);
+  return listed ?? { name, bytes, parts, isText: false, details: Object.fromEntries(known), ...place };
 }
 
 function rank(
@@ -173,8 +179,8 @@ export class Finder {
   }
 
   /** The document of this name, as a search would give it. */
-  get(name: string): SearchHit | undefined {
-    return this.#names && this.#listing.held.hit(name);
+  get(name: string, isEverybodys = false): SearchHit | undefined {
+    return this.#names && this.#listing.held.hit(name, isEverybodys);
   }
 
   /** By name, title, citation and docket number. */

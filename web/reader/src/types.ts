@@ -114,7 +114,7 @@ export interface TextResults {
   /** How many documents were found. */
   total: number;
   /** The best 1,000 of them (12 in a large library), best first. `inferred` marks the case of a typed citation, if only other documents say so. */
-  documents: (Listed & { score: number; inferred: boolean; hint?: Hint })[];
+  documents: (Listed & { score: number; inferred: boolean; hint?: Hint; fingerprint?: string })[];
   /** If there are any, near misses: they have a phrase's words apart, or cite a name that several cases have. */
   near?: TextResults["documents"];
   /** If there are any, citations whose reporter or form is not known, so that their other spellings are not found. */

@@ -163,7 +163,7 @@ export function startFinder(library: Library, openings: Openings) {
       const delivery = inText?.outcome instanceof ReaderError ? undefined : inText?.outcome;
       const page = await (delivery ? library.rank(delivery, rest) : library.search({ text: query.value, ...rest }));
       // When only the catalog has changed, the choice stays on its document.
-      const kept = now.asked === shown.asked ? documents[chosen]?.name : undefined;
+      const kept = now.asked === shown.asked ? documents[chosen] : undefined;
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
       if (!after) (list.replaceChildren(), (documents = []));
       list.append(...page.documents.map((hit) => row(hit, documents.push(hit) - 1)));
@@ -172,7 +172,7 @@ export function startFinder(library: Library, openings: Openings) {
       choose(
         Math.max(
           0,
-          documents.findIndex(({ name }) => name === kept),
+          documents.findIndex(({ name, inCollection }) => name === kept?.name && inCollection === kept.inCollection),
         ),
       );
       report({ ...page, documents }, span === null);
@@ -238,9 +238,9 @@ export function startFinder(library: Library, openings: Openings) {
 
   function choose(position: number) {
     chosen = position;
-    documents.forEach(({ name }, at) => {
+    documents.forEach((hit, at) => {
       list.children[at].ariaSelected = `${at === chosen}`;
-      list.children[at].ariaCurrent = `${name === openings.name}`;
+      list.children[at].ariaCurrent = `${openings.isOpen(hit)}`;
     });
     query.setAttribute("aria-activedescendant", list.children[chosen]?.id ?? "");
   }

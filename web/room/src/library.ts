@@ -82,7 +82,7 @@ export class Library {
     this.#placed(await (await this.#catalog).rank(...asked));
   /** In a large library it asks the library, in a way that shows whether the name exists. That is for writers. */
   readonly lookUp = async (name: string, collection = this.collection) => {
-    const hit = await (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name));
+    const hit = await (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name, collection === null));
     return hit && this.collectionOf(hit) === collection ? hit : undefined;
   };
   readonly collectionOf = ({ inCollection, collection = inCollection ? this.collection : null }: Partial<Hit>) =>
@@ -204,17 +204,14 @@ export class Library {
     { name, snapshot, since, details, collection }: Pick<Hit, "name"> & Partial<Hit>,
     at: number,
   ): Details | undefined {
-    if (this.isLarge) return details ?? {};
     const listed = details && snapshot !== undefined ? { snapshot, since, details } : undefined;
     return this.#reader.detailsAt(name, at, listed, collection ?? null);
   }
 
   /** Whether what was listed as a long PDF's text still was that at `at`, if that is known. It sends nothing either. */
   isTextAt({ text, snapshot, since, collection }: Partial<Hit>, at: number): boolean | undefined {
-    return (
-      this.isLarge ||
-      this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since }, collection ?? null)
-    );
+    const listed = snapshot === undefined ? undefined : { snapshot, since };
+    return this.#reader.isTextAt(text!, at, listed, collection ?? null);
   }
 
   /** One private search of the text, whatever its subject. Its results come from `rank`. */

@@ -3,7 +3,7 @@
  * So do Back and Forward. Nothing here asks the library anything else, least of all after a failure: only a person may try again.
  */
 
-import { type Details, ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
+import { type Details, hex, ReaderError, type Retrieved, sha256, type Slots } from "@lanternfold/reader";
 import { classChooser } from "./classes.ts";
 import { announce, button, byId, confirm, make, number, onClick, setText, showView, size, sleep } from "./dom.ts";
 import { type Library, isRefusal } from "./library.ts";
@@ -116,6 +116,10 @@ export class Openings {
     return this.choice?.name;
   }
 
+  isOpen(choice: Choice) {
+    return choice.name === this.name && this.#library.collectionOf(choice) === this.choice!.collection;
+  }
+
   /** Has something done when the person comes back to the document that is on the desk. */
   onReturn(action: () => void) {
     if (this.#current) this.#current.onReturn = action;
@@ -124,7 +128,7 @@ export class Openings {
   /** A long PDF opens as its text, which is a retrieval like any other, until a person asks for more slots. */
   open(choice: Choice, start: Start = {}) {
     const opening: Opening = { choice, slots: 1, ...start };
-    if (choice.name === this.name) this.#trail.replace(opening);
+    if (this.isOpen(choice)) this.#trail.replace(opening);
     else this.#trail.add(opening);
     return this.#retrieve(opening);
   }
@@ -177,8 +181,13 @@ export class Openings {
 
   async #present(opening: Opening, signal: AbortSignal) {
     const [retrieved] = await Promise.all([opening.outcome!, this.#deskNoted]);
+    const isFound = !(retrieved instanceof ReaderError) && retrieved.outcome === "found";
+    const hash = isFound && this.#library.isLarge ? hex(await sha256(retrieved.bytes)) : undefined;
     if (signal.aborted) return;
-    if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") this.#date(opening, retrieved);
+    if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") {
+      if (this.#library.isLarge) holdAgainstRecord(opening, retrieved, hash);
+      else this.#date(opening, retrieved);
+    }
     const { choice, slots, caution = "" } = opening;
     setText("caution", caution);
     byId("caution").hidden = !caution;
@@ -265,10 +274,7 @@ export class Openings {
     const listed = (opening.listed ??= choice);
     const isOwn = retrieved.outcome === "found" && retrieved.isText ? this.#library.isTextAt(listed, snapshot) : true;
     opening.isOtherUpload = isOwn === false;
-    // In a large library the device hears of no changes, and only another length shows that the index is behind.
-    const length = retrieved.outcome === "found" && !retrieved.isText ? retrieved.bytes.length : listed.bytes;
-    const isReplaced = this.#library.isLarge && listed.bytes !== undefined && listed.bytes !== length;
-    const details = isOwn === undefined || isReplaced ? undefined : this.#library.detailsAt(choice, snapshot);
+    const details = isOwn === undefined ? undefined : this.#library.detailsAt(choice, snapshot);
     const caption = (details?: Details) => JSON.stringify(describe(choice.name, details));
     if (!details) opening.caution = isOwn === undefined ? UNSURE_TEXT : UNLISTED;
     else if (!choice.details) opening.caution = undefined;
@@ -345,6 +351,17 @@ export class Openings {
       notify(recovered(retry));
     };
   }
+}
+
+/** A device hears of no changes to a large library, but the index says which bytes its details are those of. */
+function holdAgainstRecord(opening: Opening, retrieved: Retrieved, hash?: string) {
+  const listed = (opening.listed ??= opening.choice);
+  const isText = retrieved.outcome === "found" && retrieved.isText;
+  const expected = isText ? listed.text_fingerprint : listed.fingerprint;
+  // Nothing is shown of a long document until its bytes have come.
+  const isSame = hash === undefined ? (listed.parts ?? 1) > 1 : expected !== undefined && hash.startsWith(expected);
+  opening.caution = isSame ? undefined : isText ? UNSURE_TEXT : listed.details && UNLISTED;
+  opening.choice = { ...listed, snapshot: retrieved.snapshot, details: isSame ? listed.details : undefined };
 }
 
 const isNarrow = () => byId("reader").clientWidth < 600;

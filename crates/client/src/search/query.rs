@@ -79,28 +79,38 @@ pub struct Hit {
     /// Which of those were only guessed from the document, and may be wrong.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub guessed: Vec<&'static str>,
+    /// In a large library: its details have changed since it was indexed, so none are given.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub outdated: bool,
     /// Its length.
     pub bytes: u32,
     /// With more than one it is a long document.
     pub slots: usize,
     /// For a long PDF, the name of the document that holds its text.
     pub text: Option<Name>,
+    /// In a large library, how the SHA-256 of the bytes that all this describes begins, in hexadecimal. The name may have
+    /// been given to others since they were indexed. It is `None` until the indexer has read them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
+    /// Likewise for the document that holds its text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_fingerprint: Option<String>,
     /// In a large library, what [opens it in one round trip](crate::Client::get_by).
     #[serde(skip)]
     pub hint: Option<Hint>,
 }
 
 impl Hit {
-    /// # Panics
-    /// If the listing has no such document.
-    pub fn new(listing: &Listing, name: &str, near: Option<Near>, unconfirmed: bool) -> Self {
-        let listed = listing.get(name).expect("an index holds only what its listing does");
-        Self { near, unconfirmed, ..Self::of(listed, Self::text_of(listed, listing)) }
+    /// `listed` is one of `listing`'s.
+    pub fn new(listing: &Listing, listed: Listed) -> Self {
+        Self::of(listed, Self::text_of(listed, listing))
     }
 
-    pub(super) fn text_of(listed: Listed, listing: &Listing) -> Option<Name> {
+    /// The name of the document that holds a long PDF's text, if the listing has one.
+    pub fn text_of(listed: Listed, listing: &Listing) -> Option<Name> {
         let name = (listed.parts > 1).then(|| Name::new(listed.name).ok()?.of_text())??;
-        listing.get(name.as_str()).filter(|text| text.is_text && text.collection == listed.collection).map(|_| name)
+        let has_it = listing.named(name.as_str()).any(|text| text.is_text && text.collection == listed.collection);
+        has_it.then_some(name)
     }
 
     pub(super) fn of(listed: Listed, text: Option<Name>) -> Self {
@@ -116,9 +126,12 @@ impl Hit {
             score: 0.0,
             details,
             guessed,
+            outdated: false,
             bytes,
             slots,
             text,
+            fingerprint: None,
+            text_fingerprint: None,
             hint: None,
         }
     }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use lanternfold_protocol::catalog::Details;
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_text::{Found, Question, Ranking, SearchPlan, Shelf};
+use lanternfold_text::{Fingerprints, Found, Question, Ranking, SearchPlan, Shelf};
 use serde::{Deserialize, Serialize};
 
 use super::courts::{Courts, Filter};
@@ -27,6 +27,9 @@ pub struct Record {
     /// That of the shelf that it is from.
     #[serde(skip)]
     collection: CollectionId,
+    /// The document has other details by now.
+    #[serde(skip)]
+    pub(super) is_outdated: bool,
     name: String,
     bytes: u32,
     parts: usize,
@@ -34,6 +37,8 @@ pub struct Record {
     /// It is a long PDF whose text is a document too.
     has_text: bool,
     details: Details,
+    /// Which version of the document all this is true of.
+    fingerprints: Fingerprints,
 }
 
 /// The documents whose records a search fetches.
@@ -52,10 +57,11 @@ pub struct Shortlist {
 
 impl Record {
     /// `listed` is one of `listing`'s.
-    pub fn bytes_of(listed: Listed, listing: &Listing) -> Vec<u8> {
+    pub fn bytes_of(listed: Listed, listing: &Listing, fingerprints: Fingerprints) -> Vec<u8> {
         let Listed { collection, name, bytes, parts, is_text, details, .. } = listed;
         let has_text = Hit::text_of(listed, listing).is_some();
-        encode(&Self { collection, name: name.into(), bytes, parts, is_text, has_text, details: details.owned() })
+        let (name, details) = (name.into(), details.owned());
+        encode(&Self { collection, is_outdated: false, name, bytes, parts, is_text, has_text, details, fingerprints })
     }
 
     /// Reads what [`Self::bytes_of`] wrote.
@@ -82,7 +88,12 @@ impl Record {
     }
 
     fn hit(&self) -> Hit {
-        Hit::of(self.listed(), self.name().within(CollectionId::EVERYBODY).of_text().filter(|_| self.has_text))
+        let text = self.name().within(CollectionId::EVERYBODY).of_text().filter(|_| self.has_text);
+        if self.is_outdated {
+            return Hit { outdated: true, ..Hit::of(Listed { details: Details::default(), ..self.listed() }, text) };
+        }
+        let [fingerprint, text_fingerprint] = self.fingerprints.map(|known| known.map(hex::encode));
+        Hit { fingerprint, text_fingerprint, ..Hit::of(self.listed(), text) }
     }
 }
 
@@ -136,7 +147,9 @@ impl Shortlist {
             let judged = records.iter().filter_map(|(found, name, record)| {
                 let segment = Segment::new([record.listed()].into_iter());
                 let verdict = segment.scan(&typed, court.as_ref(), years).matches(&[], is_lenient).pop()?;
-                let hit = Hit { near: verdict.near, unconfirmed: verdict.is_unconfirmed, ..record.hit() };
+                let was_sought = is_by_name || found.identity.is_some();
+                let unconfirmed = verdict.is_unconfirmed || record.is_outdated && was_sought;
+                let hit = Hit { near: verdict.near, unconfirmed, ..record.hit() };
                 Some((verdict.rank, name, if is_by_name { hit } else { marked(hit, found) }))
             });
             judged.sorted_by_key(|&(rank, name, _)| (rank, is_by_name.then_some(name))).collect_vec()

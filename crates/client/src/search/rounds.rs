@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::records::{RECORDS, Record, Shortlist, question_by_name};
 use super::{Page, SearchRequest, TextPage, page_of};
-use crate::{Blocks, Error, Outage};
+use crate::{Blocks, Error, Hint, Outage};
 
 /// Without a listing there are more parts, and longer lists (journal/decisions/search-without-a-listing.md).
 const BLOCKS_OF_LISTS: usize = 24;
@@ -38,8 +38,10 @@ const PURPOSE: &str = "index of the text";
 pub enum About {
     /// The query's text, in the documents' text: words, `"quoted phrases"` and citations.
     Words,
-    /// The documents that cite this one, which is everybody's unless its name is [within](Name::within) another collection.
+    /// The documents that cite this one, which is the one that the client would retrieve by that name.
     Citing(Name),
+    /// Those that cite this one of everybody's, whichever collection is searched beside that.
+    CitingEverybodys(Name),
     /// The query's text, in names, titles, citations and docket numbers. Only a large library's index has those.
     Names,
 }
@@ -125,6 +127,13 @@ impl Keys for IndexKeys<'_> {
 impl From<Unreadable> for Error {
     fn from(why: Unreadable) -> Self {
         Outage::TextIndex(why).into()
+    }
+}
+
+impl About {
+    /// One of the two kinds of search for what cites a document.
+    pub fn citing(name: Name, is_everybodys: bool) -> Self {
+        if is_everybodys { Self::CitingEverybodys(name) } else { Self::Citing(name) }
     }
 }
 
@@ -242,7 +251,7 @@ impl TextSearch {
         let question = match about {
             About::Words => Question::typed(&query.text),
             About::Names => question_by_name(&query.text),
-            About::Citing(name) => {
+            About::Citing(name) | About::CitingEverybodys(name) => {
                 Question::citing(name.collection().0, name.as_str(), citations.iter().map(|it| &**it))
             }
         };
@@ -271,19 +280,28 @@ impl TextSearch {
         let records =
             brought.and_then(|blocks| self.shortlist.best.iter().zip(blocks).map(read).flatten_ok().collect());
         self.records = self.noting(records);
+        self.names()
+    }
+
+    /// Those again.
+    pub fn names(&self) -> Vec<Name> {
         self.records.iter().map(|(_, name, _)| name).chain(self.cited()).cloned().collect()
     }
 
-    /// The results, given for each of those names whether the library has it at `snapshot`.
+    /// The results, given for each of those names its hint, if the library has it at `snapshot`.
     /// It also says for each result which of the names it has.
-    pub fn page(mut self, snapshot: u64, are_present: &[bool]) -> Result<(TextPage, Vec<usize>), Error> {
+    pub fn page(mut self, snapshot: u64, hints: &[Option<Hint>]) -> Result<(TextPage, Vec<usize>), Error> {
         self.check()?;
-        let all = self.records.iter().map(|(_, name, _)| name.clone()).collect_vec();
-        let (mut are_present, cited) = (are_present.iter(), self.cited().cloned());
-        self.records.retain(|(_, name, _)| are_present.next() == Some(&true) && Some(name) != cited.as_ref());
-        let (page, names) = self.shortlist.page(&self.records, &self.subject.query, self.is_by_name());
-        let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect();
-        Ok((self.text_page(Page { snapshot, ..page }, 0, are_present.next() == Some(&false)), places))
+        let (all, mut each, cited) = (self.names(), hints.iter(), self.cited().cloned());
+        self.records.retain_mut(|(_, name, record)| {
+            let Some(Some(hint)) = each.next() else { return false };
+            record.is_outdated = hint.is_redescribed_since(self.header.snapshot);
+            Some(&*name) != cited.as_ref()
+        });
+        let (mut page, names) = self.shortlist.page(&self.records, &self.subject.query, self.is_by_name());
+        let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect_vec();
+        page.documents.iter_mut().zip(&places).for_each(|(hit, &at)| hit.hint = hints[at].clone());
+        Ok((self.text_page(Page { snapshot, ..page }, 0, matches!(each.next(), Some(None))), places))
     }
 
     /// Fails if any step has. Call it only when no round is left.
@@ -314,11 +332,12 @@ impl TextSearch {
         let plan = self.plan.as_ref().expect("no step has failed");
         page.not_understood.extend(plan.not_understood.iter().cloned());
         let (without_text, left_out) = (plan.without_text() as u32, plan.left_out.clone());
+        let unsearched = unsearched + if self.is_by_name() { 0 } else { plan.unread() as usize };
         TextPage { page, indexed: Some(self.header.snapshot), without_text, unsearched, left_out, lacks_cited }
     }
 
     fn cited(&self) -> Option<&Name> {
-        if let About::Citing(name) = &self.subject.about { Some(name) } else { None }
+        if let About::Citing(name) | About::CitingEverybodys(name) = &self.subject.about { Some(name) } else { None }
     }
 
     fn is_by_name(&self) -> bool {

@@ -13,10 +13,12 @@ use crate::Listed;
 
 /// Added to the cost of a near miss, so that every match comes before it.
 const NEAR_RANK: u32 = 1_000_000;
+/// Follows the name of a collection's document, since everybody's may have the same. It sorts before all that a name can have.
+pub const IN_COLLECTION: &str = "\x01";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Segment {
-    /// Every name, end to end.
+    /// Every name, end to end, and [marked](IN_COLLECTION).
     names: String,
     name_ends: Vec<usize>,
     documents: Texts,
@@ -63,6 +65,7 @@ impl Segment {
             let title_words = segment.documents.push_document(document, year) as u16;
             segment.facts.push(Facts { court, year, title_words });
             segment.names.push_str(document.name);
+            segment.names.extend(document.collection.is_titled().then_some(IN_COLLECTION));
             segment.name_ends.push(segment.names.len());
         }
         segment
@@ -82,8 +85,10 @@ impl Segment {
         low
     }
 
-    pub fn position(&self, name: &str) -> Option<u32> {
-        self.count_up_to(name).checked_sub(1).filter(|&at| self.name(at) == name)
+    /// Those of the documents that have this name, ascending.
+    pub fn positions(&self, name: &str) -> impl Iterator<Item = u32> {
+        let end = self.count_up_to(&[name, IN_COLLECTION].concat());
+        (end.saturating_sub(2)..end).filter(move |&at| self.name(at).trim_end_matches(IN_COLLECTION) == name)
     }
 
     pub fn courts(&self) -> &[String] {

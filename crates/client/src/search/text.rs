@@ -30,7 +30,8 @@ pub struct TextPage {
     /// How many documents are not searched in full, as they are scans, have no text, or have far too much for their size.
     /// `is:scan` lists them.
     pub without_text: u32,
-    /// So many documents were not searched, since they were written after the index was last updated.
+    /// So many documents were not searched, since they were written after the index was last updated or the indexer has
+    /// yet to read them. In a large library only the latter are counted.
     pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,

@@ -73,8 +73,8 @@ impl Wish {
     }
 
     /// The same for a document that has been located.
-    pub fn hinted(name: Name, [snapshot, rest]: &PostedHint, or_text: bool) -> Result<Self, Malformed> {
-        let hint = Hint { name, located: (decode(snapshot)?, decode(rest)?) };
+    pub fn hinted(name: Name, posted: &PostedHint, or_text: bool) -> Result<Self, Malformed> {
+        let hint = Hint::posted(name, posted)?;
         Ok(Self { own: Wanted::hinted(&hint), or_text: Some(or_text) })
     }
 

@@ -2,6 +2,7 @@ use std::fmt;
 
 use lanternfold_protocol::catalog::{Name, SnapshotId, Whereabouts};
 use lanternfold_protocol::queries::LookUp;
+use lanternfold_protocol::trust::encoding::{Malformed, decode};
 
 /// Where a document lay at one snapshot. It is as secret as its name.
 #[derive(Clone)]
@@ -20,6 +21,18 @@ impl Hint {
     /// The document's.
     pub fn name(&self) -> &Name {
         &self.name
+    }
+
+    /// Whether the document's details had been changed since that snapshot of a large library.
+    pub fn is_redescribed_since(&self, snapshot: u64) -> bool {
+        let (now, [own, _]) = self.located;
+        own.is_redescribed_since(snapshot, now.number)
+    }
+
+    /// The one for `name` that another worker has posted.
+    #[doc(hidden)]
+    pub fn posted(name: Name, [snapshot, rest]: &[Vec<u8>; 2]) -> Result<Self, Malformed> {
+        Ok(Self { name, located: (decode(snapshot)?, decode(rest)?) })
     }
 }
 

@@ -24,7 +24,7 @@ impl Fixture {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 1..=snapshots {
             let key = crate::NameKey::of(&number.to_string()).short();
-            let moves = vec![Move { key, from: None, to: Some(Slot(number as u32)) }];
+            let moves = vec![Move { key, from: None, to: Some(Slot(number as u32)), is_redescribed: false }];
             let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
             manifests.push(Arc::new(Manifest::new(Commit { number, parent, moves, ..Commit::default() })));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
-use lanternfold_client::search::{IndexKeys, Record};
+use lanternfold_client::search::{Hit, IndexKeys, Record};
 use lanternfold_client::{Catalog, Client, Listed, Name};
 use lanternfold_protocol::catalog::{Generation, GenerationId, WriteId};
 use lanternfold_protocol::offload;
@@ -115,7 +115,10 @@ impl Maker {
         }
         let known =
             Contents::find(&mut draft.order.known, listed.collection.0, listed.name).map_err(|it| self.failure(it))?;
-        let is_read = |it: &Document| it.content != [0; 32] && !self.lost.lock().contains(&it.content);
+        let has_copy = copy_of_text(&draft.order.catalog, listed).is_some();
+        let is_read = |it: &Document| {
+            it.content != [0; 32] && !self.lost.lock().contains(&it.content) && it.fingerprints[1].is_some() == has_copy
+        };
         match known.filter(|known| known.serial == listed.serial && is_read(known)) {
             Some(known) => self.add(draft, &name, listed, known)?,
             None => _ = batch.insert(name, listed),
@@ -130,20 +133,24 @@ impl Maker {
             let (before, mut failure) = (batch.len(), None);
             // One that has been replaced meanwhile is left to the next update.
             let still = |(name, then): (&Name, &Listed)| catalog.listed(name).filter(|it| it.serial == then.serial);
-            let wanted = Vec::from_iter(batch.iter().filter_map(still));
+            let mut wanted = Vec::from_iter(batch.iter().filter_map(still));
+            let texts = self.fingerprint_texts(&catalog, &wanted, &mut failure).await;
+            let of_text = |pdf| copy_of_text(&catalog, pdf).map(|text| texts.get(&text.to_name()).copied());
+            wanted.retain(|&pdf| of_text(pdf) != Some(None));
             let readings = self.client.admin().read_openly(&catalog, wanted.into_iter()).map(async |outcome| {
                 let (document, bytes): (Listed, Option<Vec<u8>>) = outcome?;
                 let reading = reading::read(bytes.unwrap_or_default(), self.cache.clone(), self.settings.pdfs.clone());
-                Ok((Name::new(document.name).expect("it is in the batch").within(document.collection), reading.await))
+                Ok((document.to_name(), reading.await, of_text(document).flatten()))
             });
             let mut readings = Box::pin(readings.buffer_unordered(self.settings.at_once));
             while let Some(outcome) = readings.next().await {
-                let Ok((name, reading)) = outcome.map_err(|error| failure = Some(error)) else { continue };
+                let Ok((name, reading, of_text)) = outcome.map_err(|error| failure = Some(error)) else { continue };
                 let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
                 self.lost.lock().remove(&reading.content.0);
                 draft.has_text |= reading.is_pdf;
                 let content = if reading.failure.is_some() { [0; 32] } else { reading.content.0 };
-                let read = Document { content, extent: Some(reading.extent), ..Document::default() };
+                let fingerprints = [Some(reading.fingerprint), of_text];
+                let read = Document { content, fingerprints, extent: Some(reading.extent), ..Document::default() };
                 self.add(draft, &name, listed.expect("each is read once"), read)?;
                 draft.unread.extend(reading.failure.map(|why| (name, Some(why))));
                 if is_late() {
@@ -160,10 +167,29 @@ impl Maker {
             catalog = self.client.admin().catalog(Some(catalog)).await?;
         }
         for (name, listed) in batch {
-            self.add(draft, &name, listed, Document::default())?;
+            self.add(draft, &name, listed, Document { is_unread: true, ..Document::default() })?;
             draft.unread.push((name, None));
         }
         Ok(())
+    }
+
+    /// By name, for the copies of these documents' texts that can be read.
+    async fn fingerprint_texts<'a>(
+        &self,
+        catalog: &'a Catalog,
+        documents: &[Listed<'a>],
+        failure: &mut Option<lanternfold_client::Error>,
+    ) -> BTreeMap<Name, [u8; 16]> {
+        let texts = Vec::from_iter(documents.iter().filter_map(|&pdf| copy_of_text(catalog, pdf)));
+        let (mut texts, mut all) =
+            (Box::pin(self.client.admin().read_openly(catalog, texts.into_iter())), BTreeMap::new());
+        while let Some(outcome) = texts.next().await {
+            match outcome {
+                Ok((text, bytes)) => _ = all.insert(text.to_name(), reading::fingerprint(&bytes.unwrap_or_default())),
+                Err(error) => *failure = Some(error),
+            }
+        }
+        all
     }
 
     /// `read` has its content and its extent, if it has been read.
@@ -178,7 +204,8 @@ impl Maker {
             docket: details.docket().map(Into::into),
             citations: details.citations().map(Into::into).collect(),
         };
-        let record = catalog.is_large().then(|| Record::bytes_of(listed, catalog.listing_of(name.collection())));
+        let listing = catalog.listing_of(name.collection());
+        let record = catalog.is_large().then(|| Record::bytes_of(listed, listing, read.fingerprints));
         let words = read.extent.as_ref().map(|extent| extent.words);
         // Every reader learns the sum of these hashes, and the tag keeps it from guessing at another collection's.
         let facts = (self.client.keyring().tag(name).short(), serial, &case, &record, read.content, words);
@@ -218,6 +245,12 @@ impl Maker {
     pub fn failure(&self, error: io::Error) -> Error {
         error.downcast().unwrap_or_else(|error| Error::Cache(self.cache.folder().into(), error))
     }
+}
+
+/// That of a long PDF, where only its record can tell readers which bytes those are.
+fn copy_of_text<'a>(catalog: &'a Catalog, pdf: Listed) -> Option<Listed<'a>> {
+    let listing = catalog.is_large().then(|| catalog.listing_of(pdf.collection))?;
+    listing.get(Hit::text_of(pdf, listing)?.as_str())
 }
 
 impl Source for Maker {

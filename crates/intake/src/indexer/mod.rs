@@ -42,6 +42,8 @@ const MOST_RECENT: usize = 1000;
 const MOST_SINCE_MAIN: usize = 30_000;
 /// So many changed names are remembered. Beyond that, as in an import, changes wait for a new main part.
 const MOST_REMEMBERED: usize = 200_000;
+/// Another indexer may win the switch, and then this one has to look again.
+const MOST_TRIES: usize = 3;
 
 /// Keeps one library's index up to date.
 pub struct Indexer {
@@ -80,6 +82,8 @@ pub enum Goal {
     Following,
     /// The index has the words of the library's documents, and no others.
     Exact,
+    /// As [`Self::Exact`], and all of it is under the newest keys.
+    Resealed,
     /// As [`Self::Exact`], trusting neither the cache nor the index that is there.
     Rebuilt,
 }
@@ -163,6 +167,30 @@ impl Indexer {
         }
     }
 
+    /// Updates once, though another indexer may be following the library. It returns `None` if that one did the work.
+    ///
+    /// A follower can switch to a recent part sooner than anyone can make a whole index. Once it has been
+    /// [overtaken](lanternfold_client::Admin::overtake_indexers), here or by the caller, it makes a whole one too.
+    pub async fn reach(&mut self, goal: Goal, mut overtaken: Option<u64>) -> Result<Option<Report>, Error> {
+        let client = self.maker.client.clone();
+        for _ in 1..MOST_TRIES {
+            match self.update(goal).await {
+                Err(Error::Library(lanternfold_client::Error::Superseded)) => {
+                    let index = client.steps().text_index().await?;
+                    if goal != Goal::Rebuilt && overtaken.is_some_and(|since| index.is_made_since(since)) {
+                        return Ok(None);
+                    }
+                    if overtaken.is_none() {
+                        overtaken = Some(client.admin().overtake_indexers().await?);
+                    }
+                }
+                Err(Error::Lost(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        self.update(goal).await
+    }
+
     fn between_switches(&self) -> Duration {
         if self.catalog.as_ref().is_some_and(Catalog::is_large) { LOOKING } else { SWITCHING }
     }
@@ -178,7 +206,9 @@ impl Indexer {
         }
         let catalog = self.newest_catalog().await?;
         // Only who built a part knows what is in it, and since when it has been due for purging.
-        self.own.take_if(|own| own.switched != catalog.text_index().switched);
+        if self.own.take_if(|own| own.switched != catalog.text_index().switched).is_some() {
+            self.done = None;
+        }
         let (mut blocks, mut unread) = (0, Vec::new());
         let is_large = catalog.is_large();
         if !self.keeps_base(goal, is_large) {
@@ -288,7 +318,7 @@ impl Indexer {
         let unread = std::mem::take(&mut draft.unread);
         let will_do = |header: Header| {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
-            header.contents == draft.builder.hash(&[]) && is_exact && goal != Goal::Rebuilt
+            header.contents == draft.builder.hash(&[]) && is_exact && matches!(goal, Goal::Following | Goal::Exact)
         };
         if may_skip && !draft.has_text
             || Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).is_ok_and(will_do)

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{Extent, Text};
+use sha2::{Digest as _, Sha256};
 
 use crate::indexer::cache::Cache;
 use crate::pdf::{self, Sandbox};
@@ -15,22 +16,28 @@ use crate::pdf::{self, Sandbox};
 pub struct Reading {
     /// The hash of its bytes, under which the cache has its text if it has any words.
     pub content: Digest,
+    pub fingerprint: [u8; 16],
     pub extent: Extent,
     pub is_pdf: bool,
     /// Why the sandbox gave no verdict. The document has no text until it is read again.
     pub failure: Option<Arc<io::Error>>,
 }
 
+/// What a reader tells one version of a document from another by. Browsers have this hash built in.
+pub fn fingerprint(document: &[u8]) -> [u8; 16] {
+    Sha256::digest(document).as_slice().as_chunks().0[0]
+}
+
 /// A PDF that was found unreadable is tried again only after a restart.
 pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> io::Result<Reading> {
     let (document, own_cache) = (Bytes::from(document), cache.clone());
     let is_pdf = pdf::may_be(&document);
-    let content = Digest::of(&document);
+    let (content, fingerprint) = (Digest::of(&document), fingerprint(&document));
     // Tesseract may have been installed since.
     let may_have_more =
         |text: &Text| is_pdf && pdfs.reads_scans() && text.extent().lacks_text && !text.is_machine_read();
     if let Some(text) = offload(move || own_cache.get(content)).await.filter(|text| !may_have_more(text)) {
-        return Ok(Reading { content, extent: text.extent().clone(), is_pdf, failure: None });
+        return Ok(Reading { content, fingerprint, extent: text.extent().clone(), is_pdf, failure: None });
     }
     let inspection = async {
         let Some(mut read) = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await? else { return Ok(None) };
@@ -42,6 +49,7 @@ pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> i
         Err(error) => {
             return Ok(Reading {
                 content,
+                fingerprint,
                 extent: Text::new("").extent().clone(),
                 is_pdf,
                 failure: Some(error.into()),
@@ -62,7 +70,7 @@ pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> i
         if text.extent().words > 0 {
             cache.put(content, &text)?;
         }
-        Ok(Reading { content, extent: text.extent().clone(), is_pdf, failure: None })
+        Ok(Reading { content, fingerprint, extent: text.extent().clone(), is_pdf, failure: None })
     })
     .await
 }

@@ -31,6 +31,33 @@ fn with_briefs() -> User {
 }
 
 #[test]
+fn two_documents_of_one_name_are_both_found_and_each_has_its_own_citers() {
+    let mut user = User::new();
+    user.up(&["--documents", "0", "--collections", "A", "--port", &free_ports()]);
+    for (folder, scope, case) in
+        [("all", "", "Roe v. Alder,1 U.S. 10"), ("own", " --collection A", "Poe v. Birch,2 U.S. 20")]
+    {
+        user.write(&format!("{folder}/ruling"), "It is so ordered.");
+        user.write(&format!("{folder}/by-{folder}"), format!("We rely on {}.", case.replace(',', ", ")));
+        user.write("list.csv", format!("name,title,citations\nruling,{case}\nby-{folder},A note,"));
+        run(
+            &user,
+            if scope.is_empty() { "writer" } else { "writer-A" },
+            &format!("put {folder} --details list.csv{scope}"),
+        )
+        .succeeds();
+    }
+    run(&user, "admin", "index").succeeds();
+    let search = |line: &str| run(&user, "reader-A", &format!("search --collection A {line}"));
+    assert_eq!(search("Alder").lines(), ["ruling"]);
+    let first = search("ruling --json --limit 1").json();
+    let second = search(&format!("ruling --json --after {}", first["next"].as_str().unwrap())).json();
+    assert_eq!([&first, &second].map(|page| &page["documents"][0]["title"]), ["Roe v. Alder", "Poe v. Birch"]);
+    assert_eq!(search("--citing ruling").lines(), ["by-own"]);
+    assert_eq!(search("--citing ruling --everybodys").lines(), ["by-all"]);
+}
+
+#[test]
 fn only_members_read_list_search_and_write_a_collection() {
     let user = with_briefs();
     let (member, admin) = (|line| run(&user, "reader-A", line), |line| run(&user, "admin", line));
@@ -40,7 +67,9 @@ fn only_members_read_list_search_and_write_a_collection() {
     assert_eq!(member("get brief.txt --collection A").bytes(), b"Her eviction was retaliation.");
     assert_eq!(member("ls --collection A").lines(), ["brief.txt"]);
     assert_eq!(member("search ruling --collection A").lines(), ["ruling.txt"]);
-    assert_eq!(member("search brief --collection A --json").json()["documents"][0]["in_collection"], true);
+    let briefs = member("search brief --collection A --json").json();
+    assert_eq!([0, 1].map(|at| briefs["documents"][at]["in_collection"].as_bool()), [None, Some(true)]);
+    assert_eq!(briefs["total"], 2);
     assert_eq!(member("search --text eviction --collection A --json").json()["total"], 2);
     assert_eq!(member("search --text eviction").lines(), ["ruling.txt"]);
     for line in ["get brief.txt", "ls", "search brief", "search --text eviction", "put brief.txt", "rm brief.txt"] {

@@ -1,9 +1,11 @@
 //! Searching a large library, of which a device holds no listing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_client::Name;
+use lanternfold_client::search::SearchRequest;
+use lanternfold_client::{About, Details, Fields, Name};
 use lanternfold_intake::indexer::{Goal, PURGING};
 use serde_json::Value;
 
@@ -84,4 +86,64 @@ async fn larger_parts_are_made_anew_while_the_recent_one_goes_on() {
         indexer.update(Goal::Following).await.unwrap();
         assert_eq!(small.found("replaced c1w5 c2w5").await, ["case 1"]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_has_the_details_that_its_document_has_now_or_none() {
+    let small = Small::start_with(Some(0)).await;
+    let mut indexer = small.indexer("cache", PURGING);
+    let call = async |title: &str| {
+        let details = Details::new(&Fields { title: Some(title.into()), ..Fields::default() }).unwrap();
+        small.writer.describe(Name::new("ruling").unwrap(), details).await.unwrap();
+    };
+    let shown = async || {
+        let query = SearchRequest { text: "ruling".into(), ..SearchRequest::default() };
+        let hit = small.writer.search_text(About::Names, query).await.unwrap().page.documents.remove(0);
+        (hit.details.title, hit.outdated, hit.fingerprint)
+    };
+    // As `sha256sum` has them.
+    let [of_granted, of_refused] =
+        ["dd515d1975b8e5a83bab3420bea5dace", "83c874d33e8bff73caaa762c79cd1ed1"].map(|hash| Some(hash.to_owned()));
+
+    small.put("ruling".into(), "granted").await;
+    call("Roe v. Alder").await;
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(shown().await, (Some("Roe v. Alder".into()), false, of_granted.clone()));
+    call("Poe v. Birch").await;
+    assert_eq!(shown().await, (None, true, None));
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(shown().await, (Some("Poe v. Birch".into()), false, of_granted));
+
+    small.put("ruling".into(), "pending").await;
+    assert_eq!(shown().await, (None, true, None));
+    indexer.update(Goal::Following).await.unwrap();
+    // This changes neither its length nor its details.
+    small.put("ruling".into(), "refused").await;
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(shown().await, (None, false, of_refused));
+    assert_eq!(small.found("refused").await, ["ruling"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_is_made_anew_beside_a_follower_that_wins_every_race() {
+    let small = Arc::new(Small::start_with(Some(0)).await);
+    let mut follower = small.indexer("cache", PURGING);
+    follower.update(Goal::Following).await.unwrap();
+    let deleted = small.writer.delete(Name::new("case 2").unwrap()).await.unwrap().snapshot;
+
+    // Each time that the other has begun to read, the follower has a write to switch for.
+    let (shared, follower) = (small.clone(), tokio::sync::Mutex::new(follower));
+    let mut other = small.indexer_ignoring("other cache", PURGING, move |listed| {
+        let race = async {
+            shared.put(format!("note {}", shared.writer.refresh().await.unwrap()), "note").await;
+            assert!(follower.lock().await.update(Goal::Following).await.unwrap().unwrap().blocks > 0);
+        };
+        if listed.name == "case 1" {
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(race));
+        }
+        false
+    });
+    assert!(other.reach(Goal::Exact, None).await.unwrap().is_none());
+    assert!(small.writer.steps().text_index().await.unwrap().is_made_since(deleted));
+    assert_eq!(small.found("note").await.len(), 2);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanternfold_client::search::SearchRequest;
-use lanternfold_client::{About, Client, Name, Options, Profile};
+use lanternfold_client::{About, Client, Listed, Name, Options, Profile};
 use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_scheme::Settings as Shape;
@@ -154,9 +154,18 @@ impl Small {
     }
 
     pub fn indexer(&self, cache: &str, purging: Duration) -> Indexer {
+        self.indexer_ignoring(cache, purging, |_| false)
+    }
+
+    pub fn indexer_ignoring(
+        &self,
+        cache: &str,
+        purging: Duration,
+        ignores: impl Fn(&Listed) -> bool + Send + Sync + 'static,
+    ) -> Indexer {
         let admin = Client::open(&Profile::load(self.admin()).unwrap(), Options::forgetful()).unwrap();
         let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
-        let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(|_| false) };
+        let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(ignores) };
         Indexer::new(admin, &self.user.path(cache), settings).unwrap()
     }
 

@@ -160,7 +160,11 @@ impl Directory {
         // By bucket, key and kind of fact. A berth outlasts its name's moves, since a stub can move without its row.
         let mut changes = BTreeMap::<usize, BTreeMap<(u64, u32), Option<Fact>>>::new();
         let mut note = |key, kind, fact| _ = changes.entry(self.number_of(key)).or_default().insert((key, kind), fact);
+        let redescribed = Fact::redescribed(commit.number);
         for one in &commit.moves {
+            if one.is_redescribed && self.is_large {
+                note(one.key, redescribed.kind(), Some(redescribed));
+            }
             match one.to.map(Fact::slot) {
                 Some(fact) => note(one.key, fact.kind(), Some(fact)),
                 None => Fact::KINDS.into_iter().for_each(|kind| note(one.key, kind, None)),

@@ -84,7 +84,8 @@ impl Listing {
         Ok(Self { id: sealed.id(), ..listing })
     }
 
-    /// Its documents among those of another collection, for a search of both. Of two with one name it has its own.
+    /// Its documents among those of another collection, for a search of both. Of two with one name its own comes
+    /// second, and is what [`Self::get`] gives.
     pub fn among(&self, other: &Self) -> Self {
         let (mut own, mut pages) = (self.rows("").peekable(), Vec::new());
         let cut = |rows: &[Row], pages: &mut Vec<_>| {
@@ -97,8 +98,8 @@ impl Listing {
             if before.is_empty() {
                 pages.push(page.clone());
             } else {
-                let both = page.rows(0..page.len()).merge_join_by(before, |other, own| other.name.cmp(own.name));
-                cut(&Vec::from_iter(both.map(|both| both.reduce(|_, own| own))), &mut pages);
+                let both = page.rows(0..page.len()).merge_by(before, |other, own| other.name <= own.name);
+                cut(&Vec::from_iter(both), &mut pages);
             }
         }
         cut(&Vec::from_iter(own), &mut pages);
@@ -129,7 +130,12 @@ impl Listing {
 
     /// It takes longer for some names than for others, so a retrieval must not wait for it.
     pub fn get(&self, name: &str) -> Option<Listed<'_>> {
-        self.row(name)?.listed()
+        self.named(name).last()
+    }
+
+    /// The same for a listing of [two collections](Self::among), each of which may have the name.
+    pub fn named<'a>(&'a self, name: &str) -> impl Iterator<Item = Listed<'a>> {
+        self.rows(name).take_while(move |row| row.name == name).filter_map(Row::listed)
     }
 
     /// Every document, in name order.
@@ -155,8 +161,7 @@ impl Listing {
             one.pages.iter().filter(move |page| !shared.contains_key(&address(page))).flat_map(|page| page.iter())
         };
         let both = own(self, older).merge_join_by(own(older, self), |new, old| new.name.cmp(old.name));
-        let shown = |listed: &Option<Listed<'a>>| listed.map(|listed| Listed { serial: 0, ..listed });
-        let changed = both.map(EitherOrBoth::left_and_right).filter(move |(new, old)| shown(new) != shown(old));
+        let changed = both.map(EitherOrBoth::left_and_right).filter(|(new, old)| new != old);
         changed.filter_map(|(new, old)| Some((new.or(old)?.name, new)))
     }
 
@@ -187,7 +192,7 @@ impl Listing {
     }
 
     pub(super) fn rows<'a>(&'a self, first: &str) -> impl Iterator<Item = Row<'a>> + use<'a> {
-        let pages = &self.pages[self.page_of(first)..];
+        let pages = &self.pages[self.pages.partition_point(|page| page.name(page.len() - 1) < first)..];
         let mut start = pages.first().map_or(0, |page| page.position(first));
         pages.iter().flat_map(move |page| page.rows(std::mem::take(&mut start)..page.len()))
     }

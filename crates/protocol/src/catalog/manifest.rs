@@ -121,6 +121,8 @@ pub struct Move {
     pub from: Option<Slot>,
     /// Where it lies afterwards, unless it is deleted.
     pub to: Option<Slot>,
+    /// Whether it had other details before. That tells a search of a large library not to show the index's.
+    pub is_redescribed: bool,
 }
 
 /// A librarian's word that a commit does what its writers signed, and no more. It does not say that the commit was made.

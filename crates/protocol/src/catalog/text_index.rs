@@ -70,6 +70,11 @@ impl TextIndex {
         self.generations.iter().any(|generation| generation.id == id)
     }
 
+    /// Whether all of it was made from this snapshot or later ones.
+    pub fn is_made_since(&self, snapshot: u64) -> bool {
+        self.exists() && self.generations.iter().all(|generation| generation.id.begun >= snapshot)
+    }
+
     /// Whether readers never will search this generation, so that its blocks are only waiting to be erased.
     pub fn has_overtaken(&self, id: GenerationId) -> bool {
         id.begun < self.switched && !self.uses(id)

@@ -283,7 +283,8 @@ impl Catalog {
                 };
                 table.push(new.unwrap_or(Row::deletion(name)));
                 let [from, to] = [old, new].map(|row| row.map(|row| row.entry.slot));
-                commit.moves.push(Move { key: self.keyring.tag(name).short(), from, to });
+                let is_redescribed = old.zip(new).is_some_and(|(old, new)| old.details != new.details);
+                commit.moves.push(Move { key: self.keyring.tag(name).short(), from, to, is_redescribed });
                 commit.documents = commit.documents + u64::from(to.is_some()) - u64::from(from.is_some());
             }
             let entries = table.rows(0..table.len()).map(|row| row.entry);

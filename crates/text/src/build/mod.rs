@@ -40,11 +40,18 @@ pub struct Document {
     pub version: u64,
     /// What the [`Source`] finds its text by.
     pub content: [u8; 32],
+    /// Of its bytes, and of the copy of its text if it is a long PDF, as far as those have been read.
+    pub fingerprints: Fingerprints,
     /// `None` if it is not to be read, such as the copy of a long PDF's text.
     pub extent: Option<Extent>,
+    /// It has no extent only because it was left to a later part.
+    pub is_unread: bool,
     /// What a device without a listing is told of it. One that would not fit a page is stored empty.
     pub record: Bytes,
 }
+
+/// Each is the first half of a SHA-256.
+pub type Fingerprints = [Option<[u8; 16]>; 2];
 
 /// What a [`Builder`] asks about its documents, from several threads.
 pub trait Source: Sync {
@@ -115,6 +122,7 @@ struct Totals {
     documents: u64,
     with_words: u64,
     without_text: u64,
+    unread: u64,
     words: u64,
     pairs: u64,
     versions: u64,
@@ -133,6 +141,7 @@ impl Totals {
         self.documents = apply(self.documents, 1);
         self.with_words = apply(self.with_words, (extent.words > 0).into());
         self.without_text = apply(self.without_text, extent.lacks_text.into());
+        self.unread = apply(self.unread, document.is_unread.into());
         self.words = apply(self.words, extent.words.into());
         self.pairs = apply(self.pairs, extent.pairs.into());
         self.versions = apply(self.versions, document.version);
@@ -246,6 +255,7 @@ impl Builder {
                 collection,
                 with_words: totals.with_words as u32,
                 without_text: totals.without_text as u32,
+                unread: totals.unread as u32,
                 last_serial: totals.last_serial,
                 outdated: outdated.iter().map(|numbers| numbers.iter().copied().collect()).collect(),
                 ..Shelf::default()

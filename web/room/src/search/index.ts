@@ -36,7 +36,7 @@ export interface Page {
   cutShort?: boolean;
 }
 
-export interface Hit extends Listed {
+export interface Hit extends Listed, Pick<SearchHit, "fingerprint" | "text_fingerprint"> {
   /** The title of its collection, since another may be chosen later. */
   collection?: string | null;
   near: SearchHit["near"];

@@ -37,8 +37,8 @@ const catalog = {
   rank: (delivery: TextDelivery, query: Omit<Query, "text">) =>
     textPageOf(finder.rank(delivery, requestOf(query)), finder.listing),
   displacedText: (name: string) => finder.listing.displacedText(name),
-  get(name: string) {
-    const hit = finder.get(name);
+  get(name: string, isEverybodys = false) {
+    const hit = finder.get(name, isEverybodys);
     return hit && hitOf(hit, finder.listing);
   },
 };

@@ -27,7 +27,8 @@ pub(super) struct Bucket {
     leaf: OnceLock<Digest>,
 }
 
-/// Something about a name. The top two bits say what: its slot, or one half of its wide row's id and its seat there.
+/// Something about a name. The top two bits say what: the last snapshot that changed its details, its slot, or one half
+/// of its wide row's id and its seat there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Fact(#[serde(with = "postcard::fixint::le")] pub u32);
 
@@ -88,7 +89,7 @@ impl Bucket {
 
 /// What a bucket's bytes say of `key`, and whether they are the ones to ask. It reads them all, and branches on none.
 pub(super) fn search(bytes: &[u8], key: u64) -> (Whereabouts, bool) {
-    let (is_key, keys, mut facts) = (Mask::of_equal(key), keys_of(bytes), [0; 3]);
+    let (is_key, keys, mut facts) = (Mask::of_equal(key), keys_of(bytes), [0; 4]);
     let is_of_kind = Fact::KINDS.map(|kind| Mask::of_equal(kind.into()));
     for (other, fact) in entries_of(bytes) {
         let own = is_key(other).word(fact.0, 0);
@@ -99,16 +100,23 @@ pub(super) fn search(bytes: &[u8], key: u64) -> (Whereabouts, bool) {
 
 impl Whereabouts {
     /// From a fact of each kind, or a zero in its place.
-    pub(super) fn of(facts: [Fact; 3]) -> Self {
-        let [slot, upper, lower] = facts.map(Fact::value);
-        let slot = Mask::of(facts[0].0 == 0).word(Self::NOWHERE.slot, slot);
+    pub(super) fn of(facts: [Fact; 4]) -> Self {
+        let [redescribed, slot, upper, lower] = facts.map(Fact::value);
+        let slot = Mask::of(facts[1].0 == 0).word(Self::NOWHERE.slot, slot);
         let berth = u64::from(upper) << FACT_BITS | u64::from(lower);
-        Self { slot, row: berth >> 8, seat: lower & 0xff, is_forged: false }
+        Self { slot, row: berth >> 8, seat: lower & 0xff, redescribed, is_forged: false }
     }
 
-    pub(super) fn to_facts(self) -> [Fact; 3] {
+    /// Whether a large library has changed the name's details after `snapshot`, if it was looked up at `now`.
+    pub fn is_redescribed_since(&self, snapshot: u64, now: u64) -> bool {
+        let age = Fact::redescribed(now.wrapping_sub(self.redescribed.into())).value();
+        u64::from(age) < now.saturating_sub(snapshot)
+    }
+
+    pub(super) fn to_facts(self) -> [Fact; 4] {
         let [upper, lower] = Fact::berth(self.row, self.seat.into());
-        [Fact(Mask::of(self.exists()).word(Fact::new(1, self.slot).0, 0)), upper, lower]
+        let slot = Fact(Mask::of(self.exists()).word(Fact::new(1, self.slot).0, 0));
+        [Fact::redescribed(self.redescribed.into()), slot, upper, lower]
     }
 }
 
@@ -123,10 +131,14 @@ fn entries_of(bytes: &[u8]) -> impl Iterator<Item = (u64, Fact)> {
 }
 
 impl Fact {
-    pub const KINDS: [u32; 3] = [1, 2, 3];
+    pub const KINDS: [u32; 4] = [0, 1, 2, 3];
 
     fn new(kind: u32, value: u32) -> Self {
         Self(kind << FACT_BITS | Self(value).value())
+    }
+
+    pub fn redescribed(snapshot: u64) -> Self {
+        Self::new(0, snapshot as u32)
     }
 
     pub fn slot(slot: Slot) -> Self {

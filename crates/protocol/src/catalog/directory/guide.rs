@@ -46,13 +46,16 @@ pub struct Whereabouts {
     pub(crate) row: u64,
     /// In that row.
     pub(crate) seat: u32,
+    /// The low bits of the last snapshot that changed its details while the library was large, or 0.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) redescribed: u32,
     /// Whether the look-up failed its verification. The name is then nowhere, and the retrieval that follows fails its own.
     pub is_forged: bool,
 }
 
 impl Whereabouts {
     /// Those of a name that is absent.
-    pub const NOWHERE: Self = Self { slot: u32::MAX, row: 0, seat: 0, is_forged: false };
+    pub const NOWHERE: Self = Self { slot: u32::MAX, row: 0, seat: 0, redescribed: 0, is_forged: false };
 
     /// Whether the name was found.
     pub fn exists(&self) -> bool {
@@ -131,11 +134,13 @@ impl Guide {
         let pairs = pairs.chain(filler.iter().map(|&filler| (filler, Digest::default())));
         let wrong = pairs.flat_map(|(one, other)| one.0.into_iter().zip(other.0)).fold(0, |all, (a, b)| all | (a ^ b));
 
-        let (Whereabouts { slot, row, seat, .. }, is_its_bucket) = bucket::search(&bytes, bucket.name.short());
+        let (Whereabouts { slot, row, seat, redescribed, .. }, is_its_bucket) =
+            bucket::search(&bytes, bucket.name.short());
         let is_right = (wrong == 0) & is_its_bucket;
         let mask = Mask::of(is_right);
         let slot = mask.word(slot, Whereabouts::NOWHERE.slot);
-        Whereabouts { slot, row: mask.long_word(row, 0), seat: mask.word(seat, 0), is_forged: !is_right }
+        let [seat, redescribed] = [seat, redescribed].map(|word| mask.word(word, 0));
+        Whereabouts { slot, row: mask.long_word(row, 0), seat, redescribed, is_forged: !is_right }
     }
 }
 

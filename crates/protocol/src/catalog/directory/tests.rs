@@ -19,7 +19,9 @@ fn founded(names: u32, large_from: u64) -> Directory {
 }
 
 fn commit(directory: &mut Directory, moves: impl Iterator<Item = (u64, Option<u32>)>) -> Commit {
-    let moves = moves.map(|(key, to)| Move { key, from: directory.get(key), to: to.map(Slot) }).collect();
+    let moves = moves
+        .map(|(key, to)| Move { key, from: directory.get(key), to: to.map(Slot), is_redescribed: false })
+        .collect();
     let commit = Commit { number: directory.id.number + 1, parent: directory.id.manifest, moves, ..Commit::default() };
     let commit = directory.complete(commit, &[], CheckpointId::default());
     directory.apply(&Manifest::new(commit.clone())).unwrap();
