@@ -39,7 +39,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [wide-rows](decisions/wide-rows.md) | How is a document of 256 MiB fetched with one set of queries, while plain reads skip it? |
 | [look-ups](decisions/look-ups.md) | How does a device find a name among ten million, without holding any? |
 | [search-without-a-listing](decisions/search-without-a-listing.md) | How is such a library searched, and why does its ranking miss the aim? |
+| [details-of-that-version](decisions/details-of-that-version.md) | How does a large library keep a replaced document from showing its old title? |
 | [sealed-documents](decisions/sealed-documents.md) | What is sealed, by whom, and what could servers still have guessed? |
+| [what-a-choice-of-collection-showed](decisions/what-a-choice-of-collection-showed.md) | How could a relay tell which collection a page had chosen? |
 | [rows](decisions/rows.md) | How do short documents share a seat, with no padding to scan and nothing for a relay to probe? |
 | [reading-from-28](decisions/reading-from-28.md) | How does a read complete when 6 servers return empty and 6 others go? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
@@ -132,6 +134,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | --- | --- |
 | [crates](decisions/crates.md) | How was the top crate split, and how little could be deleted? |
 | [simulation](decisions/simulation.md) | What did a thousand simulated runs with random faults find? |
+| [a-cheaper-simulation](decisions/a-cheaper-simulation.md) | Where does a simulated run spend its time? |
 | [the-tenant-in-the-simulation](decisions/the-tenant-in-the-simulation.md) | How do the tenant's real commands run in the simulation? |
 | [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
 | [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
@@ -145,7 +148,8 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 | Entry | What was run |
 | --- | --- |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
-| [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | The latest run of the peak, and which servers to ask with 6 down |
+| [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | Which servers should a relay ask with 6 down? |
+| [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | The latest runs on many machines: ten million documents, and hundreds of workers |
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
@@ -184,6 +188,9 @@ Every review and audit here was made within the project, by someone who had not 
 | [attacking-large-libraries-on-paper](measurements/attacking-large-libraries-on-paper.md) | What was wrong with the designs of look-ups, sealing and keys, before they were built? |
 | [breaking-collections-and-look-ups](measurements/breaking-collections-and-look-ups.md) | What broke them afterwards, and what held? |
 | [checking-sealing-and-look-ups](measurements/checking-sealing-and-look-ups.md) | Which tests became weaker with them, and what did the recorder find? |
+| [reading-the-stores-for-loss](measurements/reading-the-stores-for-loss.md) | Where could the librarian and the admin's commands lose or misplace a document? |
+| [reading-the-readers](measurements/reading-the-readers.md) | What did a fresh reading of the page, Python and the file formats find? |
+| [checking-growth](measurements/checking-growth.md) | Does a library keep its promises while it grows 25 times under faults? |
 | [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |
 | [checking-workers-and-rows](measurements/checking-workers-and-rows.md) | Which tests became weaker with those changes, and what did the recorder find? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
@@ -200,17 +207,19 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 
 | Bug | What happened | State |
 | --- | --- | --- |
-| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
-| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
 | 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
-| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Open |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
+| 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
+| 831 | [Nobody rebuilds a checkpoint that every server has lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Open |
 
 ### Closed
 
 | Bug | What happened | State |
 | --- | --- | --- |
+| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
+| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
 | 1 | [A commit that landed late destroyed documents that were on all 40 disks](bugs/bug-01-late-commit-destroys-its-stripe.md) | Fixed |
 | 2 | [Servers removed the last sound version of a stripe on a timer](bugs/bug-02-removal-on-a-timer.md) | Fixed |
 | 3 | [One lost stripe made every other document unreadable for good](bugs/bug-03-a-lost-stripe-stopped-everything.md) | Fixed |
