@@ -9,3 +9,4 @@ One machine holds neither library: 40 shards of either take about 180 GB of memo
 2. What does this version wait with the first tenant's 400,000 documents, on the same machines?
 3. With those 100 GB on as near to 1,000 machines as can be had, most of them workers of one core, is the p99 at the peak under 160 ms? Is no read refused through the loss of 6 shares, a partition and a power cut, and do writes go on?
    Workers have never run across machines, so one share of the first cluster tries them first.
+4. Added after the first cluster, whose 320 cores did not carry ten million: do workers carry them?
