@@ -20,7 +20,7 @@ the long retrieval which then follows would single out a document that had just 
 ## Found on the way
 
 - The comparison of two listings ignored serials. So a following indexer never noticed a replacement of the same length with the same details, and kept the old words. That was so in small libraries too.
-- An update that ran out of time published documents without their words, and a search said that none was unsearched. In a run that grew to 650,000 documents, 52 of 256 searches found nothing for that reason. Each shelf now counts them.
+- An update that ran out of time published documents without their words, and a search said that none was unsearched. In a run that grew to 650,000 documents, 52 of 256 searches missed a document older than their index. That this was the cause was read from the code. Each shelf now counts them.
 - A search of two collections merged their listings by name, and so lost one of two namesakes. It keeps both.
 
 ## Making the index anew beside a follower

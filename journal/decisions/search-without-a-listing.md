@@ -35,6 +35,8 @@ By `bench/large-search`, at 2 million generated documents that have names and de
 
 A new title was found 1.2 to 3.8 s after its upload. **The target of 1 s was missed.** At a load of about 55 the same took 1.5 to 1.8 s, and at 150 on two cores 2.3 to 2.7 s.
 Without the slow line it took 0.86 s, for which all the nodes together used 1.85 s of those same four cores. No quiet machine was to be had.
+By calculation the line alone takes 0.57 s: 0.25 to send, 0.23 to receive, and three round trips. So with servers that have their own processors 1 s may be within reach, but that has not been shown.
+No search has been run at ten million. With [fingerprints in the records](details-of-that-version.md) left empty, as they are for generated documents, 2 million take 8,989 blocks.
 
 The first planted leak added 100 ms to the pause before the second round. On the busy machine the wiretap missed that twice in three runs, probably because the pause's own length then varies by more.
 The leak now takes the pause's place, as the real mistake would, and was told apart in 47 rounds of 48. Timing the longest gap before a query did not catch it, and was dropped.
