@@ -47,3 +47,5 @@ Nine would have refused it anyway, four liars cannot say it alone, and it rests 
 
 The first rule defeated itself: readers held back, so the queue emptied and no longer stood, and it took 3 s of flooding to stand again. The counts include reads that ended after the 20 s.
 A burst is still refused nothing, since a queue must first have stood. It is full only if the direct readers' line is the longest, so a relay's flood does not shut them out. A refused read still costs its pin.
+
+The gain is shown in the simulation alone. On real processes at 5 GB, 76 to 80% of the capacity is answered, [but the old version did about as well there](../measurements/one-machine-overloaded.md).

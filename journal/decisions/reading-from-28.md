@@ -47,7 +47,7 @@ The axes are a field of their own beside the span, and the masks bind them. Seve
 
 ## Left open
 
-- Rebuilding is as slow as before, 4.3 MB/s. `repair.rs` paces itself to 120 MB/s of fetched pieces, and needs 24 for each, so its ceiling is 5. A rate of 100 MB/s would take 19 Gbit/s into one server.
+- ([Peers now rebuild](peers-rebuild.md), as proposed here.) Rebuilding is as slow as before, 4.3 MB/s. `repair.rs` paces itself to 120 MB/s of fetched pieces, and needs 24 for each, so its ceiling is 5. A rate of 100 MB/s would take 19 Gbit/s into one server.
   The best design so far, which is not built, has a whole peer rebuild each piece and send that alone: 59 MB/s into each of 39. Partial sums along a chain cannot be checked, and save no traffic.
 - A query and its aim must fit a request of 1 MiB, so a library of over 34,559 stripes is refused as before.
 - Without a relay nothing can be sent ahead. While writes go on, that takes a line of about 17 Mbit/s at full size.
