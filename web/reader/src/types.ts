@@ -222,7 +222,8 @@ export interface Progress {
 }
 
 /** What `keepCurrent` has found. After a listing with no problem, `updateListing({ stored: true })` has the changes. */
-export type Check = { of: "listing"; snapshot?: number; problem?: Problem } | { of: "status"; status?: LibraryStatus; problem?: Problem };
+export type Check =
+  { of: "listing"; snapshot?: number; problem?: Problem } | { of: "status"; status?: LibraryStatus; problem?: Problem };
 
 export interface LibraryStatus {
   name: string;
