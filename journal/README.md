@@ -63,6 +63,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [holding-a-snapshot](decisions/holding-a-snapshot.md) | How does an export finish while writes go on, and what must a purge take with it? |
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
+| [peers-rebuild](decisions/peers-rebuild.md) | Why do its peers rebuild a wiped server's pieces? |
 | [roster-and-credentials](decisions/roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
 | [replacing-the-root-key](decisions/replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
 | [revoking-a-librarian](decisions/revoking-a-librarian.md) † | How can a stolen key lose its force, when the newest head bears its signature? |
@@ -149,7 +150,8 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 | --- | --- |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
 | [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | Which servers should a relay ask with 6 down? |
-| [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | The latest runs on many machines: ten million documents, and hundreds of workers |
+| [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | The latest runs on many machines: ten million documents, and a run with 414 workers whose results were lost |
+| [one-machine-overloaded](measurements/one-machine-overloaded.md) | What does one machine answer with 6 down, and at three times its capacity? |
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
