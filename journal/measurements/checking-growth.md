@@ -4,6 +4,22 @@ A review made within the project, apart from the code. It brought [the list of p
 collections, hints, searches, `import`, `sync` and workers, built the growth run, ran the audit's older scenarios, and read the tests that have changed since `77b92d40`.
 Every run is listed. All had slots of 16 KiB, and all nodes and clients of a run shared 4 to 6 cores of a busy machine.
 
+## After the last fixes, at `8edf7019`
+
+These had the release programs and fresh seeds, and each ran once. The long run and one other at a time shared 4 cores with each other and with other work, so the cores were starved.
+
+| Run | Seed | Reads | Writes | Faults | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| `--grow-to 100000 --load 0.1`, large from 33,333 | 907453 | 4,345 | 1,023 | 37 | **Broken:** findings 3 to 5 |
+
+In the growth run nothing was wrong, stale or lost, and the export was whole. Findings 1 and 2 below are mended: `reseal` succeeded, all 61 searches that missed their document said that they were incomplete, and 60 of 60 missed documents were found later.
+These are open. But for one throttled write, none showed in the two earlier growth runs, which had half as many cores again. Whether starving alone explains that, or a change between the commits, was not tried. None has a test of its own.
+
+3. **The Node reader stalled on starved cores.** 34 of its reads failed, most as "no answer came in time", 25 operations took over 30 s, 8 had not ended after 40 s, and 8 writes failed. It began with every server up. The Rust readers on the same cores completed.
+   Scenarios at `7818ce40` showed the same: there its threads ran for about 10 s and waited 120 to 140 s for a processor. A guess is that its fixed pauses, which double when work overruns, add to the wait.
+4. **Reads and writes were refused for about 3 s as the 6 moved.** Six servers had been paused for three minutes of imports. They were resumed, and 6 others were cut off at once. 5 reads and 6 writes were told that only 31 to 33 servers were available.
+5. **Other writes were refused during imports.** Two puts, a `sync` and an `import` ended with "the librarians did not agree in time which of them commits". An `import` and a `sync`, which share a credential, had records refused for its rate. Repeating each command completed it.
+
 ## Before the last fixes, at `7818ce40`
 
 | Run | Seed | Reads | Writes | Faults | Outcome |
@@ -28,6 +44,19 @@ No retrieval was wrong, stale or refused within the promises, and no acknowledge
 - The check of searches first allowed no miss of a document that `indexed` covers. It now allows one if the answer counts some documents as unsearched, and in return searches for up to 60 missed documents again at the end, when nothing excuses a miss.
 
 ## The older scenarios
+
+All 52 that need no graphics driver ran at `7818ce40`. 39 kept every promise at their first run. These did not:
+
+| Scenario | Its runs, in order |
+| --- | --- |
+| `restore_and_purge` | Three failed on the scenario's own decoding, and the fourth kept every promise |
+| `liars`, `lying_front`, `greedy_reader` | Outdated, and kept once mended. When `liars` crashed, it also faulted 4 reads of one name that found nothing; a delete was probably under way and never recorded |
+| `troubled_relay`, `stolen_root` | **Broken** by finding 3, and kept with less else running |
+| `one_round_trip` | **Broken twice.** The starved Node reader never took one round trip, and then had one write refused |
+| `full_relay` | **Broken twice.** First by finding 3. Both times two of three relays never said that they were full, so it did not stage its fault |
+| `erased_keys` | It did not find a key in memory, probably since that had already been changed, and was then kept |
+| `coalition_bytes` | **No verdict:** it ran out of time, with nothing broken so far. Those of the Node reader were kept |
+| `coalition_patterns` | **No verdict:** first the page was not wholly built. Then it ran out of time after all 1,008 visits, which showed no difference by target |
 
 Four needed mending. None was of something that no longer exists, so none was deleted.
 
