@@ -11,6 +11,21 @@ These had the release programs and fresh seeds, and each ran once. The long run 
 | Run | Seed | Reads | Writes | Faults | Outcome |
 | --- | --- | --- | --- | --- | --- |
 | `--grow-to 100000 --load 0.1`, large from 33,333 | 907453 | 4,345 | 1,023 | 37 | **Broken:** findings 3 to 5 |
+| `--long --seconds 1800 --load 0.25` | 320521 | 19,355 | 4,077 | 1,385 | **Broken:** 119 reads and 26 writes of the Node reader failed (finding 3). So did one read and 5 writes of the Rust readers, which were not traced |
+| `--search --seconds 150 --load 0.3` | 909955 | 1,530 | 336 | 135 | **Broken:** finding 3. One read and one write failed |
+| `--large-from 0 --browser --seconds 150 --load 0.3` | 602520 | 1,706 | 287 | 40 | **Broken:** finding 3. 33 reads and one write failed. The page kept every promise |
+| `--librarians 3 --seconds 130 --load 0.3` | 26032 | 2,229 | 561 | 94 | Every promise was kept |
+
+**In no run was an answer wrong or stale, or an acknowledged write lost.** But the check of progress on quiet cores remains to be made at this commit.
+
+The long run passed its bound on creeping, which lets the last quarter exceed the second by a quarter and 1 MB. **It does not show that memory levels off:** a server passed by 0.7 MB, and it and the librarian were still rising.
+
+| Median in each quarter, MB | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| A server's memory | 39.1 | 43.2 | 45.8 | 54.3 |
+| A librarian's | 76.3 | 88.4 | 95.5 | 104.6 |
+| A relay's | 44.4 | 47.8 | 50.3 | 50.6 |
+| A server's disk, without the archive | 0.50 | 0.91 | 1.04 | 0.85 |
 
 In the growth run nothing was wrong, stale or lost, and the export was whole. Findings 1 and 2 below are mended: `reseal` succeeded, all 61 searches that missed their document said that they were incomplete, and 60 of 60 missed documents were found later.
 These are open. But for one throttled write, none showed in the two earlier growth runs, which had half as many cores again. Whether starving alone explains that, or a change between the commits, was not tried. None has a test of its own.
@@ -45,13 +60,13 @@ No retrieval was wrong, stale or refused within the promises, and no acknowledge
 
 ## The older scenarios
 
-All 52 that need no graphics driver ran at `7818ce40`. 39 kept every promise at their first run. These did not:
+All 52 that need no graphics driver ran at `7818ce40`. 40 kept every promise at their first run. These did not:
 
 | Scenario | Its runs, in order |
 | --- | --- |
 | `restore_and_purge` | Three failed on the scenario's own decoding, and the fourth kept every promise |
-| `liars`, `lying_front`, `greedy_reader` | Outdated, and kept once mended. When `liars` crashed, it also faulted 4 reads of one name that found nothing; a delete was probably under way and never recorded |
-| `troubled_relay`, `stolen_root` | **Broken** by finding 3, and kept with less else running |
+| `liars`, `lying_front`, `greedy_reader` | Outdated, which failed `lying_front` twice and the others once, and kept once mended. When `liars` crashed, it also faulted 4 reads of one name that found nothing; a delete was probably under way and never recorded |
+| `troubled_relay`, `stolen_root`, `wrong_clocks` | **Broken** by finding 3, and kept with less else running |
 | `one_round_trip` | **Broken twice.** The starved Node reader never took one round trip, and then had one write refused |
 | `full_relay` | **Broken twice.** First by finding 3. Both times two of three relays never said that they were full, so it did not stage its fault |
 | `erased_keys` | It did not find a key in memory, probably since that had already been changed, and was then kept |
@@ -78,4 +93,5 @@ These were read, and not run. None was loosened.
 - The test of sealing 7 MiB afresh has moved. It gains a real change of keys and an undoing. It now uses everybody's collection and an export, and no longer a collection and `get --long`.
 - Two tests of `few_whole` withhold the servers' new help with rebuilding, which keeps their meaning.
 - The simulation skips verifying a signature that its own thread made over the same bytes with the same key, and likewise opening a query. Anything forged or altered still takes the real path.
+- Where a collection and everybody both have a name, a search must now list both. The simulation now checks the files of keys on the disks.
 - Two expected failures became ordinary tests, with their bounds unchanged.
