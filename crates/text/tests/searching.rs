@@ -557,6 +557,23 @@ fn a_page_of_a_table_means_a_case_only_with_its_parties() {
 }
 
 #[test]
+#[should_panic(expected = "another case on its page")]
+fn known_bug_a_page_of_a_table_that_nothing_marks_means_a_case_only_with_its_parties() {
+    let mut shelf = Shelf::default();
+    let case = Case { title: Some("Vale v. Orr".into()), citations: vec!["900 F.2d 250".into()], ..Case::default() };
+    shelf.put_as("ruling", case, "Affirmed.");
+    shelf.put("brief", "See Kemp v. Lusk, 900 F.2d 250 (4th Cir. 1990).");
+    assert!(citing(&shelf, "ruling", None).is_empty(), "it was taken for another case on its page");
+}
+
+#[test]
+#[should_panic(expected = "misread in silence")]
+fn known_bug_a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
+    let decoded = lanternfold_text::decode(b"Mart\x92n v. Ash\r").unwrap();
+    assert!(decoded.text.contains("Martín") || decoded.garbled_word().is_some(), "it was misread in silence");
+}
+
+#[test]
 fn a_companion_case_and_a_blank_page_mean_the_ruling_of_that_volume() {
     let mut shelf = Shelf::default();
     shelf.put_case(

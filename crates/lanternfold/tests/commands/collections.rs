@@ -58,6 +58,21 @@ fn two_documents_of_one_name_are_both_found_and_each_has_its_own_citers() {
 }
 
 #[test]
+#[should_panic(expected = "a citer is missing")]
+fn known_bug_a_collections_case_is_cited_by_a_document_of_everybodys() {
+    let mut user = User::new();
+    user.up(&["--documents", "0", "--collections", "A", "--port", &free_ports()]);
+    user.write("own/ruling", "It is so ordered.");
+    user.write("list.csv", "name,title,citations\nruling,Poe v. Birch,2 U.S. 20");
+    run(&user, "writer-A", "put own --details list.csv --collection A").succeeds();
+    user.write("note", "We rely on 2 U.S. 20.");
+    run(&user, "writer", "put note").succeeds();
+    run(&user, "admin", "index").succeeds();
+    let citers = run(&user, "reader-A", "search --collection A --citing ruling").lines();
+    assert_eq!(citers, ["note"], "a citer is missing");
+}
+
+#[test]
 fn only_members_read_list_search_and_write_a_collection() {
     let user = with_briefs();
     let (member, admin) = (|line| run(&user, "reader-A", line), |line| run(&user, "admin", line));
