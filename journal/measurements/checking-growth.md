@@ -15,8 +15,10 @@ These had the release programs and fresh seeds, and each ran once. The long run 
 | `--search --seconds 150 --load 0.3` | 909955 | 1,530 | 336 | 135 | **Broken:** finding 3. One read and one write failed |
 | `--large-from 0 --browser --seconds 150 --load 0.3` | 602520 | 1,706 | 287 | 40 | **Broken:** finding 3. 33 reads and one write failed. The page kept every promise |
 | `--librarians 3 --seconds 130 --load 0.3` | 26032 | 2,229 | 561 | 94 | Every promise was kept |
+| `--workers 12 --seconds 130 --load 0.3` | 802869 | 2,032 | 480 | 269 | Every promise was kept |
 
-**In no run was an answer wrong or stale, or an acknowledged write lost.** But the check of progress on quiet cores remains to be made at this commit.
+**In no run was an answer wrong or stale, or an acknowledged write lost.** The last two, which kept every promise, ran as the long run ended and after it. The other four remain to be made on quiet cores.
+Of the scenarios there was time only for `commands` (kept), `fork_longer` (kept), `acknowledgments` (kept), `wire_of_several` (kept). The next was stopped without a verdict.
 
 The long run passed its bound on creeping, which lets the last quarter exceed the second by a quarter and 1 MB. **It does not show that memory levels off:** a server passed by 0.7 MB, and it and the librarian were still rising.
 
