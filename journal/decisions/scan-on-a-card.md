@@ -103,5 +103,5 @@ A lost card and a full one are only imitated in the tests. Neither has been seen
 
 ## Still no card
 
-After `4d0bcc67` we asked for an H200 23 more times, with this scan's benchmarks and a kernel for the one-bit matrix instruction built beforehand, and got none.
+After `4d0bcc67` we asked for an H200 24 more times, and got none. This scan's benchmarks and a kernel for the one-bit matrix instruction were built for it.
 One fault was mended on the software driver: a server counted its archive as part of its shard, and so refused to start on a card that was large enough.

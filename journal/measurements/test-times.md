@@ -103,3 +103,6 @@ and the writer rightly said that the outcome was unknown. In every run that pass
 To find more of its kind, we ran the tests of real processes three to a core, beside compilers, with a load average of 350. No Rust test failed. Eleven files of the Node and browser tests did, nearly all because
 their taps run on the test's own thread, which then fell silent for the 800 ms after which a reader gives up on a relay. So starving finds little but deadlines.
 It did show which tests have the least slack, and the tests that meet a clock now begin only when the builds and the simulation have ended.
+
+A run from a clean clone at `d292ea88` then took 35.9 minutes on 28 cores, with the dependencies built in that time and other builds beside it. No test failed by chance.
+Repeating single files found one more race: a test pressed Enter before the page listened, in 2 of 8 runs. It now waits for the page, and passed 15 times of 15. The page still ignores such a key.
