@@ -124,3 +124,21 @@ Both were ended early, on a busy machine, and the product has changed since.
 | `74c6559` | 720,000 | 2,436 | 721789 ([bug 495](../bugs/bug-495-a-resumed-relay-reads-through-an-outage.md)), and 720530, in which a read took 5.1 s in the family of long documents. That was not traced |
 
 No seed read wrong bytes or a stale snapshot, or lost an acknowledged write.
+
+## After the redesign
+
+The aim was 20,000 fresh seeds after the last change. **That was missed: 20,376 ran, but only 1,561 of them on the final product.** A seed's number decides its family, so those did not reach `hostile`, `hostile-and-open`, `long-documents`, `many-relays`, `open-readers`.
+The search had only the idle time of one shared machine, and paused while other tests kept time. The first seed was drawn at random.
+
+| Commit | Seeds, from | Ran | Failed |
+| --- | --- | --- | --- |
+| `7818ce40` | 6,988,800,000 | 9,174 | 6988808654 |
+| `d65990f6` | 6,988,810,000 | 8,663 | 6988814790 and 6988815470 |
+| `8d98d551` | 6,988,840,000 | 978 | None |
+| `8edf7019`, the final product | 6,988,860,000 | 1,561 | None |
+
+No seed read wrong bytes or a stale snapshot, or lost an acknowledged write. In all three failures a read waited over 5 s while too many servers were out.
+That is [bug 860](../bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md), which is open.
+
+[The results](../../testing/simulation/results) have every seed's line. Seeds that were under way when a search was stopped have none, and are not counted.
+Most of the first row ran with [the cheaper simulation](../decisions/a-cheaper-simulation.md) of `7d081dc0`, which is otherwise the same.
