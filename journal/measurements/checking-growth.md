@@ -17,7 +17,9 @@ These had the release programs and fresh seeds, and each ran once. The long run 
 | `--librarians 3 --seconds 130 --load 0.3` | 26032 | 2,229 | 561 | 94 | Every promise was kept |
 | `--workers 12 --seconds 130 --load 0.3` | 802869 | 2,032 | 480 | 269 | Every promise was kept |
 
-**In no run was an answer wrong or stale, or an acknowledged write lost.** The last two, which kept every promise, ran as the long run ended and after it. The other four remain to be made on quiet cores.
+**In no run was an answer wrong or stale, or an acknowledged write lost.** The last two, which kept every promise, ran as the long run ended and after it.
+To tell starving from a regression, the growth run and the large one were then each made once more, with the same seeds and 4 cores to themselves. Both kept every promise, in 4,097 reads, 1,148 writes and 322 faults.
+That points to starving. Nothing was fixed, so the failures stand.
 Of the scenarios there was time only for `commands` (kept), `fork_longer` (kept), `acknowledgments` (kept), `wire_of_several` (kept). The next was stopped without a verdict.
 
 The long run passed its bound on creeping, which lets the last quarter exceed the second by a quarter and 1 MB. **It does not show that memory levels off:** a server passed by 0.7 MB, and it and the librarian were still rising.
