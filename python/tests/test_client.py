@@ -97,6 +97,13 @@ class Package(unittest.TestCase):
             self.assertRaises(NotFound, member.get, "privileged")
         self.assertRaises(NotAuthorised, self.reader.collection("A").get, "privileged")
 
+    def test_a_collection_is_never_passed_over_as_an_unknown_option(self) -> None:
+        self.assertRaises(TypeError, Client, "library/writer-A.toml", collection="A")
+        self.assertRaises(TypeError, self.writer.put, "a", b"a", collection="A")
+        self.assertRaises(TypeError, self.writer.delete, "a", collection="A")
+        self.assertRaises(TypeError, Details, collection="A")
+        self.assertRaises(NotAuthorised, self.writer.collection("").put, "a", b"a")
+
     def test_mistakes_are_exceptions_that_say_what_is_wrong(self) -> None:
         self.assertRaisesRegex(BadInput, "absent.toml", Client, "absent.toml")
         self.assertRaisesRegex(BadInput, "empty", self.reader.get, "")
@@ -122,6 +129,25 @@ class Package(unittest.TestCase):
             os._exit(0)
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.assertRaises(NotFound, inherited.get, "absent")
+
+    def test_forked_jobs_that_repeat_a_write_each_make_it(self) -> None:
+        with Client("library/writer.toml", "jobs") as parent:
+            parent.names()
+        for document in b"on Monday", b"off", b"on Monday":
+            if (child := os.fork()) == 0:
+                try:
+                    signal.alarm(120)
+                    Client("library/writer.toml", "jobs").put("calendar", document)
+                finally:
+                    os._exit(sys.exc_info()[0] is not None)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(self.reader.get("calendar"), b"on Monday")
+
+    def test_the_state_stays_in_its_folder_when_the_program_changes_its_directory(self) -> None:
+        os.mkdir("inbox")
+        with Client("library/writer.toml", "relative") as writer, contextlib.chdir("inbox"):
+            writer.put("order", b"vacated")
+            self.assertEqual(os.listdir(), [])
 
     def test_the_example_of_the_readme_runs_and_the_package_has_type_hints(self) -> None:
         (example,) = re.findall(r"```python\n(.*?)```", (ROOT / "python/README.md").read_text(), re.DOTALL)

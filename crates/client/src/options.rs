@@ -2,6 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::{Profile, PublicKey, Role, Roster, Signed, SigningKey};
@@ -72,7 +73,7 @@ impl Default for Options {
             direct: false,
             follow: true,
             prepare: true,
-            home: rand::random::<u16>().into(),
+            home: fresh::random::<u16>().into(),
             deadline: READ_PATIENCE,
             threads: 2,
             sleep_through_pauses: false,

@@ -159,7 +159,9 @@ impl Draft {
     }
 
     fn named(folder: &Path, prefix: &str, parts: &[&[u8]], mode: u32) -> io::Result<Self> {
-        let path = folder.join(format!("{prefix}{:016x}", rand::random::<u64>()));
+        // Not from the thread's generator, which forked processes that share a folder have in common.
+        let number = rand::TryRng::try_next_u64(&mut rand::rngs::SysRng).map_err(io::Error::other)?;
+        let path = folder.join(format!("{prefix}{number:016x}"));
         let mut draft = Self { file: options_with_mode(mode).write(true).create_new(true).open(&path)?, path };
         parts.iter().try_for_each(|part| draft.file.write_all(part))?;
         Ok(draft)

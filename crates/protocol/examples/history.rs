@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use lanternfold_protocol::catalog::{Commit, History, Manifest, Tile};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::trust::encoding::encode;
+use rand::RngExt;
 
 const PROOFS: u32 = 1000;
 
@@ -26,7 +28,7 @@ fn main() {
             let tiles = Vec::from_iter(history.tiles_between(earlier, commits).into_iter().map(parse));
             (earlier, history.prove(earlier, &newest, &tiles).expect("it is in the history"))
         };
-        let proofs = Vec::from_iter((0..PROOFS).map(|_| rand::random_range(1..commits)).map(prove));
+        let proofs = Vec::from_iter((0..PROOFS).map(|_| fresh::generator().random_range(1..commits)).map(prove));
         let (proving, began) = (began.elapsed() / PROOFS, Instant::now());
         assert!(proofs.iter().all(|(earlier, proof)| proof.verify(*earlier, newest.id()).is_ok()));
         let verifying = began.elapsed() / PROOFS;

@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::keyring::{Claimant, CollectionId, Keyring, Member, Right, Vault};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, Roster, SigningKey};
@@ -30,9 +31,9 @@ fn main() {
         println!("{collections} collections, each with a group, and {credentials} credentials in one each");
         let keys = Vec::from_iter((0..credentials).map(|_| SigningKey::generate().public()));
         let (mut roster, mut vault) = (Roster { version: 1, ..Roster::default() }, Vault::founding(&root));
-        let groups = Vec::from_iter((0..collections).map(|_| format!("{:032x}", rand::random::<u128>())));
+        let groups = Vec::from_iter((0..collections).map(|_| format!("{:032x}", fresh::random::<u128>())));
         for (number, group) in groups.iter().enumerate() {
-            let id = vault.collections.create(&format!("Matter {}", rand::random::<u32>())).unwrap();
+            let id = vault.collections.create(&format!("Matter {}", fresh::random::<u32>())).unwrap();
             let members = keys.iter().skip(number).step_by(collections).map(|&key| Member::Key(key));
             for member in members.chain([Member::Group(group.clone())]) {
                 vault.collections.add(id, member, Right::Read).unwrap();

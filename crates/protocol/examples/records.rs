@@ -6,7 +6,9 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use lanternfold_protocol::catalog::{Limits, Name, Opened, Packed, RecordSealer};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::keyring::Keyring;
+use rand::RngExt;
 
 fn median<I, T>(input: impl Fn() -> I, work: impl Fn(I) -> T) -> Duration {
     let time = |_| {
@@ -20,11 +22,11 @@ fn median<I, T>(input: impl Fn() -> I, work: impl Fn(I) -> T) -> Duration {
 }
 
 fn main() {
-    let (keyring, limits) = (Keyring::from_seed(rand::random(), &[]), Limits { slot_bytes: 256 << 10 });
+    let (keyring, limits) = (Keyring::from_seed(fresh::random(), &[]), Limits { slot_bytes: 256 << 10 });
     let name = Name::new("Lafler-v-Cooper.txt").expect("that is a name");
     println!("a reader's tag: {:.1?}", median(|| (), |()| keyring.tag_evenly(&name)));
     for bytes in [5000, 256 << 10, 4 << 20, 64 << 20] {
-        let packed = Packed::new(limits, rand::random_iter().take(bytes).collect()).expect("it fits");
+        let packed = Packed::new(limits, fresh::generator().random_iter().take(bytes).collect()).expect("it fits");
         let seal = |packed| RecordSealer::new(&keyring, &name).expect("it has the key").seal(limits, b"", packed);
         let sealed = seal(packed.clone());
         let ranges = || sealed.long.as_ref().map(|(_, stored)| stored.to_vec()).unwrap_or_default();

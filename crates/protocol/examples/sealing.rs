@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::trust::OpeningKey;
 use lanternfold_scheme::Scheme;
 
@@ -17,7 +18,7 @@ fn least<T>(mut work: impl FnMut() -> T) -> Duration {
 
 fn main() {
     let scheme = Scheme::default();
-    let (queries, _) = scheme.prepare(400_000 / scheme.seats + 1, &mut rand::rng());
+    let (queries, _) = scheme.prepare(400_000 / scheme.seats + 1, &mut fresh::generator());
     let secrets: Vec<_> = queries.iter().map(|_| OpeningKey::generate()).collect();
     let keys: Vec<_> = secrets.iter().map(OpeningKey::public).collect();
     let seal = || keys.iter().zip(&queries).map(|(key, query)| key.seal(b"", query).0).collect::<Vec<_>>();

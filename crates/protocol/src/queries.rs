@@ -5,6 +5,7 @@ use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Manifest, SnapshotId};
+use crate::fresh;
 use crate::messages::Ask;
 use crate::ranges::Range;
 use crate::trust::encoding::{Malformed, decode, encode};
@@ -129,7 +130,7 @@ impl Span {
     pub fn prepare(self, scheme: &Scheme, stripes: usize) -> (Vec<Query>, Vec<Pads>) {
         match self {
             Self::Range(range) => range.prepare(scheme),
-            _ => scheme.prepare_bundle(self.slots(), stripes, &mut rand::rng()),
+            _ => scheme.prepare_bundle(self.slots(), stripes, &mut fresh::generator()),
         }
     }
 

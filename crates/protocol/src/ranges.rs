@@ -9,6 +9,7 @@ use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Class;
+use crate::fresh;
 use crate::messages::Ask;
 
 /// One range of a long retrieval. Every peer sees it, and it follows from the class and the snapshot alone.
@@ -26,7 +27,7 @@ impl Range {
     /// The queries for each share, end to end, and their pads.
     pub fn prepare(self, scheme: &Scheme) -> (Vec<Query>, Vec<Pads>) {
         let [(shared, mut pads), (own, more)] =
-            self.bundles(scheme).map(|(count, rows)| scheme.prepare_bundle(count, rows, &mut rand::rng()));
+            self.bundles(scheme).map(|(count, rows)| scheme.prepare_bundle(count, rows, &mut fresh::generator()));
         pads.extend(more);
         (shared.iter().zip(&own).map(|(shared, own)| Query::joined([shared, own])).collect(), pads)
     }

@@ -5,6 +5,7 @@
 //! all of this follows from the refusal, the library's size and the clock.
 
 use futures::{StreamExt, TryStreamExt};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{Park, ParkingId};
 use lanternfold_protocol::queries::{Axes, Prepared, Span};
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -53,7 +54,7 @@ impl NetworkHalf {
         let room = self.room.take(in_all).await;
 
         let prepare = offload(move || Prepared::with_axes(&members, &offers, span, Axes::One, stripes));
-        let (prepared, id) = (attempt.preparing(prepare).await, rand::random());
+        let (prepared, id) = (attempt.preparing(prepare).await, fresh::random());
         if let Some(relay) = relay {
             let sealed = &prepared.sealed;
             let park = |first: usize| async move {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Class, Limits};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
@@ -150,7 +151,7 @@ impl Ranges<'_> {
         };
         let Aim { number, bytes } = self.aimer.aim(order).await?;
         let queries = Aimed { head, sealed, aim: bytes, span, axes };
-        let id = parked.unwrap_or_else(rand::random);
+        let id = parked.unwrap_or_else(fresh::random);
         Ok(Set { route: attempt.route.clone(), number, queries, id, has_left: false, _room })
     }
 

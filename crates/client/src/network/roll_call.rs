@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::pending;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
 use lanternfold_protocol::runtime::{Instant, sleep, timeout, timeout_at};
 use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, ROLL_CALL_LIMIT, WATCH_PAUSE};
@@ -133,7 +134,7 @@ async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<I
 }
 
 async fn shows_enough(members: &Members, relay: &Peer) -> bool {
-    let (scheme, nonce) = (members.roster.scheme, rand::random());
+    let (scheme, nonce) = (members.roster.scheme, fresh::random());
     let Ok(round) = relay.call(Pin { nonce, keys: Vec::new() }).await else { return false };
     let is_signed =
         |&(share, offer): &(usize, KeyOffer)| SealingKeys::default().take(members, share, offer, nonce).is_ok();

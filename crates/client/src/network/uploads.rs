@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternfold_protocol::catalog::{ChunkId, Name, Shelved};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::StoreChunk;
 use lanternfold_protocol::runtime::{Instant, sleep, timeout};
 use lanternfold_protocol::timing::{RETRY_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT};
@@ -20,7 +21,7 @@ const CHUNKS_AT_ONCE: usize = 2;
 impl NetworkHalf {
     /// Returns once the servers have every chunk of the document. Nothing is written until a write names them.
     pub async fn send_chunks(&self, name: Name, document: Bytes) -> Result<Shelved, Error> {
-        let (scheme, salt) = (self.members().roster.scheme, rand::random());
+        let (scheme, salt) = (self.members().roster.scheme, fresh::random());
         let transfer = &self.uploads.begin(document.len());
         let send = |(number, bytes): (u16, Bytes)| {
             let chunk = StoreChunk { id: ChunkId { name: name.clone(), salt, number }, bytes };

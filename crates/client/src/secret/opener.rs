@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Berth, Guide, Head, Limits, Location, Opened, Whereabouts};
+use lanternfold_protocol::fresh;
 use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
 use lanternfold_protocol::messages::{Fold, Folded, Sum};
 use lanternfold_protocol::queries::{Masks, Span};
@@ -100,7 +101,7 @@ impl Opener {
             answers: sums.iter().map(|(share, sum)| (*share, &sum[start..][..length])).collect(),
         });
         let slot = self.locations[position].slot;
-        let corrected = self.narrow.correct(&of_width.collect::<Vec<_>>(), slot, &mut rand::rng());
+        let corrected = self.narrow.correct(&of_width.collect::<Vec<_>>(), slot, &mut fresh::generator());
         corrected.map(|corrected| (corrected.lanes, corrected.wrong))
     }
 

@@ -22,6 +22,8 @@ pub struct FileStore {
 impl FileStore {
     /// Creates the folder if there is none.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
+        // The program may change its working directory.
+        let folder = std::path::absolute(folder)?;
         create_private_folder(&folder).map(|()| Self { folder })
     }
 

@@ -13,6 +13,7 @@ use crate::catalog::history::manifest_hash;
 use crate::catalog::{
     ArchiveChanges, Arrival, Brief, CheckpointId, DirectoryChanges, Fork, SnapshotId, Stripe, TextIndex, WideChanges,
 };
+use crate::fresh;
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, decode_sharing, encode, shared};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
@@ -200,7 +201,7 @@ pub struct WriteId(pub [u8; 16]);
 impl WriteId {
     /// One that no other write has.
     pub fn random() -> Self {
-        Self(rand::random())
+        Self(fresh::random())
     }
 
     /// The id of one write of several. Knowing some of them tells nobody the others.

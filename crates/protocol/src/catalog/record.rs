@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packing::expand;
 use crate::catalog::{Damaged, Limits, Lodger, Name, NameKey, Packed, Stub};
+use crate::fresh;
 use crate::keyring::{CollectionId, Keyring, NoKey, Sealer, Unopened, add_stream};
 use crate::trust::Digest;
 
@@ -109,7 +110,7 @@ impl Packed {
     /// A long document that is to go ahead in chunks, which no librarian holds for long enough to encrypt them.
     /// Its write has the key, so a writer needs none of the library's.
     pub fn encrypted(self, limits: Limits) -> Self {
-        self.encrypted_with(limits, rand::random())
+        self.encrypted_with(limits, fresh::random())
     }
 
     fn encrypted_with(self, limits: Limits, key: [u8; 32]) -> Self {

@@ -63,7 +63,8 @@ impl LockedKeys {
         Digest::of(&encode(&(&self.escrow, &self.generations.later_eras, self.collection_count())))
     }
 
-    pub(super) fn collection_count(&self) -> usize {
+    /// How many collections the tenant has made. Anybody who has the roster can tell.
+    pub fn collection_count(&self) -> usize {
         (self.checks.len() / CHECK_BYTES).saturating_sub(2).min(CollectionId::MOST)
     }
 

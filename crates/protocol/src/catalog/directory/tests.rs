@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::catalog::{Location, Move, NameKey};
+use crate::fresh;
 
 fn scheme() -> Scheme {
     Settings { slot_bytes: 4096, ..Settings::default() }.try_into().unwrap()
@@ -35,7 +36,7 @@ fn coded(directory: &Directory) -> Vec<CodedDirectory> {
 /// By a private retrieval from all the shares.
 fn fetch(shares: &[CodedDirectory], bucket: Slot) -> Vec<u8> {
     let (scheme, narrow, stripes) = (scheme(), scheme().for_buckets(1), shares[0].stripes());
-    let (queries, pads) = scheme.prepare(stripes, &mut rand::rng());
+    let (queries, pads) = scheme.prepare(stripes, &mut fresh::generator());
     let aim = scheme.aim(pads, bucket);
     let sum = |(share, coded): (usize, &CodedDirectory)| {
         let query = scheme.finish(share, &queries[share], &aim, stripes).unwrap();
@@ -45,7 +46,7 @@ fn fetch(shares: &[CodedDirectory], bucket: Slot) -> Vec<u8> {
     };
     let sums = Vec::from_iter(shares.iter().enumerate().map(sum));
     let answers = OfWidth { width: scheme.lanes, answers: sums.iter().map(Vec::as_slice).enumerate().collect() };
-    let corrected = narrow.correct(&[answers], bucket, &mut rand::rng()).unwrap();
+    let corrected = narrow.correct(&[answers], bucket, &mut fresh::generator()).unwrap();
     assert!(!corrected.wrong.contains(&true));
     corrected.lanes
 }
