@@ -20,7 +20,7 @@ use crate::values::{Outcome, Problem, to_js, with_field};
 pub struct Half {
     pub apart: Arc<Apart>,
     pub line: Rc<Line>,
-    /// The title of the one that is listed and written.
+    /// The title of the one that is listed.
     pub collection: RefCell<Option<String>>,
     told: RefCell<Told>,
 }
@@ -43,10 +43,11 @@ impl Half {
     }
 
     pub fn scoped(&self) -> Client {
-        self.collection
-            .borrow()
-            .as_deref()
-            .map_or_else(|| self.client().clone(), |title| self.client().collection(title))
+        self.within(self.collection.borrow().as_deref())
+    }
+
+    pub fn within(&self, collection: Option<&str>) -> Client {
+        collection.map_or_else(|| self.client().clone(), |title| self.client().collection(title))
     }
 
     /// Runs something that somebody waits for.
@@ -64,9 +65,9 @@ impl Half {
     /// What the newest roster says of the library.
     pub fn about(&self) -> Value {
         let (members, limits) = (self.client().members(), self.client().limits());
-        let Roster { name, test, .. } = &members.roster;
+        let Roster { name, test, keys, .. } = &members.roster;
         let (slot, document, is_large) = (limits.slot_bytes, limits.document_bytes(), self.client().is_large());
-        json!({ "name": name, "test": test, "collections": self.client().collections(), "slotBytes": slot, "documentBytes": document, "isLarge": is_large })
+        json!({ "name": name, "test": test, "collections": self.client().collections(), "hasCollections": keys.collection_count() > 0, "slotBytes": slot, "documentBytes": document, "isLarge": is_large })
     }
 
     /// The version of the roster that last set a part of the history aside, or 0.

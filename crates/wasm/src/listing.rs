@@ -5,9 +5,9 @@ use std::sync::Arc;
 use lanternfold_client::apart::PostedListing;
 use lanternfold_client::search::{Hit, NameSearch};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Listed, Name};
+use lanternfold_client::{Error, Listed, Name};
 use lanternfold_protocol::catalog::{Part, SealedListing};
-use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Unopened};
 use lanternfold_protocol::trust::encoding::decode;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -45,6 +45,13 @@ impl Listing {
         let opened = posted.open();
         let problem = opened.as_ref().err().copied();
         Ok(Self(opened.unwrap_or_default().into(), posted, problem))
+    }
+
+    /// The documents of one collection alone, whichever is chosen.
+    pub fn within(&self, title: Option<String>) -> Outcome<Self> {
+        let opened = self.1.within(title.as_deref()).ok_or(Error::from(NoKey::NotAMember))?;
+        let problem = opened.as_ref().err().copied();
+        Ok(Self(opened.unwrap_or_default().into(), Default::default(), problem))
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -142,7 +149,8 @@ impl Names {
     }
 
     /// The request and the page are those of the local API.
-    pub fn search(&self, request: JsValue) -> Outcome<JsValue> {
-        Ok(to_js(&self.0.search(&from_js(&request)?)))
+    pub fn search(&self, request: JsValue, is_own_only: bool) -> Outcome<JsValue> {
+        let request = from_js(&request)?;
+        Ok(to_js(&if is_own_only { self.0.search_without_everybodys(&request) } else { self.0.search(&request) }))
     }
 }

@@ -55,14 +55,16 @@ struct Setup {
 }
 
 #[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct Write {
+    collection: Option<String>,
     details: Fields,
     heading: Option<Heading>,
     guessed: Vec<String>,
     clear_details: bool,
     keep_details: bool,
     only_if_same: bool,
+    is_one_of_many: bool,
     provisional: bool,
     seen: Option<u64>,
 }
@@ -201,7 +203,7 @@ impl NetworkHalf {
         Ok(self.half.run(self.client().accept_loss()).await?.map(|loss| loss.to_string()))
     }
 
-    /// The collection to list and to write in. Sends nothing.
+    /// The collection to list. Sends nothing.
     pub fn choose(&self, collection: Option<String>) {
         self.half.collection.replace(collection);
     }
@@ -258,6 +260,7 @@ impl NetworkHalf {
     pub async fn put(&self, name: &str, document: Vec<u8>, options: JsValue, number: Option<u32>) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
         let earlier = match (write.clear_details, write.keep_details, write.only_if_same) {
+            (false, false, false) if write.is_one_of_many => EarlierDetails::LeaveIfSame,
             (false, false, false) => EarlierDetails::KeepIfSame,
             (true, false, false) => EarlierDetails::Clear,
             (false, true, false) => EarlierDetails::Keep,
@@ -317,7 +320,8 @@ impl NetworkHalf {
     }
 
     fn writer(&self, write: &Write) -> Client {
-        let client = write.seen.map_or_else(|| self.half.scoped(), |seen| self.half.scoped().having_seen(seen));
+        let client = self.half.within(write.collection.as_deref());
+        let client = write.seen.map(|seen| client.having_seen(seen)).unwrap_or(client);
         if write.provisional { client.provisional() } else { client }
     }
 

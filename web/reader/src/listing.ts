@@ -83,6 +83,15 @@ export class Listing implements Iterable<Listed> {
     return new Listing(snapshot, since, held);
   }
 
+  /** @internal The documents of one collection alone, at the same snapshot. */
+  within(collection: string | null): Listing {
+    return new Listing(
+      this.snapshot,
+      this.since,
+      inModule(() => this.held.within(collection)),
+    );
+  }
+
   /** Of two with one name it gives the chosen collection's, unless `isEverybodys`. */
   get(name: string, isEverybodys = false): Listed | undefined {
     return this === Listing.empty ? undefined : this.held.get(name, isEverybodys);

@@ -1,5 +1,6 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
+import { checkName, checkOptions, checkSnapshot, checkTitle } from "./arguments.ts";
 import type { Bytes } from "./bytes.ts";
 import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
@@ -22,6 +23,7 @@ import type {
   Details,
   GetOptions,
   Hint,
+  InCollection,
   LibraryStatus,
   Listed,
   LongClass,
@@ -45,6 +47,18 @@ const RANKING_A_DOCUMENT_MS = 0.001;
 const MOST_SEARCH_TRIES = 3;
 /** A call to settle waits no longer than this for the one before. */
 const SETTLINGS_APART_MS = 1000;
+
+const WRITE_OPTIONS = ["collection", "seen"] as const;
+const PUT_OPTIONS = [
+  "details",
+  "heading",
+  "keepDetails",
+  "clearDetails",
+  "onlyIfSame",
+  "isOneOfMany",
+  "text",
+  "provisional",
+] as const;
 
 /** What a reader needs of a worker. */
 export interface Thread {
@@ -97,6 +111,8 @@ export class Reader {
   /** For each put that is under way, what gives its document's text. */
   readonly #texts = new Map<number, () => void>();
   #puts = 0;
+  /** The highest snapshot that a receipt has named. */
+  #written = 0;
   #settling?: Promise<void>;
   #nextSettling?: { snapshot: number; done?: Promise<void> };
   readonly #ended = new AbortController();
@@ -138,6 +154,17 @@ export class Reader {
 
   /** Starts a worker for each half. Sends nothing to the library yet. */
   static async open(options: Options): Promise<Reader> {
+    checkOptions(options, [
+      "config",
+      "session",
+      "state",
+      "worker",
+      "wasm",
+      "onProgress",
+      "deadlineMs",
+      "quietMs",
+      "home",
+    ]);
     const reader = new Reader(await loadModule(options.wasm), options);
     try {
       // Both must have loaded all that they will ever need before any document is asked for.
@@ -164,8 +191,7 @@ export class Reader {
    * nothing. The reads of somebody who is no member go out like any others, and then fail as `not-authorised`.
    */
   async choose(collection: string | null): Promise<void> {
-    checkTitle(collection);
-    this.#collection = collection;
+    this.#collection = checkTitle(collection);
     await this.#network.choose(collection);
   }
 
@@ -180,7 +206,13 @@ export class Reader {
    * settles at a moment that was set before decoding began. Peers see every call and its `slots`, so never retry,
    * prefetch, skip or lengthen one because of what an earlier one brought.
    */
-  async get(name: string, { slots = 1, orText = false, hint, ...rest }: GetOptions = {}): Promise<Retrieved> {
+  async get(name: string, options: GetOptions = {}): Promise<Retrieved> {
+    const {
+      slots = 1,
+      orText = false,
+      hint,
+      ...rest
+    } = checkOptions(options, ["collection", "slots", "orText", "hint"]);
     const { collection = this.#collection } = hint ?? rest;
     checkName(name);
     checkTitle(collection);
@@ -189,6 +221,8 @@ export class Reader {
     }
     if (hint && hint.name.normalize() !== name.normalize())
       throw new ReaderError("input", "the hint is another name's");
+    if (rest.collection !== undefined && checkTitle(rest.collection)?.normalize() !== collection?.normalize())
+      throw new ReaderError("input", "the hint is of another collection");
     const [number, parts] = [this.#retrievals++, slots === 1 ? hint?.parts : undefined];
     const [, { opened }] = await Promise.all([
       this.#network.retrieve(number, slots, parts?.[0]),
@@ -203,8 +237,8 @@ export class Reader {
    * names nor their number. They also see whether a `get` has a hint, so locate all of a search's results, always, and
    * nothing else. The promise settles as that of `get` does.
    */
-  async locate(names: string[]): Promise<(Hint | undefined)[]> {
-    return this.#locate(names, Array(names.length).fill(this.#collection));
+  async locate(names: string[], options: InCollection = {}): Promise<(Hint | undefined)[]> {
+    return this.#locate(names, Array(names.length).fill(this.#collectionIn(checkOptions(options, ["collection"]))));
   }
 
   async #locate(names: string[], collections: (string | null)[]): Promise<(Hint | undefined)[]> {
@@ -260,7 +294,12 @@ export class Reader {
    * large library it brings the one page of `request`, and other filters or a further page take another search.
    */
   async fetchText(subject: Subject, request: SearchRequest = {}): Promise<TextDelivery> {
-    const within = { ...subject, collection: this.#collection };
+    checkOptions(subject, ["text", "names", "citing", "citations", "inCollection", "collection"]);
+    checkOptions(request, ["q", "court", "year", "after", "offset", "limit"]);
+    const within = { ...subject, collection: this.#collectionIn(subject) };
+    // Its results are those of the listing, which is the chosen collection's.
+    if (!("names" in subject) && within.collection !== this.#collection)
+      throw new ReaderError("input", "choose a collection before you search its text");
     for (let tries = 1; ; tries++) {
       try {
         return await this.#fetchRounds(within, request);
@@ -387,8 +426,8 @@ export class Reader {
    */
   updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
   updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
-  async updateListing({ stored = false }: { stored?: boolean } = {}): Promise<ListingUpdate | undefined> {
-    if (!stored) await this.refreshListing();
+  async updateListing(options: { stored?: boolean } = {}): Promise<ListingUpdate | undefined> {
+    if (!checkOptions(options, ["stored"]).stored) await this.refreshListing();
     const collection = this.#collection;
     const update = await this.#network.updateListing();
     return update && { ...update, collection, module: this.#module };
@@ -405,12 +444,15 @@ export class Reader {
   }
 
   /** Stores or replaces a document. Every retrieval that starts after this returns sees it. Uploads are not private. */
-  async put(name: string, bytes: Uint8Array, { details, heading, text, ...rest }: PutOptions = {}): Promise<Receipt> {
-    this.#checkWrite(name);
+  async put(name: string, bytes: Uint8Array, options: PutOptions = {}): Promise<Receipt> {
+    const { details, heading, text, ...rest } = this.#checkWrite(
+      name,
+      checkOptions(options, [...WRITE_OPTIONS, ...PUT_OPTIONS]),
+    );
     // Anything else would be stored as other bytes. `instanceof` would refuse one that another frame had made.
     if (bytes?.[Symbol.toStringTag] !== "Uint8Array") throw new ReaderError("input", "a document must be a Uint8Array");
     const title = heading?.pdfTitle && startOf(heading.pdfTitle);
-    const options = {
+    const write = {
       ...rest,
       details: given(details),
       heading: heading && { pdf_title: title, text: startOf(heading.text) },
@@ -421,13 +463,16 @@ export class Reader {
       const outcome = await readText().catch((error) => void thrown.push(error));
       await this.#network.giveText(number, outcome).catch(() => {});
     });
-    return this.#writing(() => this.#network.put(name, bytes, options, text && number))
+    return this.#write(() => this.#network.put(name, bytes, write, text && number))
       .catch((error) => Promise.reject(thrown[0] ?? error))
       .finally(() => this.#texts.delete(number));
   }
 
   /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
-  settle(snapshot: number): Promise<void> {
+  async settle(snapshot: number): Promise<void> {
+    checkSnapshot(snapshot);
+    // A number that no receipt bears out may be wrong, and must not make the others' calls fail.
+    if (snapshot > this.#written) return this.#writing(() => this.#network.settle(snapshot));
     // Calls that come while one is under way share the next, so that a folder does not take one for each file.
     const next = (this.#nextSettling ??= { snapshot });
     next.snapshot = Math.max(next.snapshot, snapshot);
@@ -439,21 +484,27 @@ export class Reader {
   }
 
   /** Deletes a document, and with a long PDF its text. */
-  async delete(name: string, { seen }: WriteOptions = {}): Promise<Receipt> {
-    this.#checkWrite(name);
-    return this.#writing(() => this.#network.delete(name, { seen }));
+  async delete(name: string, options: WriteOptions = {}): Promise<Receipt> {
+    const write = this.#checkWrite(name, checkOptions(options, WRITE_OPTIONS));
+    return this.#write(() => this.#network.delete(name, write));
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
-  async describe(name: string, details: Details, { seen, guessed }: DescribeOptions = {}): Promise<Receipt> {
-    this.#checkWrite(name);
-    return this.#writing(() => this.#network.describe(name, { details: given(details), seen, guessed }));
+  async describe(name: string, details: Details, options: DescribeOptions = {}): Promise<Receipt> {
+    const write = this.#checkWrite(name, checkOptions(options, [...WRITE_OPTIONS, "guessed"]));
+    return this.#write(() => this.#network.describe(name, { ...write, details: given(details) }));
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */
   async close(): Promise<void> {
     await this.#network.tidy().catch(() => {});
     this.#ended.abort(new ReaderError("unavailable", "the reader has been closed"));
+  }
+
+  async #write(call: () => Promise<Receipt>): Promise<Receipt> {
+    const receipt = await this.#writing(call);
+    this.#written = Math.max(this.#written, receipt.snapshot);
+    return receipt;
   }
 
   /** The end of the reader does not take back what has been sent. */
@@ -463,24 +514,26 @@ export class Reader {
     return call().catch((error) => Promise.reject(error === signal.reason ? inDoubt(error.message) : error));
   }
 
-  #checkWrite(name: string) {
+  /** The options with the write's collection, which no later choice changes. */
+  #checkWrite<T extends WriteOptions>(name: string, options: T): T {
     checkName(name);
+    // JSON would make nothing of a `NaN`, and so the write unconditional.
+    if (options.seen !== undefined) checkSnapshot(options.seen);
     if (!this.canWrite) throw new ReaderError("not-authorised", "this is a reader's sign-in; writing takes a writer's");
+    return { ...options, collection: this.#collectionIn(options) };
+  }
+
+  /** One that is given as `undefined` was meant to be some collection, so it does not stand for the chosen one. */
+  #collectionIn(options: object): string | null {
+    return "collection" in options ? checkTitle(options.collection) : this.#collection;
   }
 }
 
-function checkTitle(title: string | null) {
-  const isValid = title === null || (typeof title === "string" && title.isWellFormed());
-  if (!isValid) throw new ReaderError("input", "a collection is given by its title, or as null");
+function given(details: Details = {}): Details {
+  checkOptions(details, ["title", "date", "docket", "court", "citations", "custom", "guessed"]);
+  // An empty field of a form is no date.
+  return { ...details, date: details.date || undefined };
 }
-
-function checkName(name: string) {
-  if (typeof name !== "string" || !name.isWellFormed()) throw new ReaderError("input", "a name must be Unicode");
-  inModule(() => wasm.checkName(name));
-}
-
-/** An empty field of a form is no date. */
-const given = (details: Details = {}): Details => ({ ...details, date: details.date || undefined });
 
 /** As much of a heading as a librarian reads. */
 function startOf(text: string): string {

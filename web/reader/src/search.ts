@@ -31,6 +31,7 @@ export interface SearchRequest {
   court?: string;
   year?: string;
   after?: string;
+  offset?: number;
   limit?: number;
 }
 
@@ -135,6 +136,7 @@ export class Finder {
   #latest = Listing.empty;
   #names?: wasm.Names;
   #kept?: wasm.Names;
+  #within?: { collection: string | null; listing: Listing };
 
   get listing(): Listing {
     return this.#listing;
@@ -175,7 +177,27 @@ export class Finder {
     // A collector does not know how much memory hangs on these.
     names?.free();
     listing.free();
+    this.#within?.listing.free();
+    this.#within = undefined;
     return isAnew;
+  }
+
+  /**
+   * The documents of one collection alone, until the next call or update. One that is not chosen is opened for this, which
+   * takes longer the larger it is, so let no retrieval wait for that.
+   */
+  within(collection: string | null): Listing {
+    if (this.#within?.collection !== collection) {
+      const listing = this.#listing.within(collection);
+      this.#within?.listing.free();
+      this.#within = { collection, listing };
+    }
+    return this.#within.listing;
+  }
+
+  /** As `get`, `within` a collection. */
+  getWithin(collection: string | null, name: string): SearchHit | undefined {
+    return this.within(collection).held.hit(name, false);
   }
 
   /** The document of this name, as a search would give it. */
@@ -183,9 +205,9 @@ export class Finder {
     return this.#names && this.#listing.held.hit(name, isEverybodys);
   }
 
-  /** By name, title, citation and docket number. */
-  search(request: SearchRequest): SearchPage {
-    return inModule(() => (this.#names ??= new wasm.Names(this.#listing.held)).search(request));
+  /** By name, title, citation and docket number. With `isOwnOnly`, everybody's documents are left out. */
+  search(request: SearchRequest, isOwnOnly = false): SearchPage {
+    return inModule(() => (this.#names ??= new wasm.Names(this.#listing.held)).search(request, isOwnOnly));
   }
 
   /** A page of what a search of the text has found. */

@@ -106,7 +106,7 @@ export type Subject =
   /** Words, `"quoted phrases"` and citations. `is:scan` alone finds the documents that are not searched in full. */
   | { text: string }
   /** Names, titles, citations and docket numbers, which only the index of a large library has. */
-  | { names: string }
+  | ({ names: string } & InCollection)
   /** The documents that cite the one of this name, by its parties or by any of these citations. */
   | { citing: string; citations?: string[]; inCollection?: boolean };
 
@@ -151,7 +151,12 @@ export interface Hint {
   readonly parts: readonly [snapshot: Uint8Array, rest: Uint8Array];
 }
 
-export interface WriteOptions {
+export interface InCollection {
+  /** Where the name lies, if not in the collection that is chosen. `null` is everybody's. */
+  collection?: string | null;
+}
+
+export interface WriteOptions extends InCollection {
   /** The snapshot that the change was decided on. If the name has been written since, it fails as `changed`. */
   seen?: number;
 }
@@ -183,6 +188,8 @@ export interface PutOptions extends WriteOptions {
   clearDetails?: boolean;
   /** Fails as `changed` unless the name has these very bytes. It tells whether a file is stored, without a retrieval. */
   onlyIfSame?: boolean;
+  /** For a folder's files, which nobody has chosen one by one: `EarlierDetails::LeaveIfSame` of the Rust client. */
+  isOneOfMany?: boolean;
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
   text?: () => Promise<string | undefined>;
   // Off because a retrieval may miss the write until it has settled. Turn it on for many writes in a row. The gain
@@ -204,6 +211,8 @@ export interface Receipt {
 export interface About {
   /** The titles of this person's collections. They may be known only after the first call. */
   collections: string[];
+  /** Whether the library has any besides everybody's, whoever is in them. */
+  hasCollections: boolean;
   name: string;
   /** Marks a library that makes no claim to privacy, such as one whose shares are all on one machine. */
   test: boolean;

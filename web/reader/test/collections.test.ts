@@ -1,8 +1,9 @@
 // Neither a page's requests, nor the work of the thread that sends them, shows which collection it has chosen.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
-import { Finder, Listing, type Role } from "../src/node/index.ts";
+import { Finder, Listing, loadProfile, openReader, type Role } from "../src/node/index.ts";
 import { noise } from "./support/documents.ts";
 import { startWithProvider } from "./support/sign-in.ts";
 import { spoiling } from "./support/tap.ts";
@@ -88,4 +89,57 @@ test("tickets, keys and reads through a librarian show neither the name, the col
   for (const leaky of ["GetTicket", "Retrieve"]) {
     assert.notDeepEqual((await traffic("ruling", null, false, leaky)).sent, expected.sent);
   }
+});
+
+test("a write goes to the collection that it names, whichever is chosen then or afterwards", async () => {
+  const [writer, own, everybodys] = [await member(), { collection: "A" }, { collection: null }];
+  const outcomes = async () => [
+    (await writer.get("form", own)).outcome,
+    (await writer.get("form", everybodys)).outcome,
+  ];
+  await writer.put("form", noise(10), own);
+  assert.deepEqual(await outcomes(), ["found", "missing"]);
+  assert.ok((await writer.describe("form", { title: "Ours" }, own)).existed);
+  await Promise.all([writer.put("form", noise(10)), writer.choose("A")]);
+  assert.ok((await writer.delete("form", everybodys)).existed);
+  assert.deepEqual(await outcomes(), ["found", "missing"]);
+});
+
+test("an option that would be passed over is an error, and nothing is sent", async () => {
+  const { reader, relays, librarians } = await library.reader("writer-A" as Role);
+  const [loose, bytes, hint] = [reader as any, noise(10), { name: "a", collection: null }];
+  const odd = [
+    { colection: "A" },
+    { collection: undefined },
+    { collection: 1 },
+    "A",
+    ["A"],
+    null,
+    { seen: NaN },
+    { seen: null },
+  ];
+  for (const call of [
+    ...odd.flatMap((it) => [
+      () => loose.put("a", bytes, it),
+      () => loose.delete("a", it),
+      () => loose.describe("a", {}, it),
+    ]),
+    () => loose.describe("a", { collection: "A" }),
+    () => loose.put("a", bytes, { details: { collection: "A" } }),
+    () => loose.get("a", { colection: "A" }),
+    () => loose.get("a", { hint, collection: "A" }),
+    () => loose.locate(["a"], { colection: "A" }),
+    () => loose.updateListing({ collection: "A" }),
+    () => loose.searchText({ text: "a", collection: "A" }, Listing.empty),
+    () => loose.fetchText({ text: "a" }, { collection: "A" }),
+    () =>
+      loadProfile(join(library.home, "writer.toml"))
+        .then((it) => openReader({ ...it, state: null, collection: "A" } as never))
+        .then((it) => it.close()),
+  ])
+    await assert.rejects(call, { kind: "input" }, `${call}`);
+  assert.deepEqual(
+    [...relays, ...librarians].flatMap(({ seen }) => seen),
+    [],
+  );
 });

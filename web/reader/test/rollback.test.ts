@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdirSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { loadConfig, openReader, type Reader, Session } from "../src/node/index.ts";
+import { loadConfig, loadProfile, openReader, type Reader, Session } from "../src/node/index.ts";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
@@ -82,6 +82,21 @@ for (const isProvisional of [false, true]) {
     await assert.rejects(library.command("get", "lost"), { code: 4 });
   });
 }
+
+test("nor does this reader after what the command has seen, or after what an earlier release kept apart", async () => {
+  await goBack();
+  forgetTheCommandsState();
+  await library.put("lost", noise(10));
+  const upgraded = await device("upgraded");
+  await upgraded.updateListing();
+  await goBack();
+  const [state, { config }] = [join(library.dir, "upgraded"), await loadProfile(join(library.home, "writer.toml"))];
+  renameSync(join(state, readdirSync(state)[0]), join(state, `web-${config.library}`));
+  assert.ok(await (await device("upgraded")).updateListing({ stored: true }));
+  await Promise.all(
+    ["command", "upgraded"].map(async (name) => assert.rejects((await device(name)).get("lost"), REFUSED)),
+  );
+});
 
 test("nor does a device that writes once more before it reads", async () => {
   await goBack();

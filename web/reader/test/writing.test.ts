@@ -59,6 +59,18 @@ test("a call to settle does not wait for another to give up, and then go round f
   assert.ok(asked.indexOf(2) < asked.lastIndexOf(1) / 2, "the second began only once the first was nearly over");
 });
 
+test("a call to settle with a wrong number neither ends another's early nor makes it fail", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const { snapshot } = await reader.put("beside a slip", bytes, { provisional: true });
+  const slips = [undefined, NaN, -1, "7", {}].map((it) =>
+    assert.rejects(reader.settle(it as never), { kind: "input" }),
+  );
+  reader.settle(snapshot + 50).catch(() => {});
+  await Promise.all([reader.settle(snapshot), ...slips]);
+  const sent = librarians.flatMap(({ seen }) => seen);
+  assert.ok(sent.some(({ kind, request }) => kind === "Settle" && request[1] === snapshot));
+});
+
 test("a proof is followed over several pages of manifests", async () => {
   const { reader, librarians } = await library.reader("writer");
   const cutShort = async (it: Exchange) => {

@@ -37,6 +37,12 @@ impl PostedListing {
         })
     }
 
+    /// The documents of one collection alone, chosen or not. `None` for somebody who is no member.
+    pub fn within(&self, title: Option<&str>) -> Option<Result<Listing, Unopened>> {
+        let collection = title.map_or(Some(CollectionId::EVERYBODY), |title| self.keyring.find(title))?;
+        Some(self.clone().follow(collection))
+    }
+
     fn follow(&mut self, collection: CollectionId) -> Result<Listing, Unopened> {
         let listing = self.opened.entry(collection).or_default();
         *listing = listing.follow(&self.sealed, &self.keyring, collection)?;

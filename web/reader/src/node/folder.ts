@@ -1,7 +1,7 @@
 /** A store in a folder, with a file for each key, which processes can share without locks. */
 
 import { randomUUID } from "node:crypto";
-import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { mkdir, open, readdir, readFile, rename, rm, unlink, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { Bytes } from "../bytes.ts";
 import { newestOfEarlierHeads, type Store } from "../store.ts";
@@ -11,9 +11,12 @@ const DRAFT = ".";
 
 export class FolderStore implements Store {
   readonly #folder: string;
+  readonly #earlier?: FolderStore;
 
-  constructor(folder: string) {
+  /** It takes over what releases before it have left in the `earlier` folder. */
+  constructor(folder: string, earlier?: string) {
     this.#folder = resolve(folder);
+    this.#earlier = earlier === undefined ? undefined : new FolderStore(earlier);
   }
 
   get(key: string): Promise<Uint8Array | undefined> {
@@ -53,11 +56,26 @@ export class FolderStore implements Store {
     for (const key of await this.#keys(prefix)) await rm(join(this.#folder, key), { force: true });
   }
 
-  /** Today's keys all lie in folders, and none of that release's did. */
+  /** Any step may be taken twice, by two processes or after a crash. */
   async handOverEarlierHead(keep: (head: Uint8Array) => Promise<void>) {
-    const key = newestOfEarlierHeads(await this.#keys(""));
-    const head = key && (await this.get(key));
-    if (head) await keep(head).then(() => this.removeAll(""));
+    const earlier = this.#earlier;
+    if (!earlier) return;
+    // Today's keys all lie in folders, and none of format 3 did.
+    const key = newestOfEarlierHeads(await earlier.#keys(""));
+    const head = key && (await earlier.get(key));
+    if (head) await keep(head);
+    for (const prefix of ["marks/", "rosters/", "keyrings/"]) {
+      for (const key of await earlier.#keys(prefix)) {
+        const value = await earlier.get(key);
+        if (value && !(await this.get(key))) await this.put(key, value as Bytes, true);
+      }
+    }
+    // The catalog can be fetched again. In format 3 the command kept it in files of these names.
+    for (const part of ["index", "listing"]) {
+      await unlink(join(this.#folder, part)).catch(() => {});
+      await rename(join(earlier.#folder, part), join(this.#folder, part)).catch(() => {});
+    }
+    await rm(earlier.#folder, { recursive: true, force: true });
   }
 
   async #keys(prefix: string): Promise<string[]> {

@@ -2,20 +2,20 @@
 
 import { readFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
-import { homedir } from "node:os";
-import { join } from "node:path";
+import { resolve } from "node:path";
 import { Worker } from "node:worker_threads";
 import { type Config, type Options, Reader, ReaderError, Session, type Thread } from "../index.ts";
 import { useModule } from "../module.ts";
+import { dataFolder } from "./state.ts";
 
 export * from "../index.ts";
 
 useModule(new WebAssembly.Module(readFileSync(new URL("./reader.wasm", import.meta.url))));
 
 /** As `Reader.open`. Unless `state` says otherwise, it remembers in the folder that the command uses too. */
-export function openReader({ state, ...options }: Options): Promise<Reader> {
-  const usual = () => join(process.env.XDG_DATA_HOME || join(homedir(), ".local/share"), "lanternfold");
-  return Reader.open({ worker: startThread, ...options, state: state === undefined ? usual() : state });
+export function openReader({ state = dataFolder(), ...options }: Options): Promise<Reader> {
+  // The program may have changed its directory by the time that the worker starts.
+  return Reader.open({ worker: startThread, ...options, state: state && resolve(state) });
 }
 
 /** Reads a profile that the tenant issued, such as `reader.toml`. */

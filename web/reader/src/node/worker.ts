@@ -1,10 +1,7 @@
 /** The worker thread that Node starts twice, once for each half. */
 
-import { join } from "node:path";
 import { parentPort } from "node:worker_threads";
 import { becomeHalf } from "../halves.ts";
-import { FolderStore } from "./folder.ts";
+import { storeIn } from "./state.ts";
 
-parentPort!.once("message", (start) =>
-  becomeHalf(start, (state, library) => new FolderStore(join(state, `web-${library}`))),
-);
+parentPort!.once("message", (start) => becomeHalf(start, storeIn));
