@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { click, fill, linger, sees, settled } from "./support/browser.js";
+import { choose, clerk, find } from "./support/clerk.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
 import { afterQuestions } from "./support/openings.js";
 import { spoilAnswers } from "./support/proxy.js";
@@ -84,4 +85,52 @@ test("a search sends the same whether it finds much, nothing, or answers that do
   }
   assert.ok(records[0] > 9);
   assert.deepEqual(records, Array(3).fill(records[0]));
+});
+
+test("Enter that is pressed before the page has started searches once it has", async () => {
+  let resolve;
+  const promise = new Promise((release) => (resolve = release));
+  proxy.meddle = ({ url }) => (url.endsWith("reader.wasm") ? promise : undefined);
+  const page = await enter(library.page("reader"), { isNew: true });
+  await fill(page, "#query", "brief");
+  await page.keyboard.press("Enter");
+  resolve();
+  await sees(page, "#count", "1 document found");
+});
+
+test("a document that the index does not have yet is recognised, and replaced only on request", async () => {
+  const { stored, file, enterToWrite } = clerk(library, enter);
+  await library.put("fresh.txt", "a colleague's");
+  await library.put("lease-3.txt", "a colleague's");
+  const page = await enterToWrite();
+  await choose(page, "Choose files", [file("same/fresh.txt", "a colleague's"), file("fresh.txt", "mine")]);
+  await sees(page, "#writes li", "Already there, byte for byte");
+  await sees(page, "#writes li", "taken by a document that the index cannot describe yet");
+  await click(page, "Replace it");
+  await sees(page, "#replacing", "details will be dropped");
+  await click(page, "Replace");
+  await sees(page, "#writes li", "Replaced. Acknowledged");
+  assert.equal(await stored("fresh.txt"), "mine");
+
+  // Her own correction is newer than the index too, so a second form would lack it.
+  await find(page, "lafler.txt");
+  await page.focus("#change-query");
+  await page.keyboard.press("Enter");
+  await click(page, "Correct lafler.txt");
+  await sees(page, "#correcting");
+  await fill(page, "#correct-custom", "Matter: 24-117");
+  await click(page, "Save");
+  await sees(page, "#writes li", "Corrected. Acknowledged");
+  await click(page, "Correct lafler.txt");
+  await sees(page, "#writes li", "Not changed: its details could not be looked up");
+
+  await find(page, "lease-3.txt");
+  await page.focus("#change-query");
+  await page.keyboard.press("Enter");
+  await click(page, "Delete lease-3.txt");
+  await click(page, "Delete");
+  await sees(page, "#writes li", "Not deleted: it has been changed since you looked");
+  await click(page, "Delete it");
+  await click(page, "Delete");
+  await sees(page, "#writes li", "Deleted. Acknowledged");
 });

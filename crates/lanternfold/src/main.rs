@@ -33,7 +33,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lanternfold_protocol::Versions;
 use lanternfold_protocol::trust::encoding::FORMAT;
 
@@ -117,25 +117,28 @@ enum Command {
     RecoverRegister(recover::RecoverRegister),
 }
 
-impl Command {
-    fn takes_a_collection(&self) -> bool {
-        use Command::*;
-        matches!(
-            self,
-            Get(_) | Put(_) | Sync(_) | Import(_) | Rm(_) | Ls(_) | Search(_) | Log(_) | Restore(_) | Purge(_) | Reseal
-        )
-    }
+/// The commands that take `--collection`. The others refuse it, and their help leaves it out.
+const IN_A_COLLECTION: [&str; 11] =
+    ["get", "put", "sync", "import", "rm", "ls", "search", "log", "restore", "purge", "reseal"];
+
+fn command_line() -> clap::Command {
+    let all = Cli::command();
+    let collection = all.get_arguments().find(|it| it.get_id() == "collection").expect("a session has one");
+    let hidden = collection.clone().hide(true);
+    all.mut_subcommands(|one| if IN_A_COLLECTION.contains(&one.get_name()) { one } else { one.arg(&hidden) })
 }
 
 fn main() -> ExitCode {
-    let Cli { session, command } = Cli::parse();
+    let given = command_line().get_matches();
+    let takes_a_collection = given.subcommand_name().is_some_and(|name| IN_A_COLLECTION.contains(&name));
+    let Cli { session, command } = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit());
     lanternfold_node::allow_many_connections();
     exit::report(match command {
         // What a node acknowledges rests on how Linux syncs files.
         Command::Up(_) | Command::Serve(_) | Command::Migrate(_) if !cfg!(target_os = "linux") => {
             Err(lanternfold_node::bad_input!("a library's nodes run only on Linux").into())
         }
-        _ if session.collection.is_some() && !command.takes_a_collection() => {
+        _ if session.collection.is_some() && !takes_a_collection => {
             Err(lanternfold_node::bad_input!("this command takes no --collection").into())
         }
         Command::Up(up) => up.run(),
@@ -166,7 +169,7 @@ fn main() -> ExitCode {
         Command::Worker(worker) => worker.run(),
         Command::Migrate(migrate) => migrate.run(),
         Command::Completions { shell } => completions(shell),
-        Command::Manuals { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),
+        Command::Manuals { folder } => clap_mangen::generate_to(command_line(), folder).map_err(Into::into),
         Command::RecoverRegister(recover) => recover.run(),
     })
 }
@@ -180,6 +183,6 @@ fn versions() -> &'static str {
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Cli::command(), "lanternfold", &mut script);
+    clap_complete::generate(shell, &mut command_line(), "lanternfold", &mut script);
     Ok(std::io::stdout().write_all(&script)?)
 }

@@ -57,11 +57,11 @@ export class Library {
     throw new Error("the library did not start");
   }
 
-  /** Stops every node, does something to the library's folder, and starts them again. */
-  async restart(meanwhile) {
+  /** Stops every node, does something to the library's folder, and starts them again. `options` are for `up`. */
+  async restart(meanwhile, options = []) {
     await stop(this.#running);
     await meanwhile(this.home);
-    this.#running = (await start(["up", "--no-indexer", "--dir", this.home], /^ready/)).child;
+    this.#running = (await start(["up", "--no-indexer", "--dir", this.home, ...options], /^ready/)).child;
   }
 
   /** The address of the page that `up` serves: one that signs in a test reader or writer, or without a role nobody. */

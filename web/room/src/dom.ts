@@ -48,13 +48,18 @@ export function announce(text: string) {
 
 /** Resolves to whether the person agreed. */
 export function confirm(title: string, detail: string, verb: string, style = "danger"): Promise<boolean> {
-  const dialog = byId<HTMLDialogElement>("confirm");
   setText("confirm-title", title);
   setText("confirm-detail", detail);
   setText("confirm-yes", verb);
   byId("confirm-yes").className = `button ${style}`;
-  byId("confirm-yes").onclick = () => dialog.close("yes");
-  byId("confirm-no").onclick = () => dialog.close();
+  return ask("confirm");
+}
+
+/** Shows the dialog of this id, and resolves to whether the person pressed its `-yes` button. */
+export function ask(id: string): Promise<boolean> {
+  const dialog = byId<HTMLDialogElement>(id);
+  byId(`${id}-yes`).onclick = () => dialog.close("yes");
+  byId(`${id}-no`).onclick = () => dialog.close();
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "yes")));

@@ -76,7 +76,27 @@ function soughtIn(query: string): string[] {
   return [...new Set([...phrases, words.join(" "), ...longest])].filter(Boolean);
 }
 
-export function startFinder(library: Library, openings: Openings) {
+/** A search that was asked for before it was known how large the library is, and so how it is searched. */
+interface EarlySearch {
+  typed: string;
+  isInText: boolean;
+}
+
+const FIELDS = ["query", "court", "years"];
+const typed = () => JSON.stringify(FIELDS.map((id) => input(id).value));
+
+/** The fields are there long before the finder starts. The result stops listening, and gives what was asked meanwhile. */
+export function noteEarlyEnter(): () => EarlySearch | undefined {
+  let early: EarlySearch | undefined;
+  const listening = new AbortController();
+  const note = ({ key, shiftKey, isComposing }: KeyboardEvent) => {
+    if (key === "Enter" && !isComposing) early = { typed: typed(), isInText: shiftKey };
+  };
+  for (const id of FIELDS) input(id).addEventListener("keydown", note, { signal: listening.signal });
+  return () => (listening.abort(), early);
+}
+
+export function startFinder(library: Library, openings: Openings, early?: EarlySearch) {
   const [query, court, years, list] = [input("query"), input("court"), input("years"), byId("results")];
   let shown: { asked?: string; snapshot?: number; page?: Page } = {};
   let documents: Hit[] = [];
@@ -86,8 +106,6 @@ export function startFinder(library: Library, openings: Openings) {
   let inText: TextSearch | undefined;
   let textSearches = 0;
   let sent: SentSearch | undefined;
-  /** What Enter was pressed on before it was known how large the library is. */
-  let askedEarly: string | undefined;
   const isInText = () => Boolean(inText ?? sent?.isInText);
   const asked = () =>
     JSON.stringify([
@@ -120,6 +138,21 @@ export function startFinder(library: Library, openings: Openings) {
     report({ ...(isInText ? page : byName), documents }, false);
   }
 
+  function searchIfLarge() {
+    if (library.isLarge) void searchLarge(false);
+    else if (!library.overview.hasRefreshed) early = { typed: typed(), isInText: false };
+  }
+
+  /** Once it is known how, unless something else has been typed since. */
+  function searchAsAskedEarly() {
+    if (!early || !(library.isLarge || (early.isInText && library.overview.catalog))) return;
+    const [{ isInText }, isStillMeant] = [early, early.typed === typed() && !parseLink(query.value.trim())];
+    early = undefined;
+    if (!isStillMeant) return;
+    void (isInText ? searchText() : searchLarge(false));
+    query.focus();
+  }
+
   function awaitEnter() {
     if (sent) return;
     (list.replaceChildren(), (documents = []), choose(0));
@@ -132,6 +165,8 @@ export function startFinder(library: Library, openings: Openings) {
   /** In a small library, the one thing here that sends anything. Filters and further pages come from the same blocks. */
   async function searchText() {
     if (library.isLarge) return searchLarge(true);
+    const { catalog, refreshProblem } = library.overview;
+    if (!catalog && !refreshProblem) return void (early = { typed: typed(), isInText: true });
     if (!query.value.trim() || (inText && !inText.outcome)) return;
     const own: TextSearch = (inText = { serial: ++textSearches });
     const fetching = library.searchText({ text: query.value });
@@ -260,10 +295,7 @@ export function startFinder(library: Library, openings: Openings) {
   query.addEventListener("input", () => (inText = undefined));
   for (const field of [query, court, years]) field.addEventListener("input", () => ((sent = undefined), search()));
   for (const filter of [court, years]) {
-    filter.addEventListener(
-      "keydown",
-      ({ key, repeat }) => key === "Enter" && !repeat && library.isLarge && searchLarge(false),
-    );
+    filter.addEventListener("keydown", ({ key, repeat }) => key === "Enter" && !repeat && searchIfLarge());
   }
   query.addEventListener("keydown", async (event) => {
     const step = { ArrowDown: 1, ArrowUp: -1, PageDown: 10, PageUp: -10 }[event.key];
@@ -284,10 +316,11 @@ export function startFinder(library: Library, openings: Openings) {
       if (inText && !inText.outcome) return;
       const link = parseLink(query.value.trim());
       await searching;
-      if (!link && documents.length === 0 && library.isLarge) return void searchLarge(false);
-      if (!link && !library.overview.catalog) askedEarly = asked();
-      // A second Enter then searches. The first must not, or what is sent would depend on what was typed.
-      if (!link && documents.length === 0) return byId("in-text").focus();
+      if (!link && documents.length === 0) {
+        searchIfLarge();
+        // A second Enter then searches. The first must not, or what is sent would depend on what was typed.
+        return library.isLarge || byId("in-text").focus();
+      }
       if (!link) return open(chosen);
       query.value = "";
       search();
@@ -310,7 +343,7 @@ export function startFinder(library: Library, openings: Openings) {
   library.watch(() => {
     const { catalog } = library.overview;
     showArrival(library);
-    if (library.isLarge && askedEarly === asked()) ((askedEarly = undefined), searchLarge(false), query.focus());
+    searchAsAskedEarly();
     if (!catalog || catalog.snapshot === shown.snapshot) return;
     byId("courts").replaceChildren(...catalog.courts.slice(0, 2000).map((value) => make("option", { value })));
     search();

@@ -29,7 +29,7 @@ import {
 import { type Remote, transfer, wrap } from "comlink";
 import { sleep } from "./dom.ts";
 import { type Programs, showDelay } from "./loading.ts";
-import { type Hit, type Query, requestOf } from "./search/index.ts";
+import { type Collection, type Hit, type Place, type Query, type Version, keyOf, requestOf } from "./search/index.ts";
 import { type TextPage, textPageOf } from "./search/text.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
@@ -61,7 +61,9 @@ const IS_WEBKIT = navigator.vendor.startsWith("Apple");
 export interface Overview {
   catalog?: Awaited<ReturnType<Catalog["update"]>>;
   /** The one that the catalog covers beside everybody's. */
-  collection?: string | null;
+  collection?: Collection;
+  /** Whether a refresh of this visit has succeeded. Until then, all that is known of the library may be old. */
+  hasRefreshed?: boolean;
   download?: Progress;
   refreshProblem?: ReaderError;
   status?: LibraryStatus & { asked: number };
@@ -76,30 +78,20 @@ export interface Overview {
 }
 
 export class Library {
-  readonly search = async (query: Query) => this.#placed(await (await this.#catalog).search(query));
+  readonly search = async (query: Query) => (await this.#catalog).search(query);
+  readonly searchOwn = async (query: Query) => (await this.#catalog).searchOwn(query);
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
-  readonly rank = async (...asked: Parameters<Catalog["rank"]>) =>
-    this.#placed(await (await this.#catalog).rank(...asked));
-  /** In a large library it asks the library, in a way that shows whether the name exists. That is for writers. */
-  readonly lookUp = async (name: string, collection = this.collection) => {
-    const hit = await (this.isLarge ? this.#askFor(name) : (await this.#catalog).get(name, collection === null));
-    return hit && this.collectionOf(hit) === collection ? hit : undefined;
-  };
-  readonly collectionOf = ({ inCollection, collection = inCollection ? this.collection : null }: Partial<Hit>) =>
-    collection;
-  /** A search also finds everybody's documents, which cannot be changed from another collection. */
-  readonly isChangeable = (hit: Hit) => this.collectionOf(hit) === this.collection;
-  /** The title of the one that is chosen, or `null` for everybody's. */
-  collection: string | null = null;
-  readonly displacedText = async (name: string) => (await this.refresh(), (await this.#catalog).displacedText(name));
+  readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
+  /** The one that is chosen, for what is listed and searched. A write names its own. */
+  collection: Collection = null;
+  /** Whether the person has chosen it in this visit. */
+  hasChosen = false;
   /** Calls to a worker that has failed are never answered. */
   readonly searchFailed: Promise<unknown>;
   overview: Overview = {};
   /** Until then only names can be searched. */
   readonly connected: Promise<void>;
   #catalog!: Promise<Remote<Catalog>>;
-  /** The collection whose names that has. It follows `collection` only after a while. */
-  #listed: string | null = null;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
@@ -107,7 +99,8 @@ export class Library {
   #nextRefresh?: Promise<ReaderError | undefined>;
   /** The snapshot of the listing that the device has. The catalog follows later, and later still in a large collection. */
   #fetched?: number;
-  #hasChosen = false;
+  /** Whether the catalog has been given a collection to open, which takes longer the larger that is. */
+  #opensCollections = false;
 
   constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
     this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
@@ -154,10 +147,20 @@ export class Library {
     return this.#reader.canWrite;
   }
 
+  /** The snapshot that names are looked up in, or an earlier one. */
+  get listedAt() {
+    return this.overview.catalog?.snapshot ?? 0;
+  }
+
+  /** As of the last call to the library. */
+  isMember(collection: Collection) {
+    return collection === null || this.about.collections.includes(collection.normalize());
+  }
+
   /** It sends nothing. */
-  choose(collection: string | null): Promise<void> {
+  choose(collection: Collection): Promise<void> {
     this.collection = collection;
-    this.#hasChosen = true;
+    this.hasChosen = this.#opensCollections = true;
     const chosen = this.#reader.choose(collection);
     return this.#inTurn(async () => {
       await chosen;
@@ -256,28 +259,37 @@ export class Library {
     };
   }
 
-  /** A name that may be taken must never seem free, so without its record it gives one of no snapshot. */
-  async #askFor(name: string): Promise<Hit | undefined> {
-    const located = await this.#attempt(this.#reader.locate([name]));
-    if (!(located instanceof ReaderError || located[0])) return;
-    const found = await this.searchLarge({ names: name }, { limit: Infinity });
-    const hit =
-      found instanceof ReaderError
-        ? undefined
-        : found.documents.find((hit) => hit.name === name.normalize() && this.isChangeable(hit));
-    return (
-      hit ?? {
-        name,
-        collection: this.collection,
-        bytes: 0,
-        parts: 1,
-        isText: false,
-        details: {},
-        near: null,
-        unconfirmed: false,
-        snapshot: 0,
-      }
-    );
+  /**
+   * What the listing has at a place, whichever collection is chosen. It sends nothing, but no retrieval may wait for it.
+   * It throws if it cannot tell.
+   */
+  async listed({ collection, name }: Place): Promise<Hit | undefined> {
+    if (!this.isMember(collection)) throw new ReaderError("not-authorised", `you are not a member of ${collection}`);
+    this.#opensCollections ||= collection !== null;
+    return (await this.#catalog).get({ collection, name });
+  }
+
+  /**
+   * For writers: what a place holds, as of no earlier snapshot than `from`, which the catalog must have reached. In a
+   * large library it asks, in a way that shows whether the name exists. It throws if it cannot tell.
+   */
+  async holderOf({ collection, name }: Place, from = 0): Promise<Version | undefined> {
+    const place = { collection, name };
+    if (!this.isLarge) return this.listed(place);
+    const snapshot = this.listedAt;
+    const located = await this.#attempt(this.#reader.locate([name], { collection }));
+    if (located instanceof ReaderError) throw located;
+    if (!located[0]) return;
+    const found = await this.searchLarge({ names: name, collection }, { limit: Infinity });
+    const hit = found instanceof ReaderError ? undefined : found.documents.find((hit) => keyOf(hit) === keyOf(place));
+    if (hit && !hit.outdated && hit.snapshot >= from) return hit;
+    return { ...place, snapshot, bytes: 0, details: {}, outdated: true };
+  }
+
+  /** The caution for a long PDF whose text has had to give way to another document, if the listing shows that. */
+  async displacedText({ collection, name }: Place) {
+    await this.refresh();
+    return this.isLarge ? undefined : (await this.#catalog).displacedText({ collection, name }).catch(() => undefined);
   }
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
@@ -319,20 +331,21 @@ export class Library {
     return { ...rest, hits, total: hits.length };
   }
 
-  put(name: string, bytes: Uint8Array, options: PutOptions) {
-    return this.#attempt(this.#reader.put(name, bytes, options));
+  /** It fails as `changed` if the place has been written after the snapshot that was `seen`. */
+  put({ collection, name }: Place, bytes: Uint8Array, options: PutOptions & ({ seen: number } | { onlyIfSame: true })) {
+    return this.#attempt(this.#reader.put(name, bytes, { ...options, collection }));
   }
 
   settle(snapshot: number) {
     return this.#attempt(this.#reader.settle(snapshot));
   }
 
-  describe(name: string, details: Details, seen?: number) {
-    return this.#attempt(this.#reader.describe(name, details, { seen, guessed: details.guessed }));
+  describe({ collection, name, snapshot: seen }: Version, details: Details) {
+    return this.#attempt(this.#reader.describe(name, details, { collection, seen, guessed: details.guessed }));
   }
 
-  delete(name: string, seen?: number) {
-    return this.#attempt(this.#reader.delete(name, { seen }));
+  delete({ collection, name, snapshot: seen }: Version) {
+    return this.#attempt(this.#reader.delete(name, { collection, seen }));
   }
 
   /** Only once the person has been shown `overview.loss`. */
@@ -361,14 +374,16 @@ export class Library {
   }
 
   /**
-   * Refreshes and looks a name up, for a retrieval that leaves after `pause`. Once a collection has been chosen, the
+   * Refreshes and looks a name up, for a retrieval that leaves after `pause`. Once a collection has been opened, the
    * catalog gets no longer than that.
    */
-  async lookUpAfresh(name: string, collection: string | null | undefined, pause: () => Promise<unknown>) {
+  async lookUpAfresh({ collection, name }: Place, pause: () => Promise<unknown>) {
     const refreshed = this.refresh();
-    const listed = refreshed.then(() => (this.isLarge ? undefined : this.lookUp(name, collection)));
-    const paused = (this.#hasChosen ? this.#fetches : refreshed).then(pause);
-    const inTime = this.#hasChosen ? Promise.race([listed, paused.then(() => undefined)]) : listed;
+    const listed = refreshed.then(async () =>
+      this.isLarge ? undefined : (await this.#catalog).getIfAtHand({ collection, name }),
+    );
+    const paused = (this.#opensCollections ? this.#fetches : refreshed).then(pause);
+    const inTime = this.#opensCollections ? Promise.race([listed, paused.then(() => undefined)]) : listed;
     return (await Promise.all([inTime, paused]))[0];
   }
 
@@ -390,7 +405,7 @@ export class Library {
     return this.#inTurn(async () => {
       const failed = (error: Error) => new ReaderError("unavailable", `the list of names cannot be read: ${error}`);
       const refreshProblem = problem ?? (await this.#index(await this.#stored()).then(() => undefined, failed));
-      this.#note({ refreshProblem, download: undefined });
+      this.#note({ refreshProblem, download: undefined, hasRefreshed: this.overview.hasRefreshed || !refreshProblem });
       return refreshProblem;
     });
   }
@@ -428,15 +443,8 @@ export class Library {
       this.#note({ catalog: { snapshot: this.#fetched ?? 0, documents: 0, courts: [] } });
     } else if (update) {
       const catalog = await (await this.#catalog).update(transfer(update, update.transfer));
-      this.#listed = update.collection;
       this.#note({ catalog });
     }
-  }
-
-  /** A result may be acted on after another collection has been chosen, which has its own document of that name. */
-  #placed<Results extends { documents: Hit[] }>(page: Results): Results {
-    const documents = page.documents.map((hit) => ({ ...hit, collection: hit.inCollection ? this.#listed : null }));
-    return { ...page, documents };
   }
 
   /** Each update of the listing builds on the one before. */
@@ -480,7 +488,10 @@ async function openCatalog({ search }: Programs, onFailure: (event: Event) => vo
   for (let patience = LOCAL_PATIENCE_MS; ; patience *= 2) {
     const worker = Object.assign(startWorker(search), { onerror: onFailure });
     const catalog = wrap<Catalog>(worker);
-    const answers = await Promise.race([catalog.get("").then(() => true), sleep(patience)]);
+    const answers = await Promise.race([
+      catalog.getIfAtHand({ collection: null, name: "" }).then(() => true),
+      sleep(patience),
+    ]);
     if (!answers || patience > LOCAL_PATIENCE_MS)
       showDelay(answers ? undefined : "The browser has not started the worker that searches.");
     if (answers) return catalog;

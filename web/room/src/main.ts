@@ -5,7 +5,7 @@ import { OLDEST_BROWSERS, isTooOld } from "./browsers.ts";
 import { startCiting } from "./citing.ts";
 import { startCollections } from "./collections.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
-import { startFinder } from "./finder.ts";
+import { noteEarlyEnter, startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
 import { takeLink } from "./links.ts";
 import { type Programs, loadPrograms, loadViewerFiles, showDelay, tryAFewTimes } from "./loading.ts";
@@ -16,6 +16,7 @@ import { loadViewer } from "./viewer/index.ts";
 import { finishChanges, startWriter, tellOfUnfinished } from "./writer/index.ts";
 
 const arrivedBy = takeLink();
+const earlyEnter = noteEarlyEnter();
 const reload = () => location.reload();
 let hasGivenUp = false;
 let viewerFiles: Promise<ArrayBuffer> | undefined;
@@ -68,14 +69,14 @@ async function enter(config: Config, session: Session, programs: Programs) {
   const viewer = Promise.all([library.connected, hasTried]).then(fetchViewer).then(loadViewer);
   viewer.catch(giveUp);
   const openings = new Openings(library, viewer);
-  startFinder(library, openings);
+  startFinder(library, openings, earlyEnter());
   startCiting(library, openings, viewer);
   await library.connected;
   startStatus(library);
   startLoss(library);
   startCollections(library);
   if (!config.via) startAccount(config, session, library);
-  startWriter(library, session, viewer);
+  startWriter(library, session, viewer, openings);
 
   for (const name of ["read", "write", "status"] as const) {
     document.querySelector(`[data-view=${name}]`)!.addEventListener("click", () => showView(name));

@@ -94,6 +94,13 @@ export function failure(error: ReaderError, hasStopped: boolean, tryAgain: () =>
   return { tone: "bad", title: "This document could not be opened", detail: cause, actions };
 }
 
+export const noMember = (collection: string): Notice => ({
+  tone: "bad",
+  symbol: "lock",
+  title: `You are not a member of ${collection}`,
+  detail: "Ask whoever runs the library for access to that collection.",
+});
+
 export const recovered = (tryAgain: () => unknown): Notice => ({
   symbol: "split",
   title: "This document was refused earlier",

@@ -9,8 +9,8 @@ import { announce, button, byId, confirm, make, number, onClick, setText, showVi
 import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
 import { describe } from "./names.ts";
-import { cannotShow, failure, notify, recovered } from "./notices.ts";
-import type { Hit } from "./search/index.ts";
+import { cannotShow, failure, noMember, notify, recovered } from "./notices.ts";
+import { type Hit, type Place, keyOf } from "./search/index.ts";
 import { type Position, Toolbar } from "./toolbar.ts";
 import { Trail } from "./trail.ts";
 import { type Viewer, isPdf } from "./viewer/index.ts";
@@ -39,7 +39,7 @@ const PHONE = "(max-width: 44rem), (max-height: 26rem)";
 const MOST_OPEN = 12;
 
 /** What is known of a document before it is retrieved. */
-type Choice = Pick<Hit, "name"> & Partial<Hit>;
+type Choice = Place & Partial<Hit>;
 
 /** Where to begin reading. Without either, it is where the person last left this document. */
 interface Start {
@@ -62,6 +62,8 @@ interface Opening extends Start {
   listed?: Choice;
   /** Whether that retrieval brought another upload, which has taken the name of the PDF's text. */
   isOtherUpload?: boolean;
+  /** Whether a link led to it, and the list that was at hand before its retrieval lacked it. */
+  isUnlisted?: boolean;
   /** Called when it is next shown. */
   onReturn?(): void;
 }
@@ -112,12 +114,8 @@ export class Openings {
     return this.#current?.choice;
   }
 
-  get name() {
-    return this.choice?.name;
-  }
-
   isOpen(choice: Choice) {
-    return choice.name === this.name && this.#library.collectionOf(choice) === this.choice!.collection;
+    return this.choice !== undefined && keyOf(choice) === keyOf(this.choice);
   }
 
   /** Has something done when the person comes back to the document that is on the desk. */
@@ -143,9 +141,10 @@ export class Openings {
     const signal = this.#begin(opening);
     this.#showWaiting();
     const pause = () => this.#viewer.then(() => sleep(LINK_DELAY_MS));
-    const listed = await this.#library.lookUpAfresh(name, collection, pause);
+    const listed = await this.#library.lookUpAfresh({ name, collection }, pause);
     // One that is not in the list may be long, and must not be the cause of a long retrieval if it has a text.
     opening.choice = { ...(listed ?? { text: `${name}.txt` }), ...opening.choice };
+    opening.isUnlisted = !listed && !this.#library.isLarge;
     if (!signal.aborted) this.#retrieve(opening);
   }
 
@@ -156,7 +155,6 @@ export class Openings {
   }
 
   async #retrieve(opening: Opening) {
-    opening.choice = { ...opening.choice, collection: this.#library.collectionOf(opening.choice) };
     const { choice, slots } = opening;
     const signal = this.#begin(opening);
     this.#showWaiting();
@@ -183,6 +181,7 @@ export class Openings {
     const [retrieved] = await Promise.all([opening.outcome!, this.#deskNoted]);
     const isFound = !(retrieved instanceof ReaderError) && retrieved.outcome === "found";
     const hash = isFound && this.#library.isLarge ? hex(await sha256(retrieved.bytes)) : undefined;
+    if (opening.isUnlisted && !(retrieved instanceof ReaderError)) await this.#lookUpLate(opening, retrieved);
     if (signal.aborted) return;
     if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") {
       if (this.#library.isLarge) holdAgainstRecord(opening, retrieved, hash);
@@ -217,7 +216,7 @@ export class Openings {
     const name = isText ? choice.text! : choice.name;
     performance.mark("verified");
     const { title, facts } = describe(choice.name, choice.details);
-    showFacts([...facts, name, size(bytes.length)]);
+    showFacts([...collectionOf(choice), ...facts, name, size(bytes.length)]);
     setText("verified", `Verified at snapshot ${number(snapshot)}.`);
     byId("seal").hidden = byId("cited-by").hidden = false;
     byId("as-text").hidden = name === choice.name;
@@ -229,7 +228,7 @@ export class Openings {
     };
     this.#toolbar.hold({
       linked: choice.name,
-      collection: choice.collection ?? null,
+      collection: choice.collection,
       details: choice.details,
       name,
       bytes,
@@ -257,13 +256,21 @@ export class Openings {
     byId("no-text").hidden = shown.layout.form === form;
     byId("only-text").hidden = kind !== "pdf" || shown.layout.form !== "reflowed";
     const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
-    const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(choice.name));
+    const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(keyOf(choice)));
     await this.#toolbar.attach(shown, position, position ? [] : opening.find);
     const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
     if (signal.aborted) return;
     announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
     opening.onReturn?.();
     opening.onReturn = undefined;
+  }
+
+  /** A collection that is not chosen is opened only after the retrieval, whose leaving would show how large it is. */
+  async #lookUpLate(opening: Opening, retrieved: Retrieved) {
+    const listed = await this.#library.listed(opening.choice).catch(() => undefined);
+    opening.isUnlisted = false;
+    const isText = retrieved.outcome === "found" && retrieved.isText;
+    if (listed && (listed.text || !isText)) opening.choice = listed;
   }
 
   /** The list of names is not of the retrieval's snapshot, and meanwhile the name may have gone to another case. */
@@ -284,7 +291,7 @@ export class Openings {
 
   #notePosition(position: Position) {
     this.#current!.position = position;
-    this.#positions.set(this.name!, position);
+    this.#positions.set(keyOf(this.choice!), position);
   }
 
   #showWayBack() {
@@ -340,6 +347,10 @@ export class Openings {
   /** A refusal is taken back once a later status shows that it is past. Only the person tries again. */
   #showFailure(error: ReaderError, opening: Opening, signal: AbortSignal) {
     const retry = () => this.#again(opening, opening.slots);
+    const { collection } = opening.choice;
+    // Somebody whom the whole library shuts out knows of no collection either.
+    if (error.kind === "not-authorised" && this.#library.overview.hasRefreshed && !this.#library.isMember(collection))
+      return notify(noMember(collection!));
     let learnedBy = Date.now() + LEARNING_MS;
     notify(failure(error, Boolean(this.#library.overview.command?.hasStopped), retry));
     this.#onOverview = () => {
@@ -366,10 +377,12 @@ function holdAgainstRecord(opening: Opening, retrieved: Retrieved, hash?: string
 
 const isNarrow = () => byId("reader").clientWidth < 600;
 
-function showCaption({ name, details }: Choice) {
-  const { title, facts } = describe(name, details);
+const collectionOf = ({ collection }: Choice) => (collection ? [`In ${collection}`] : []);
+
+function showCaption(choice: Choice) {
+  const { title, facts } = describe(choice.name, choice.details);
   setText("title", title);
-  showFacts([...facts, name]);
+  showFacts([...collectionOf(choice), ...facts, choice.name]);
 }
 
 function showFacts(all: string[]) {

@@ -36,9 +36,25 @@ export interface Page {
   cutShort?: boolean;
 }
 
-export interface Hit extends Listed, Pick<SearchHit, "fingerprint" | "text_fingerprint"> {
-  /** The title of its collection, since another may be chosen later. */
-  collection?: string | null;
+/** A collection's title, or `null` for everybody's. */
+export type Collection = string | null;
+
+/** Where a document lies. A name is another document in each collection. */
+export interface Place {
+  collection: Collection;
+  name: string;
+}
+
+export const keyOf = ({ collection, name }: Place) => JSON.stringify([collection, name.normalize()]);
+
+/** What a place held at one snapshot. A change carries this whole, from where it was shown to the commit. */
+export interface Version extends Place, Pick<Listed, "bytes" | "details"> {
+  snapshot: number;
+  /** In a large library: the index is behind, so neither its size nor its details are known. */
+  outdated?: true;
+}
+
+export interface Hit extends Version, Listed, Pick<SearchHit, "fingerprint" | "text_fingerprint"> {
   near: SearchHit["near"];
   /** Whether a typed citation, docket number or year is not among its details, and no other typed number singles it out. */
   unconfirmed: boolean;
@@ -47,7 +63,6 @@ export interface Hit extends Listed, Pick<SearchHit, "fingerprint" | "text_finge
   /** For a long PDF, the name of the document that holds its text. */
   text?: string;
   /** Of the listing that it is from. */
-  snapshot?: number;
   since?: number;
   /** In a large library, what opens it in one round trip. */
   hint?: Hint;
@@ -58,13 +73,14 @@ export function requestOf({ text, court, years, after, limit }: Partial<Query> &
   return { q: text, court, year, after, limit: Number.isFinite(limit) ? limit : MOST_RESULTS };
 }
 
-export function pageOf(page: SearchPage, listing: Listing): Page {
+/** `chosen` is the collection that was searched beside everybody's. */
+export function pageOf(page: SearchPage, listing: Listing, chosen: Collection = null): Page {
   const { total, found, next, documents, not_understood: notUnderstood } = page;
   return {
     total,
     found,
     next: next ?? undefined,
-    documents: documents.map((hit) => hitOf(hit, listing)),
+    documents: documents.map((hit) => hitOf(hit, listing, chosen)),
     notUnderstood,
     cutShort: page.cut_short,
   };
@@ -78,7 +94,8 @@ export function gapsOf({ notUnderstood = [], unsearched = 0, cutShort }: Partial
   return unknown.join("") + cut + (unsearched > 0 ? ` Not searched until the index is updated: ${newer}.` : "");
 }
 
-export function hitOf({ text, ...hit }: SearchHit, listing: Listing): Hit {
+export function hitOf({ text, ...hit }: SearchHit, listing: Listing, chosen: Collection): Hit {
+  const collection = hit.in_collection ? chosen : null;
   const { snapshot, since } = listing;
-  return { ...hit, ...listedOf({ ...hit, text }, listing), text: text ?? undefined, snapshot, since };
+  return { ...hit, ...listedOf({ ...hit, text }, listing), text: text ?? undefined, collection, snapshot, since };
 }

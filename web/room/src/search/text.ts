@@ -1,7 +1,7 @@
 /** The results of a search of the text, as a page like those of a search by name. */
 
 import type { Listing, SearchTextPage } from "@lanternfold/reader";
-import { type Page, pageOf } from "./index.ts";
+import { type Collection, type Page, pageOf } from "./index.ts";
 
 export interface TextPage extends Page {
   hasIndex: boolean;
@@ -10,7 +10,7 @@ export interface TextPage extends Page {
   leftOut: string[];
 }
 
-export function textPageOf(page: SearchTextPage, listing: Listing): TextPage {
+export function textPageOf(page: SearchTextPage, listing: Listing, chosen: Collection = null): TextPage {
   const { indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
-  return { ...pageOf(page, listing), hasIndex: indexed !== null, withoutText, unsearched, leftOut };
+  return { ...pageOf(page, listing, chosen), hasIndex: indexed !== null, withoutText, unsearched, leftOut };
 }

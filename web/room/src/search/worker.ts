@@ -2,7 +2,7 @@
 
 import { Finder, type ListingUpdate, loadModule, type TextDelivery } from "@lanternfold/reader";
 import { expose } from "comlink";
-import { hitOf, pageOf, type Query, requestOf } from "./index.ts";
+import { type Collection, hitOf, pageOf, type Place, type Query, requestOf } from "./index.ts";
 import { keep, readKept } from "./keeping.ts";
 import { textPageOf } from "./text.ts";
 
@@ -15,6 +15,8 @@ const KEPT_PATIENCE_MS = 15_000;
 
 const finder = new Finder();
 let keptAs: string | undefined;
+/** The collection that the finder has beside everybody's. */
+let chosen: Collection = null;
 
 /** The caller waits for `restore` or `update` before it calls either again. */
 const catalog = {
@@ -31,15 +33,28 @@ const catalog = {
     if (finder.update(update) && keptAs && finder.documents >= FEWEST_DOCUMENTS_KEPT) {
       setTimeout(() => keptAs && keep(keptAs, finder.data!), AFTER_RESULTS_MS);
     }
+    chosen = update.collection;
     return { snapshot: finder.listing.snapshot, documents: finder.documents, courts: finder.courts };
   },
-  search: (query: Query) => pageOf(finder.search(requestOf(query)), finder.listing),
+  search: (query: Query) => pageOf(finder.search(requestOf(query)), finder.listing, chosen),
+  /** In the chosen collection alone. `others` is how many of everybody's match too. */
+  searchOwn(query: Query) {
+    const own = finder.search(requestOf(query), chosen !== null);
+    const others = chosen === null ? 0 : finder.search(requestOf(query)).total - own.total;
+    return { ...pageOf(own, finder.listing, chosen), others };
+  },
   rank: (delivery: TextDelivery, query: Omit<Query, "text">) =>
-    textPageOf(finder.rank(delivery, requestOf(query)), finder.listing),
-  displacedText: (name: string) => finder.listing.displacedText(name),
-  get(name: string, isEverybodys = false) {
-    const hit = finder.get(name, isEverybodys);
-    return hit && hitOf(hit, finder.listing);
+    textPageOf(finder.rank(delivery, requestOf(query)), finder.listing, chosen),
+  displacedText: ({ collection, name }: Place) => finder.within(collection).displacedText(name),
+  /** It opens nothing, and so finds nothing in a collection that is not chosen. */
+  getIfAtHand({ collection, name }: Place) {
+    const found = finder.get(name, collection === null);
+    const hit = found && hitOf(found, finder.listing, chosen);
+    return hit?.collection === collection ? hit : undefined;
+  },
+  get({ collection, name }: Place) {
+    const found = finder.getWithin(collection, name);
+    return found && hitOf(found, finder.within(collection), collection);
   },
 };
 

@@ -1,6 +1,7 @@
 /** The changes of this visit: a few are on their way at a time, and each has a row that says where it stands. */
 
 import { type Progress, ReaderError } from "@lanternfold/reader";
+import { whereIs } from "../collections.ts";
 import {
   type Child,
   type Tone,
@@ -14,26 +15,33 @@ import {
   setText,
   showView,
 } from "../dom.ts";
-import { type Library, isRefusal } from "../library.ts";
+import type { Library } from "../library.ts";
+import { type Place, type Version, keyOf } from "../search/index.ts";
 import type { Viewer } from "../viewer/index.ts";
+import type { Destination } from "./destination.ts";
 import { guardUnfinished } from "./leaving.ts";
-import { type Change, type Outcome, failed, listedAt, send } from "./sending.ts";
+import type { Questions } from "./questions.ts";
+import { type Change, type Outcome, changeOf, failed, send } from "./sending.ts";
 import { freeName, wordsFor } from "./verdicts.ts";
 
 const AT_ONCE = 4;
 const ACKNOWLEDGING = "Waiting for the servers to acknowledge…";
 
-/** It `wasInDoubt` if an earlier try may have been stored. */
-type Entry = Change & { row: HTMLElement; wasInDoubt?: boolean };
+/** A new file's collection may be decided only when its turn comes. */
+type Wish = Omit<Change, "collection"> & Destination;
 
-/** A name is another document in each collection. */
-const placeOf = (name: string, collection?: string | null) => JSON.stringify([name, collection]);
+/** It `wasInDoubt` if an earlier try may have been stored. */
+type Entry = Wish & { row: HTMLElement; wasInDoubt?: boolean };
+
+const isPlaced = (entry: Entry): entry is Entry & Change => entry.collection !== undefined;
+
+/** What the person can do next, by its button's label. Each gives what is to differ in the next try, unless they cancel. */
+type Offers = Record<string, () => Promise<Partial<Change> | undefined>>;
 
 export class Batch {
-  /** Lets the person go on with a correction that was refused, and resolves to the change that they then want. */
-  onRefusedCorrection?: (change: Change) => Promise<Change | undefined>;
   #library: Library;
   #viewer: Promise<Viewer>;
+  #questions: Questions;
   #waiting: Entry[] = [];
   #sending = new Set<Entry>();
   /** Those that are stored, and not yet acknowledged. */
@@ -42,21 +50,21 @@ export class Batch {
   #retries = new Map<HTMLElement, () => void>();
   /** The last change that was begun under each name. The next must see it, or it would replace it without asking. */
   #lastByName = new Map<string, Promise<unknown>>();
-  /** The snapshot of the last that was made under each name. The person knows of it, even before the list does. */
+  /** The snapshot of the last that was made at each place. The person knows of it, even before the list does. */
   #madeAt = new Map<string, number>();
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
   #noteUnfinished = guardUnfinished();
 
-  constructor(library: Library, viewer: Promise<Viewer>) {
+  constructor(library: Library, viewer: Promise<Viewer>, questions: Questions) {
     this.#library = library;
+    this.#questions = questions;
     this.#viewer = viewer;
     library.onUpload = (progress) => this.#showUpload(progress);
     onClick("retry-all", () => [...this.#retries.values()].forEach((retry) => retry()));
   }
 
-  submit(changes: Change[], collection = this.#library.collection) {
-    const placed = (change: Change): Change => ({ collection, ...change, next: change.next && placed(change.next) });
-    const entries = changes.map((change) => ({ ...placed(change), row: make("li", { tabindex: "-1" }) }));
+  submit(changes: Wish[]) {
+    const entries = changes.map((change) => ({ ...change, row: make("li", { tabindex: "-1" }) }));
     this.#show(entries.map(({ row }) => row));
     this.#tally.changes += entries.length;
     for (const entry of entries) this.#enqueue(entry);
@@ -67,11 +75,19 @@ export class Batch {
     this.#show([make("li", {}, make("span", { class: "name" }, subject), make("span", { class: "outcome" }, words))]);
   }
 
-  /** Resolves once the list shows what this person has done to the name. */
-  async catchUp(name: string) {
-    await this.#lastByName.get(name);
-    if ((this.#madeAt.get(placeOf(name, this.#library.collection)) ?? 0) > listedAt(this.#library))
-      await this.#library.refresh();
+  /** The snapshot of this person's last change of the place, or 0. */
+  madeAt(place: Place) {
+    return this.#madeAt.get(keyOf(place)) ?? 0;
+  }
+
+  /** A version that the person was shown, or the one that they have made of it since. It is never a colleague's. */
+  async afterOwnChanges(shown: Version): Promise<Version> {
+    await this.#lastByName.get(shown.name.normalize());
+    const made = this.madeAt(shown);
+    if (made <= shown.snapshot) return shown;
+    if (made > this.#library.listedAt) await this.#library.refresh();
+    const held = await this.#library.holderOf(shown, made).catch(() => undefined);
+    return held ? { ...held, snapshot: Math.min(held.snapshot, made) } : shown;
   }
 
   #show(rows: HTMLElement[]) {
@@ -98,25 +114,21 @@ export class Batch {
   }
 
   async #write(entry: Entry) {
-    const { name, file, details } = entry;
-    const place = placeOf(name, entry.collection);
+    const [name, library] = [entry.name.normalize(), this.#library];
     this.#sending.add(entry);
-    this.#report(entry, undefined, ACKNOWLEDGING);
-    // A correction sends all the details that the form showed.
-    const seen = () => (details ? entry.seen : entry.seen && Math.max(entry.seen, this.#madeAt.get(place) ?? 0));
     const sending = Promise.resolve(this.#lastByName.get(name))
-      .then(() => send(this.#library, this.#viewer, { ...entry, seen: seen() }))
-      .catch((error: Error) => failed(new ReaderError("input", error.message)))
-      .then((outcome) => (outcome.is === "made" && this.#madeAt.set(place, outcome.receipt.snapshot), outcome));
+      .then(() => this.#send(entry))
+      .catch((error: Error) => failed(error instanceof ReaderError ? error : new ReaderError("input", error.message)));
     this.#lastByName.set(name, sending);
     let outcome = await sending;
     this.#sending.delete(entry);
-    if (file && outcome.is === "made") {
+    if (isPlaced(entry) && outcome.is === "made" && (entry.file || outcome.isRepeat)) {
       // The next file need not wait for this.
       this.#settling.add(entry);
       this.#startNext();
-      const problem = await this.#library.settle(outcome.receipt.snapshot);
-      const lack = !problem && file.size > this.#library.about.slotBytes && (await this.#library.displacedText(name));
+      const problem = await library.settle(outcome.receipt.snapshot);
+      const lack =
+        !problem && (entry.file?.size ?? 0) > library.about.slotBytes && (await library.displacedText(entry));
       outcome = problem ? failed(problem) : { ...outcome, cautions: [...outcome.cautions, ...(lack ? [lack] : [])] };
       this.#settling.delete(entry);
     }
@@ -125,6 +137,19 @@ export class Batch {
     if (this.#unfinished > 0) return;
     // The header should not go on saying that all is well.
     void (this.#retries.size > 0 ? this.#library.check() : this.#library.refresh());
+  }
+
+  async #send(entry: Entry): Promise<Outcome> {
+    const collection = isPlaced(entry) ? entry.collection : await entry.decide?.();
+    if (collection instanceof ReaderError) return failed(collection);
+    entry.collection = collection;
+    if (!isPlaced(entry)) return { is: "unplaced" };
+    this.#report(entry, undefined, ACKNOWLEDGING);
+    const [{ former }, noteMade] = [entry, (place: Place, at: number) => this.#madeAt.set(keyOf(place), at)];
+    const outcome = await send(this.#library, this.#viewer, entry);
+    if (outcome.is === "made") noteMade(entry, outcome.receipt.snapshot);
+    if (entry.former && entry.former !== former) noteMade(entry.former, entry.former.snapshot);
+    return outcome;
   }
 
   /** A long file is the only one on its way. Only the bar changes, so that a screen reader is not kept talking. */
@@ -147,7 +172,7 @@ export class Batch {
     if (outcome.is === "made") {
       this.#tally.acknowledged++;
       this.#report(entry, tone, words);
-      return entry.next && this.submit([entry.next]);
+      return entry.former && this.submit([changeOf(entry.former)]);
     }
     const error = outcome.is === "failed" ? outcome.error : undefined;
     const wasInDoubt = entry.wasInDoubt || error?.kind === "unknown-outcome";
@@ -160,32 +185,47 @@ export class Batch {
       this.#tally.failed--;
       this.#enqueue({ ...entry, wasInDoubt, ...otherwise });
     };
-    const offer = (label: string, choose: () => Partial<Change> | Promise<Partial<Change> | undefined>) =>
-      button(label, async () => again(await choose()));
-
-    const actions: Child[] = [];
-    if (outcome.is === "defective") actions.push(offer("Add it anyway", () => ({ isInsisted: true })));
-    else if (outcome.is === "taken") {
-      const both = async () => ({ name: await freeName(this.#library, entry), seen: undefined });
-      actions.push(
-        offer("Keep both", both),
-        offer("Replace it", () => ({ seen: outcome.at })),
-      );
-    } else if (outcome.error.kind === "unknown-outcome" || isRefusal(outcome.error)) {
-      this.#retries.set(entry.row, () => again({}));
-      actions.push(offer(isRefusal(outcome.error) ? "Try again" : "Send it again", () => ({})));
-    } else if (entry.file) {
-      if (outcome.error.kind === "changed") actions.push(offer("Store it", () => ({ seen: listedAt(this.#library) })));
-    } else if (entry.details) actions.push(offer("Back to the form", async () => this.onRefusedCorrection?.(entry)));
+    const offers = Object.entries(this.#offers(entry, outcome));
+    if (error && offers.length > 0) this.#retries.set(entry.row, () => again({}));
     this.#tally.failed++;
-    this.#report(entry, tone, words, ...actions);
+    this.#report(entry, tone, words, ...offers.map(([label, choose]) => button(label, () => choose().then(again))));
   }
 
-  #report({ name, folder, row }: Entry, tone: Tone | undefined, outcome: string, ...actions: Child[]) {
+  #offers(entry: Entry, outcome: Outcome): Offers {
+    if (outcome.is === "failed") {
+      const { kind } = outcome.error;
+      if (kind === "unknown-outcome") return { "Send it again": async () => ({}) };
+      if (kind !== "input") return { "Try again": async () => ({}) };
+    }
+    if (!isPlaced(entry)) return {};
+    const [{ file, details, over, former }, questions] = [entry, this.#questions];
+    if (outcome.is === "defective") return { "Add it anyway": async () => ({ isInsisted: true }) };
+    if (outcome.is === "gone" && file)
+      return { "Store it": async () => (outcome.was === over ? { over: undefined } : { former: undefined }) };
+    const held = outcome.is === "taken" ? outcome.by : outcome.is === "failed" && !file && details && over;
+    if (!held) return {};
+    if (!file && details) return { "Back to the form": () => questions.correction(held, entry) };
+    if (!file) return { "Delete it": () => questions.deletion(held) };
+    // Under its own ending, the file is in nobody's way.
+    const keepBoth = async () =>
+      former && keyOf(held) === keyOf(former)
+        ? { former: undefined }
+        : { name: await freeName(this.#library, entry), over: undefined };
+    const replace = async () => {
+      const change = await questions.replacement(held, file, true);
+      // The file keeps a name that it has been given since.
+      return change && { ...change, name: entry.name };
+    };
+    return { "Keep both": keepBoth, "Replace it": replace };
+  }
+
+  #report(entry: Entry, tone: Tone | undefined, outcome: string, ...actions: Child[]) {
+    const { name, folder, row } = entry;
+    const origin = (folder ? ` from ${folder}` : "") + (isPlaced(entry) ? whereIs(entry, this.#library) : "");
     const { changes, acknowledged, failed } = this.#tally;
     fill(
       row,
-      make("span", { class: "name" }, name, folder && make("span", { class: "origin" }, ` from ${folder}`)),
+      make("span", { class: "name" }, name, origin && make("span", { class: "origin" }, origin)),
       make("span", { class: "outcome", "data-tone": tone }, outcome),
       ...actions,
     );
@@ -194,6 +234,7 @@ export class Batch {
     Object.assign(byId("batch-progress"), { max: changes, value: acknowledged + failed });
     byId("retry-all").hidden = this.#retries.size < 2;
     setText("retry-all", `Try all ${number(this.#retries.size)} again`);
-    this.#noteUnfinished({ unfinished: this.#unfinished, acknowledged, failed });
+    const unsent = this.#retries.size;
+    this.#noteUnfinished({ unfinished: this.#unfinished, acknowledged, unsent, failed: failed - unsent });
   }
 }

@@ -1,131 +1,128 @@
-/** Finding a document, and asking what is to become of it: correcting, replacing or deleting. */
+/** Finding a document of the chosen collection to correct, replace or delete. */
 
-import type { Details } from "@lanternfold/reader";
-import { button, byId, confirm, input, make, number, onClick, setText } from "../dom.ts";
+import { titleOf, whereIs } from "../collections.ts";
+import { button, byId, fill, input, make, number, onClick, setText } from "../dom.ts";
 import { summary } from "../finder.ts";
 import type { Library } from "../library.ts";
-import type { Hit } from "../search/index.ts";
+import { type Hit, type Page, type Version, keyOf } from "../search/index.ts";
 import type { Batch } from "./batch.ts";
-import { askForDetails } from "./correcting.ts";
-import { type Change, listedAt } from "./sending.ts";
-import { stemAndEnding } from "./verdicts.ts";
+import { areSame } from "./details.ts";
+import type { Questions } from "./questions.ts";
+import type { Change } from "./sending.ts";
 
 const SHOWN_AT_FIRST = 5;
 const SHOWN_MORE = 20;
-const NO_MATCH = "Nothing matches by name, citation or docket number.";
+const NO_MATCH = "Nothing matches by name, citation or docket number";
 
-export function startChanging(library: Library, batch: Batch) {
+/** Of everybody's documents, which are not among them, `others` match too. */
+type Results = Page & { others: number };
+const NO_RESULTS: Results = { total: 0, found: 0, documents: [], others: 0 };
+
+export function startChanging(library: Library, batch: Batch, questions: Questions) {
+  const [query, list] = [input("change-query"), byId("changeable")];
   let wanted = SHOWN_AT_FIRST;
-  let shown = { hits: [] as Hit[], seen: 0 };
+  let shown = NO_RESULTS;
+  /**
+   * Each row's document as the person's search first showed it. Only their own change or their next search moves that on,
+   * since a colleague's replacement may look the same in a row.
+   */
+  const seen = new Map<string, Hit>();
+  /** These count the searches and the pressed buttons, so that a late answer gives way to a newer one. */
+  let [searches, presses] = [0, 0];
 
-  async function correction(name: string, typed?: Details): Promise<Change | undefined> {
-    await (typed ? library.refresh() : batch.catchUp(name));
-    const [listed, hit] = [listedAt(library), await library.lookUp(name)];
-    const seen = library.isLarge ? (hit?.snapshot ?? listed) : listed;
-    const details = await askForDetails(name, hit?.details ?? {}, typed);
-    return details && { name, details, seen };
-  }
-  batch.onRefusedCorrection = ({ name, details }) => correction(name, details);
-
-  function row(name: string) {
-    const action = (verb: string, ask: (hit: Hit, seen: number) => Promise<Change | undefined>) => {
-      const act = async () => {
-        const hit = shown.hits.find((hit) => hit.name === name)!;
-        const change = await ask(hit, shown.seen);
-        if (change) batch.submit([change], hit.collection);
+  function row(hit: Hit) {
+    const first = () => seen.get(keyOf(hit)) ?? hit;
+    const submit = (change?: Change) => change && batch.submit([change]);
+    async function act(version: Version, ask: (held: Version) => Promise<Change | undefined>) {
+      const press = ++presses;
+      const held = await batch.afterOwnChanges(version);
+      if (press === presses && !document.querySelector("dialog[open]")) submit(await ask(held));
+    }
+    function correct() {
+      // The form shows all details, so a colleague's change to those is seen there.
+      const newest = shown.documents.find((one) => keyOf(one) === keyOf(hit))!;
+      void act(areSame(newest.details, first().details) ? first() : newest, (held) => questions.correction(held));
+    }
+    function remove() {
+      presses++;
+      void questions.deletion({ ...first(), snapshot: Math.max(first().snapshot, batch.madeAt(hit)) }).then(submit);
+    }
+    function replace() {
+      const [picker, version] = [input("replacement"), first()];
+      picker.onchange = () => {
+        const [file] = picker.files!;
+        picker.value = "";
+        void act(version, (held) => questions.replacement(held, file));
       };
-      return Object.assign(button(`${verb}…`, act), { ariaLabel: `${verb} ${name}` });
-    };
-    const actions = [
-      action("Correct", () => correction(name)),
-      action("Replace", replacement),
-      action("Delete", deletion),
-    ];
-    return make("li", {}, make("span", { class: "name" }), ...actions);
+      picker.click();
+    }
+    const actions = { Correct: correct, Replace: replace, Delete: remove };
+    const buttons = Object.entries(actions).map(([verb, action]) =>
+      Object.assign(button(`${verb}…`, action), { ariaLabel: `${verb} ${hit.name}${whereIs(hit, library)}` }),
+    );
+    return make("li", {}, make("span", { class: "name" }), ...buttons);
   }
 
   /** A row that is there stays, or a refresh would take the button from under a finger. */
-  function show(found: Hit[], seen: number) {
-    const hits = found.filter(library.isChangeable);
-    const list = byId("changeable");
-    hits.forEach(({ name, details }, at) => {
-      if (at >= list.children.length) list.append(row(name));
-      else if (shown.hits[at].name !== name) list.children[at].replaceWith(row(name));
-      list.children[at].firstChild!.textContent = details.title ? `${details.title} (${name})` : name;
+  function show(results: Results, words = wordsFor(results)) {
+    results.documents.forEach((hit, at) => {
+      if (!seen.has(keyOf(hit))) seen.set(keyOf(hit), hit);
+      if (at >= list.children.length) list.append(row(hit));
+      else if (keyOf(shown.documents[at]) !== keyOf(hit)) list.children[at].replaceWith(row(hit));
+      const label = hit.details.title ? `${hit.details.title} (${hit.name})` : hit.name;
+      fill(list.children[at].firstElementChild!, label, make("span", { class: "origin" }, whereIs(hit, library)));
     });
-    while (list.children.length > hits.length) list.lastChild!.remove();
-    shown = { hits, seen };
+    while (list.children.length > results.documents.length) list.lastChild!.remove();
+    shown = results;
+    const left = results.total - results.documents.length;
+    setText("change-count", words);
+    setText("change-more", left > 0 ? `Show more (${number(left)} left)` : "Show more");
+    byId("change-more").hidden = !results.next;
   }
 
-  /** Typing sends nothing, so a large library is searched on Enter. */
-  async function findInLarge() {
-    const names = input("change-query").value;
-    const page = await library.searchLarge({ names }, { limit: Infinity });
-    if (names !== input("change-query").value) return;
+  function wordsFor(results: Results) {
+    const { total, others, next } = results;
+    const where = whereIs(library, library) + (library.isLarge && next ? " so far" : "");
+    const hint = others > 0 ? ` Some in ${titleOf(null)} match: choose that collection to change them.` : "";
+    return `${total > 0 ? summary(true, results) : NO_MATCH}${where}.${hint}`;
+  }
+
+  /** Typing sends nothing, so a large library is searched on Enter, and each further page on request. */
+  async function findInLarge(earlier = NO_RESULTS) {
+    const [search, { collection }] = [++searches, library];
+    const page = await library.searchLarge(
+      { names: query.value, collection },
+      { after: earlier.next, limit: Infinity },
+    );
+    if (search !== searches) return;
     if (page instanceof Error) return setText("change-count", `The library was not searched: ${page.message}.`);
-    setText("change-count", page.total > 0 ? summary(true, page) : NO_MATCH);
-    show(page.documents, page.documents[0]?.snapshot ?? 0);
+    if (earlier === NO_RESULTS) seen.clear();
+    const own = page.documents.filter((hit) => hit.collection === collection);
+    const [documents, others] = [[...earlier.documents, ...own], earlier.others + page.documents.length - own.length];
+    const found = documents.filter(({ near }) => !near).length;
+    show({ documents, total: documents.length, found, others, next: page.next });
   }
 
   async function find() {
-    if (library.isLarge) return (show([], 0), setText("change-count", "Press Enter to search. Nothing is opened."));
-    // The search is of this snapshot, or of a later one.
-    const [text, limit, seen] = [input("change-query").value, wanted, listedAt(library)];
-    const page = text.trim() && library.overview.catalog ? await library.search({ text, limit }) : null;
-    if (text !== input("change-query").value || limit !== wanted) return;
-    const found = page && (page.total > 0 ? summary(true, page) : NO_MATCH);
-    setText("change-count", found ?? "Nothing is opened, and no search leaves this device.");
-    show(page?.documents ?? [], seen);
-    const left = page ? page.total - page.documents.length : 0;
-    byId("change-more").hidden = left === 0;
-    setText("change-more", `Show more (${number(left)} left)`);
+    const search = ++searches;
+    if (library.isLarge) return show(NO_RESULTS, "Press Enter to search. Nothing is opened.");
+    if (!query.value.trim() || !library.overview.catalog)
+      return show(NO_RESULTS, "Nothing is opened, and no search leaves this device.");
+    const results = await library.searchOwn({ text: query.value, limit: wanted });
+    if (search === searches) show(results);
   }
-  byId("change-query").addEventListener("input", () => ((wanted = SHOWN_AT_FIRST), find()));
-  byId("change-query").addEventListener(
+  query.addEventListener("input", () => (seen.clear(), (wanted = SHOWN_AT_FIRST), find()));
+  query.addEventListener(
     "keydown",
     ({ key, repeat }) => key === "Enter" && !repeat && library.isLarge && findInLarge(),
   );
-  onClick("change-more", () => ((wanted += SHOWN_MORE), find()));
+  onClick("change-more", () => (library.isLarge ? findInLarge(shown) : ((wanted += SHOWN_MORE), find())));
 
-  let snapshot: number | undefined = -1;
+  let listed: unknown = -1;
   library.watch(() => {
-    if (library.overview.catalog?.snapshot !== snapshot) find();
-    snapshot = library.overview.catalog?.snapshot;
+    // A large library's results stand, since only the person may send a search.
+    const now = library.isLarge || library.overview.catalog?.snapshot;
+    if (now !== listed) find();
+    listed = now;
   });
-}
-
-async function deletion({ name }: Hit, seen: number): Promise<Change | undefined> {
-  const detail = `${name} will be gone for every reader. Only the library's admin can bring it back.`;
-  if (await confirm("Delete this document?", detail, "Delete")) return { name, seen };
-}
-
-async function replacement({ name, details }: Hit, seen: number): Promise<Change | undefined> {
-  const picker = input("replacement");
-  const file = await new Promise<File>((chosen) => {
-    picker.onchange = () => (chosen(picker.files![0]), (picker.value = ""));
-    picker.click();
-  });
-  // Or readers would save a PDF under the name of a Word file.
-  const [[stem, old], [, ending]] = [stemAndEnding(name), stemAndEnding(file.name)];
-  const renamed = old && ending && old.toLowerCase() !== ending.toLowerCase() ? stem + ending : undefined;
-  const { guessed = [], title, ...rest } = details;
-  const given = Object.entries({ title, ...rest }).filter(
-    ([field, value]) => !guessed.includes(field) && value?.length,
-  );
-
-  const dialog = byId<HTMLDialogElement>("replacing");
-  const under = renamed ? `, under the name ${renamed}` : "";
-  setText("replacing-detail", `${file.name} will take the place of ${name} for every reader${under}.`);
-  setText("replacing-given", given.flatMap(([, value]) => value).join(" · "));
-  byId("replacing-details").hidden = given.length === 0;
-  input("replacing-keep").checked = false;
-  byId("replacing-yes").onclick = () => dialog.close("yes");
-  byId("replacing-no").onclick = () => dialog.close();
-  dialog.returnValue = "";
-  dialog.showModal();
-  await new Promise((closed) => (dialog.onclose = closed));
-  if (dialog.returnValue !== "yes") return;
-  const keepDetails = input("replacing-keep").checked;
-  if (!renamed) return { name, file, seen, keepDetails };
-  return { name: renamed, file, details: keepDetails ? Object.fromEntries(given) : undefined, next: { name, seen } };
 }

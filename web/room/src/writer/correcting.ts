@@ -1,25 +1,31 @@
 /** The form in which a writer corrects a document's details. */
 
 import { type Details, readDetails } from "@lanternfold/reader";
+import { readersOf } from "../collections.ts";
 import { byId, input, setText } from "../dom.ts";
+import type { Version } from "../search/index.ts";
+import { FIELDS, type Field, differIn, isGuessed, merged, only, textOf } from "./details.ts";
+import type { Change } from "./sending.ts";
 
-const FIELDS = ["title", "citations", "docket", "court", "date", "custom"] as const;
-type Field = (typeof FIELDS)[number];
 const field = (name: Field) => input(`correct-${name}`);
-const textOf = (details: Details, name: Field) => [details[name] ?? []].flat().join("; ");
 
 /**
- * Resolves to all of the details as they should be, or to `undefined` if the writer cancels. `held` are the library's,
- * and `typed` those of an earlier try. A guess stays one until somebody changes it, or says that it is right.
+ * Resolves to all of the details as they should be, or to `undefined` if the writer cancels. The form has what they changed
+ * in a try that was `refused`. A guess stays one until somebody changes it, or says that it is right.
  */
-export function askForDetails(name: string, held: Details, typed = held) {
+export function askForDetails(subject: string, { collection, details: held }: Version, refused?: Change) {
   const dialog = byId<HTMLDialogElement>("correcting");
-  const isGuess = (one: Field) => Boolean(held.guessed?.includes(one)) && field(one).value === textOf(held, one);
+  const shown = refused?.over?.details ?? held;
+  const typed = merged(shown, refused?.details ?? held, held);
+  const isAsHeld = (one: Field) => field(one).value === textOf(held, one);
+  const isGuess = (one: Field) => isGuessed(held, one) && isAsHeld(one);
   let details: Details | undefined;
 
   function save() {
+    // Reading a field that was left alone could split its citations anew.
+    const changed = FIELDS.filter((one) => !isAsHeld(one)).map((one) => [one, field(one).value]);
     try {
-      details = readDetails(Object.fromEntries(FIELDS.map((one) => [one, field(one).value])));
+      details = { ...readDetails(Object.fromEntries(changed)), ...only(held, FIELDS.filter(isAsHeld)) };
     } catch (problem) {
       return setText("correct-problem", `Not saved: ${(problem as Error).message}.`);
     }
@@ -29,14 +35,18 @@ export function askForDetails(name: string, held: Details, typed = held) {
 
   function annotate() {
     for (const one of FIELDS) {
-      const isOther = typed !== held && textOf(typed, one) !== textOf(held, one);
-      const note = isOther ? `The library now has: ${textOf(held, one) || "nothing"}` : "";
+      const isContested = differIn(one, shown, held) && !isAsHeld(one);
+      const note = isContested ? `The library now has: ${textOf(held, one) || "nothing"}` : "";
       setText(`correct-${one}-note`, isGuess(one) ? "Guessed from the document" : note);
+      const { dataset } = byId(`correct-${one}-note`);
+      if (isContested) dataset.tone = "warn";
+      else delete dataset.tone;
     }
     byId("correct-guesses").hidden = !FIELDS.some(isGuess);
   }
 
-  setText("correcting-name", name);
+  setText("correcting-name", subject);
+  setText("correct-yes", `Save for ${readersOf(collection)}`);
   setText("correct-problem", "");
   input("correct-checked").checked = false;
   for (const one of FIELDS) {

@@ -31,10 +31,11 @@ export function catchDrops(accept: (files: Named[], folder?: string) => void, is
     document.body.classList.remove("dragging");
     if (!caught(event) || !isAllowed()) return;
     const items = [...event.dataTransfer!.items].filter(({ kind }) => kind === "file");
-    for (const [entry, file] of items.map((item) => [item.webkitGetAsEntry(), item.getAsFile()] as const)) {
-      if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)), entry.name);
-      else accept([file ? named(file) : unreadable(entry?.name ?? "A file", "it")]);
-    }
+    const dropped = items.map((item) => ({ entry: item.webkitGetAsEntry(), file: item.getAsFile() }));
+    for (const { entry } of dropped) if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)), entry.name);
+    const loose = dropped.filter(({ entry }) => !entry?.isDirectory);
+    if (loose.length > 0)
+      accept(loose.map(({ entry, file }) => (file ? named(file) : unreadable(entry?.name ?? "A file", "it"))));
   });
 }
 

@@ -6,26 +6,41 @@
 import { isLitter, type Session } from "@lanternfold/reader";
 import { byId, counted, input, onClick, setText, showView, size } from "../dom.ts";
 import type { Library } from "../library.ts";
+import type { Openings } from "../opening.ts";
 import type { Viewer } from "../viewer/index.ts";
 import { Batch } from "./batch.ts";
 import { startChanging } from "./changing.ts";
+import { startDestination } from "./destination.ts";
 import { type Named, catchDrops, named } from "./dropping.ts";
+import { privilegedAmong } from "./exports.ts";
+import { Questions } from "./questions.ts";
 
 export { finishChanges, tellOfUnfinished } from "./leaving.ts";
 
-const LITTER_NAMED = 5;
+const MOST_NAMED = 5;
 
-export function startWriter(library: Library, session: Session, viewer: Promise<Viewer>) {
-  const batch = new Batch(library, viewer);
+export function startWriter(library: Library, session: Session, viewer: Promise<Viewer>, openings: Openings) {
+  const [questions, destinationNow] = [new Questions(library, openings), startDestination(library)];
+  const batch = new Batch(library, viewer, questions);
+  questions.onObstacle = (subject, words) => batch.remark(subject, words);
+
+  function leaveOut(names: string[], why: string) {
+    const more = names.length > MOST_NAMED ? `, and ${counted(names.length - MOST_NAMED, "other")}` : "";
+    if (names.length > 0) batch.remark(names.slice(0, MOST_NAMED).join(", ") + more, `Left out: ${why}.`);
+  }
 
   function add(files: Named[], folder?: string) {
     if (files.length === 0) return batch.remark(folder ?? "The folder", "Nothing was added: it has no files.");
-    const litter = files.map(({ name }) => name).filter(isLitter);
-    if (litter.length > 0) {
-      const more = litter.length > LITTER_NAMED ? `, and ${counted(litter.length - LITTER_NAMED, "other")}` : "";
-      batch.remark(litter.slice(0, LITTER_NAMED).join(", ") + more, "Left out: a system’s or a program’s own file.");
-    }
-    batch.submit(files.filter(({ name }) => !isLitter(name)).map((file) => ({ ...file, folder })));
+    const names = files.map(({ name }) => name);
+    const privileged = privilegedAmong(names, folder);
+    leaveOut(names.filter(isLitter), "a system’s or a program’s own file");
+    leaveOut(
+      [...privileged],
+      "an export’s history or collections. Add a collection’s folder “documents” to that collection",
+    );
+    const wanted = files.filter(({ name }) => !isLitter(name) && !privileged.has(name));
+    const common = { folder, isOneOfMany: Boolean(folder) || wanted.length > 1, ...destinationNow() };
+    batch.submit(wanted.map((file) => ({ ...file, ...common })));
   }
 
   // A sign-in that is renewed may bring another role.
@@ -49,7 +64,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
       add(files.map(named), files[0]?.webkitRelativePath.split("/")[0] || undefined);
     });
   }
-  startChanging(library, batch);
+  startChanging(library, batch, questions);
   library.watch(() =>
     setText("limit", `Each can be up to ${size(library.about.documentBytes)}, and is listed under its file name.`),
   );

@@ -1,63 +1,71 @@
-/** Makes one change, and says what became of it. */
+/** Makes one change, and says what became of it. Nothing here looks at which collection is chosen. */
 
 import { type Caution, type Details, ReaderError, type Receipt, vet } from "@lanternfold/reader";
 import { number, size } from "../dom.ts";
 import type { Library } from "../library.ts";
-import type { Hit } from "../search/index.ts";
+import type { Place, Version } from "../search/index.ts";
 import type { Viewer } from "../viewer/index.ts";
+import { areSame, givenIn } from "./details.ts";
 
 /** As many as the command sends. */
 const HEADING_PAGES = 4;
 
 /** One with neither a file nor details is a deletion. */
-export interface Change {
-  name: string;
-  /** The one that was chosen when it was asked for. */
-  collection?: string | null;
+export interface Change extends Place {
+  /** What the person was shown at this place. Without it the place must be free. */
+  over?: Version;
   file?: File;
   /** The folder that the file came in, which is no part of its name. */
   folder?: string;
+  /** Whether it came with other files, so that the person may not know of it. It then brings no purged document back. */
+  isOneOfMany?: boolean;
   details?: Details;
   keepDetails?: boolean;
-  /** The snapshot at which the person saw the document that this changes. Without one the name must be free. */
-  seen?: number;
-  /** What is to be done once this is acknowledged. */
-  next?: Change;
+  /** The document of another name that the file takes the place of. It is deleted once the file is acknowledged. */
+  former?: Version;
   /** Whether the person wants the file in spite of its defect. */
   isInsisted?: boolean;
 }
 
+/** A change of this version, which with nothing added is its deletion. */
+export const changeOf = (over: Version): Change => ({ collection: over.collection, name: over.name, over });
+
 export type Outcome =
-  /** It `isRepeat` if the library had these very bytes under this name. */
+  /** It `isRepeat` if the place already had these very bytes, or details. */
   | { is: "made"; receipt: Receipt; cautions: Caution[]; isRepeat?: boolean }
   | { is: "defective"; caution: Caution }
-  /** For what its name held at this snapshot. */
-  | { is: "taken"; at: number; by: Hit }
+  /** The place holds something that the person has not been shown. */
+  | { is: "taken"; by: Version }
+  /** What they were shown has been deleted. */
+  | { is: "gone"; was: Version }
+  /** They did not say which collection it is for. */
+  | { is: "unplaced" }
   | { is: "failed"; error: ReaderError };
 
 export const failed = (error: ReaderError): Outcome => ({ is: "failed", error });
 
-const leftBehind = () => new ReaderError("input", "another collection has been chosen since; go back to its own");
-
-/** The snapshot that names are looked up in, or an earlier one. */
-export const listedAt = (library: Library) => library.overview.catalog?.snapshot ?? 0;
-
 export async function send(library: Library, viewer: Promise<Viewer>, change: Change): Promise<Outcome> {
-  const { name, file, details, seen } = change;
-  if (change.collection !== library.collection) return failed(leftBehind());
+  const { over, file, details } = change;
   if (file) return store(library, await viewer, file, change);
-  const receipt = await (details ? library.describe(name, details, seen) : library.delete(name, seen));
-  return receipt instanceof ReaderError ? failed(receipt) : { is: "made", receipt, cautions: [] };
+  const receipt = await (details ? library.describe(over!, details) : library.delete(over!));
+  if (!(receipt instanceof ReaderError))
+    return details && !receipt.existed ? { is: "gone", was: over! } : { is: "made", receipt, cautions: [] };
+  const outcome = await explain(library, receipt, change);
+  // As after an earlier try whose receipt was lost.
+  if (details && outcome.is === "taken" && !outcome.by.outdated && areSame(outcome.by.details, details))
+    return { is: "made", receipt: { snapshot: outcome.by.snapshot, existed: true }, cautions: [], isRepeat: true };
+  return outcome;
 }
 
 async function store(library: Library, viewer: Viewer, file: File, change: Change): Promise<Outcome> {
-  const { name, details, keepDetails, seen, isInsisted } = change;
+  const { name, over, details, keepDetails, isInsisted } = change;
   if (file.size > library.about.documentBytes) return failed(tooLarge(file.size, library.about.documentBytes));
   const problem = await library.refresh();
   if (problem) return failed(problem);
-  const listed = listedAt(library);
-  const holder = seen === undefined ? await library.lookUp(name) : undefined;
-  if (holder && holder.bytes !== file.size) return { is: "taken", at: listed, by: holder };
+  const seen = over?.snapshot ?? library.listedAt;
+  const holder = over ? undefined : await library.holderOf(change);
+  const mayBeSame = ({ bytes, outdated }: Version) => outdated || bytes === file.size;
+  if (holder && !mayBeSame(holder)) return { is: "taken", by: holder };
 
   const bytes = new Uint8Array(await file.arrayBuffer());
   const pdf = await viewer.inspect(bytes, HEADING_PAGES);
@@ -67,18 +75,45 @@ async function store(library: Library, viewer: Viewer, file: File, change: Chang
     const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
     return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
   };
+  const made = (receipt: Receipt, isRepeat = false): Outcome => {
+    const cautions = [caution, receipt.lacksText].filter((one) => one !== undefined);
+    return { is: "made", receipt, cautions, isRepeat };
+  };
   // Only the librarian can tell whether a name holds the same bytes, since an opening here would not be private.
-  const condition = holder ? { onlyIfSame: true } : { keepDetails, seen: seen ?? listed };
-  if (change.collection !== library.collection) return failed(leftBehind());
-  const stored = await library.put(name, bytes, { details, heading, text, provisional: true, ...condition });
-  if (!(stored instanceof ReaderError)) {
-    const cautions = [caution, stored.lacksText].filter((one) => one !== undefined);
-    return { is: "made", receipt: stored, cautions, isRepeat: Boolean(holder) };
-  }
-  if (stored.kind !== "changed") return failed(stored);
-  await library.refresh();
-  const [at, by] = [listedAt(library), await library.lookUp(name)];
-  return by ? { is: "taken", at, by } : failed(stored);
+  const repeat = async (held: Version) => {
+    const lacking = details && { ...details, ...givenIn(held.details) };
+    const stored = await library.put(change, bytes, { details: lacking, text, provisional: true, onlyIfSame: true });
+    return stored instanceof ReaderError ? explain(library, stored, change) : made(stored, true);
+  };
+
+  const obstacle = change.former && (await confirmFormer(library, change, change.former));
+  if (obstacle) return obstacle;
+  if (holder) return repeat(holder);
+  const condition = over ? { seen, keepDetails } : { seen, isOneOfMany: change.isOneOfMany };
+  const stored = await library.put(change, bytes, { details, heading, text, provisional: true, ...condition });
+  if (!(stored instanceof ReaderError)) return made(stored, !over && stored.existed);
+  const outcome = await explain(library, stored, change);
+  return outcome.is === "taken" && mayBeSame(outcome.by) ? repeat(outcome.by) : outcome;
+}
+
+/**
+ * Nothing is stored unless the document that is to go is still what the person saw. Only a write can tell that, so it is given
+ * the details that it has. `change.former` then has that write's snapshot.
+ */
+async function confirmFormer(library: Library, change: Change, former: Version): Promise<Outcome | undefined> {
+  const receipt = await library.describe(former, former.details);
+  if (receipt instanceof ReaderError) return explain(library, receipt, changeOf(former));
+  if (!receipt.existed) return { is: "gone", was: former };
+  change.former = { ...former, snapshot: receipt.snapshot };
+}
+
+/** Finds out what stands in the way of a change that was refused. */
+async function explain(library: Library, error: ReaderError, { over, ...place }: Change): Promise<Outcome> {
+  if (error.kind !== "changed") return failed(error);
+  const problem = await library.refresh();
+  if (problem) return failed(problem);
+  const by = await library.holderOf(place, over && over.snapshot + 1);
+  return by ? { is: "taken", by } : over ? { is: "gone", was: over } : failed(error);
 }
 
 function tooLarge(bytes: number, limit: number) {

@@ -2,17 +2,25 @@
 
 import { type Tone, number, size } from "../dom.ts";
 import type { Library } from "../library.ts";
+import type { Place } from "../search/index.ts";
 import type { Change, Outcome } from "./sending.ts";
 
 /** It `wasInDoubt` if an earlier try may have been stored. */
-export function wordsFor({ file, details, seen }: Change, outcome: Outcome, wasInDoubt = false): [Tone, string] {
+export function wordsFor(
+  { name, file, details, over }: Omit<Change, "collection">,
+  outcome: Outcome,
+  wasInDoubt = false,
+): [Tone, string] {
   const verb = file ? "stored" : details ? "corrected" : "deleted";
   const not = `Not ${verb}${wasInDoubt ? " this time, though the earlier try may have been" : ""}`;
+  // A file of another kind gets another name than the document that it replaces.
+  const subject = (other: Place) => (other.name.normalize() === name.normalize() ? "it" : other.name);
   switch (outcome.is) {
     case "made": {
       const { receipt, cautions, isRepeat } = outcome;
       const [ifThere, ifNot] = file ? ["Replaced", "Added"] : [details ? "Corrected" : "Deleted", "Already gone"];
-      const done = isRepeat ? "Already there, byte for byte" : receipt.existed ? ifThere : ifNot;
+      const ifRepeat = file ? "Already there, byte for byte" : "Already corrected";
+      const done = isRepeat ? ifRepeat : receipt.existed ? ifThere : ifNot;
       const acknowledged = `${done}. Acknowledged at snapshot ${number(receipt.snapshot)}.`;
       if (cautions.length === 0) return ["good", `✓ ${acknowledged}`];
       return ["warn", `${acknowledged} But ${cautions.map(({ message }) => message).join(". Also, ")}.`];
@@ -20,12 +28,17 @@ export function wordsFor({ file, details, seen }: Change, outcome: Outcome, wasI
     case "defective":
       return ["bad", `${not}: ${outcome.caution.message}.`];
     case "taken": {
-      const { details, bytes } = outcome.by;
-      const holder = `${details.title ? `“${details.title}”` : "a document"}, of ${size(bytes)}`;
-      if (seen === undefined)
+      const { details, bytes, outdated } = outcome.by;
+      const known = `${details.title ? `“${details.title}”` : "a document"}, of ${size(bytes)}`;
+      const holder = outdated ? "a document that the index cannot describe yet" : known;
+      if (!over && subject(outcome.by) === "it")
         return ["warn", `Not stored: this name is taken by ${holder}, which is a different file.`];
-      return ["warn", `${not}: it has been changed since you looked, and is now ${holder}.`];
+      return ["warn", `${not}: ${subject(outcome.by)} has been changed since you looked, and is now ${holder}.`];
     }
+    case "gone":
+      return ["warn", `${not}: ${subject(outcome.was)} has been deleted.`];
+    case "unplaced":
+      return ["warn", `${not}: no collection was chosen.`];
     case "failed": {
       const { kind, message } = outcome.error;
       if (kind === "changed") return ["warn", `${not}: ${message}.`];
@@ -43,11 +56,13 @@ export function stemAndEnding(name: string): [string, string] {
 }
 
 /** For a file whose name is taken: that name below its folder's, or with a number. */
-export async function freeName(library: Library, { name, folder }: Change): Promise<string> {
-  if (folder && !(await library.lookUp(`${folder}/${name}`))) return `${folder}/${name}`;
+export async function freeName(library: Library, { collection, name, folder }: Change): Promise<string> {
+  // If that cannot be told now, it is looked at again before the file is sent.
+  const isFree = async (name: string) => !(await library.holderOf({ collection, name }).catch(() => undefined));
+  if (folder && (await isFree(`${folder}/${name}`))) return `${folder}/${name}`;
   const [stem, ending] = stemAndEnding(name);
   for (let copy = 2; ; copy++) {
     const other = `${stem} (${copy})${ending}`;
-    if (!(await library.lookUp(other))) return other;
+    if (await isFree(other)) return other;
   }
 }
