@@ -1,12 +1,13 @@
 //! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Details, EarlierDetails, Heading, Name, Packed, Receipt, Upload, WriteId};
-use lanternfold_protocol::messages::Write;
+use lanternfold_protocol::messages::{GetUnheld, ShortKeys, Write};
 use lanternfold_protocol::offload;
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::{HistoryId, Role, Seen};
 
 use crate::network::NetworkHalf;
 use crate::vetting::{self, Caution};
@@ -94,8 +95,37 @@ impl Client {
 
     /// For writes that were decided on what this snapshot held: a client whose writes are refused as
     /// [`Changed`](crate::Cause::Changed) if their names have been written since.
+    ///
+    /// Numbers are used again after a declared loss. One that this device may have met before a loss counts as changed.
     pub fn having_seen(&self, snapshot: u64) -> Self {
-        Self { seen: Some(snapshot), ..self.clone() }
+        Self { seen: Some((snapshot, None)), ..self.clone() }
+    }
+
+    /// The same for a snapshot that names its history, and so means the same on every device.
+    pub fn having_seen_exactly(&self, Seen { snapshot, history }: Seen) -> Self {
+        Self { seen: Some((snapshot, Some(history))), ..self.clone() }
+    }
+
+    /// The history that the snapshot of the last retrieval, listing or receipt lies in.
+    pub fn history(&self) -> HistoryId {
+        let (members, last) = (self.members(), self.marks.sightings.last());
+        HistoryId::after(&members.library, last.as_deref().unwrap_or(&members.roster.epochs))
+    }
+
+    /// Those of these documents that are not on as many servers as a receipt would promise. Ask before calling a document
+    /// stored because `snapshot` lists it, and put those again.
+    pub async fn not_held(&self, names: Vec<Name>, snapshot: u64) -> Result<BTreeSet<Name>, Error> {
+        let mut unheld = BTreeSet::new();
+        for names in names.chunks(ShortKeys::MOST) {
+            self.require(Role::Writer, "writing")?;
+            let keyring = self.keyring();
+            let by_key =
+                BTreeMap::from_iter(names.iter().map(|it| (keyring.tag(&self.scope.apply(&keyring, it)).short(), it)));
+            let asked = GetUnheld { snapshot, keys: ShortKeys(by_key.keys().copied().collect()) };
+            let ShortKeys(keys) = self.ask(|network| async move { network.unheld(asked).await }).await??;
+            unheld.extend(keys.iter().filter_map(|key| by_key.get(key).copied().cloned()));
+        }
+        Ok(unheld)
     }
 
     /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
@@ -120,7 +150,15 @@ impl Client {
             Change::Put(upload) if upload.has_company => Some(upload.document.stored().len()),
             _ => None,
         };
-        let (is_provisional, seen, warrant) = (self.is_provisional, self.seen, Default::default());
+        let seen = match self.seen {
+            Some((snapshot, Some(history))) => Some(Seen { snapshot, history }),
+            Some((snapshot, None)) => {
+                let marks = self.marks.clone();
+                Some(self.ask(|network| async move { marks.place(snapshot, &network.members()).await }).await??)
+            }
+            None => None,
+        };
+        let (is_provisional, warrant) = (self.is_provisional, Default::default());
         let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
         let send = |network: Arc<NetworkHalf>| async move {
@@ -130,8 +168,8 @@ impl Client {
                 .when_the_line_is_free(&network.traffic, waiting, Box::pin(network.write(write, &marks)))
                 .await
         };
-        let written = self.ask(send).await;
-        written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
+        let written = self.ask(send).await.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)));
+        written.inspect(|receipt| self.marks.sightings.note_number(receipt.snapshot))
     }
 
     /// Step 1 of a write.

@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::{
-    About, Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt,
-    Retrieved,
+    About, Catalog, Class, Details, Doubt, Entry, Error, HistoryId, LibraryStatus, Limits, Listing, Mismatch, Name,
+    Receipt, Retrieved, Seen,
 };
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_protocol::catalog::{Manifest, Outcome};
@@ -85,6 +85,9 @@ impl Library for Recorder {
     fn newest_seen(&self) -> Option<u64> {
         *self.seen.lock().unwrap()
     }
+    fn history(&self) -> HistoryId {
+        HistoryId::default()
+    }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))
     }
@@ -144,7 +147,7 @@ impl Library for Recorder {
         _: Bytes,
         _: Details,
         _: lanternfold_client::EarlierDetails,
-        _: Option<u64>,
+        _: Option<Seen>,
         _: &Sandbox,
     ) -> Result<(Receipt, Vec<lanternfold_client::vetting::Caution>), Error> {
         self.record("put");
@@ -156,7 +159,7 @@ impl Library for Recorder {
         self.record("answer");
         Err(Error::Superseded)
     }
-    async fn delete(&self, _: Name, _: Option<u64>) -> Result<Receipt, Error> {
+    async fn delete(&self, _: Name, _: Option<Seen>) -> Result<Receipt, Error> {
         Err(Error::UnknownOutcome(Doubt::Disconnected))
     }
 }

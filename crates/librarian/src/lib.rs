@@ -24,6 +24,7 @@ mod recovery;
 pub mod register;
 mod rounds;
 mod runs;
+mod scarcity;
 mod seating;
 mod settling;
 mod stripes;
@@ -56,6 +57,7 @@ use crate::proving::Proving;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::rounds::Rounds;
+use crate::scarcity::Inquiry;
 use crate::settling::Settling;
 use crate::subject::Subject;
 use crate::wide::{Company, Supply};
@@ -87,6 +89,7 @@ pub struct Librarian {
     /// The writes that colleagues have passed on and no commit has yet, by their digests.
     witnessed: Mutex<Recent<Digest, Arc<Witnessed>>>,
     proposals: mpsc::Sender<Proposal>,
+    inquiries: mpsc::Sender<Inquiry>,
     sign_ins: OnceLock<Arc<dyn SignIns>>,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
@@ -131,6 +134,7 @@ impl Librarian {
         calendar: Calendar,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let ((queue, writes), (proposals, proposed)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        let (inquiries, inquired) = mpsc::channel(1);
         let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
         let librarian = Arc::new(Self {
             stamps: Stamps::new(&key, author),
@@ -148,6 +152,7 @@ impl Librarian {
             seen_by_relays: Rounds::default(),
             witnessed: Mutex::new(Recent::new(WITNESSED_BYTES)),
             proposals,
+            inquiries,
             sign_ins: OnceLock::new(),
             register_asked: Mutex::default(),
             undelivered,
@@ -156,7 +161,8 @@ impl Librarian {
             memories: Mutex::default(),
             denied_by: Mutex::default(),
         });
-        let (committer, this) = (Committer::new(librarian.clone(), register, author, proposed), librarian.clone());
+        let (committer, this) =
+            (Committer::new(librarian.clone(), register, author, proposed, inquired), librarian.clone());
         (librarian, async move {
             let keep_current = this.membership.keep_current(this.key.public());
             _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), keep_current, this.watch_colleagues())
@@ -256,6 +262,7 @@ impl Service for Librarian {
             Request::GetKeys(wanted) => GetKeys::reply(self.hand_out_keys(wanted)),
             Request::GetTicket(wanted) => GetTicket::reply(self.ticket(wanted)),
             Request::MayWrite(MayWrite { collection, by }) => MayWrite::reply(self.may_write(by, collection)),
+            Request::GetUnheld(asked) => GetUnheld::reply(self.unheld(asked).await),
             Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),

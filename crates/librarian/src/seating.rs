@@ -18,6 +18,7 @@ use lanternfold_protocol::catalog::{
     RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
 };
 use lanternfold_protocol::keyring::{Keyring, Unopened};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::{Scheme, Slot};
 
 use self::roll::Roll;
@@ -212,6 +213,12 @@ impl Seating {
     fn seat_of(&self, name: &Name) -> Option<(usize, usize)> {
         let (stripe, seat) = self.scheme.stripe_and_seat(self.catalog.get(name)?.slot);
         self.names.get(stripe)?.has(name).then_some((stripe, seat))
+    }
+
+    /// The number and the root of the stripe that has this slot.
+    pub fn stripe_of(&self, slot: Slot) -> Option<(usize, Digest)> {
+        let (number, _) = self.scheme.stripe_and_seat(slot);
+        Some((number, self.catalog.stripes().get(number)?.as_ref()?.root))
     }
 
     fn key_of(&self, name: &Name) -> NameKey {

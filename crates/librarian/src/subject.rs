@@ -4,7 +4,7 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, Details, EarlierDetails, Limits, Name, Person, Upload};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::messages::{Witness, Write};
-use lanternfold_protocol::trust::{Digest, Roster};
+use lanternfold_protocol::trust::{Digest, Roster, Seen};
 use lanternfold_protocol::warrant::AnyWrite;
 
 use crate::guessing;
@@ -15,7 +15,7 @@ use crate::wide::Long;
 /// What a write asks for, checked and sealed.
 #[allow(clippy::large_enum_variant, reason = "most are of documents")]
 pub enum Subject {
-    Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
+    Document { by: Person, name: Name, edit: Edit, seen: Option<Seen> },
     Index(IndexWrite),
     GiveUp { by: Person, roots: Vec<Digest> },
 }
@@ -80,7 +80,7 @@ impl Subject {
         }
     }
 
-    pub fn seen(&self) -> Option<u64> {
+    pub fn seen(&self) -> Option<Seen> {
         if let Self::Document { seen, .. } = self { *seen } else { None }
     }
 

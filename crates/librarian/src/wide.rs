@@ -124,7 +124,7 @@ impl Widened {
 }
 
 /// The documents in these rows.
-async fn read(members: &Members, rows: Vec<(RowId, Arc<WideRow>)>) -> Result<Vec<(Lodger, Bytes)>, Refusal> {
+pub async fn read(members: &Members, rows: Vec<(RowId, Arc<WideRow>)>) -> Result<Vec<(Lodger, Bytes)>, Refusal> {
     let of_row = |(_, row): (RowId, Arc<WideRow>)| async move {
         let documents = row.lodgers.iter().zip(read_row(members, &row).await?);
         let verified = documents.map(|(&lodger, stored)| Some((lodger, Bytes::from(stored?))));

@@ -85,6 +85,9 @@ pub struct Choices {
     /// Stripes that could not be read back, and so take nothing new.
     #[serde(deserialize_with = "at_most::<{ Lacking::MOST }, _, _>")]
     pub avoided: Vec<u32>,
+    /// The roots of what its writes would reuse, and too few servers hold. Those are coded anew.
+    #[serde(deserialize_with = "at_most::<{ Lacking::MOST }, _, _>")]
+    pub scarce: Vec<Digest>,
     /// The new checkpoint that it names, if any.
     pub naming: Option<Naming>,
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Details, Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Digest, PublicKey, Role, Voucher};
+use lanternfold_protocol::trust::{Digest, HistoryId, PublicKey, Role, Seen, Voucher};
 use lanternfold_protocol::warrant::{Autograph, Stamp, Warrant};
 use lanternfold_protocol::{Incompatible, Refusal, Versions};
 
@@ -57,7 +57,10 @@ fn requests_keep_their_bytes() {
             "0b dd*16 09 02 c3a9 01 03 00 03 616263 00 00 00 00*5 00 00 00*3",
         ),
         (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00*3"),
-        (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07 00*3"),
+        (
+            Write { seen: Some(Seen { snapshot: 7, history: HistoryId([0xee; 8]) }), ..write(Change::Delete) }.into(),
+            "0b dd*16 09 02 c3a9 00 00 01 07 ee*8 00*3",
+        ),
         (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00*3"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "13 dd*16 01 03 616263 01"),

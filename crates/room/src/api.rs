@@ -6,7 +6,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::extract::rejection::{BytesRejection, JsonRejection};
 use axum::handler::Handler;
 use axum::http::Method;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, ETAG, HeaderName};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, on};
 use axum::{Extension, Json, Router};
@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backend::Backend;
-use crate::exact::{NoParameters, Parameters, Seen, WholeBody, one_name, several_names};
+use crate::exact::{IfMatch, NoParameters, Parameters, WholeBody, one_name, several_names};
 use crate::problem::{Kind, Problem};
+use crate::tag;
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
 const MAX_RESULTS: usize = 1000;
@@ -96,11 +97,6 @@ async fn search_citing(Extension(backend): Extension<Arc<Backend>>, cited: Param
     if found.lacks_cited { Err(missing(found.page.snapshot)) } else { Ok(Json(found).into_response()) }
 }
 
-/// For `If-Match`. A document has many, since any snapshot from its last write on will do.
-fn tag(snapshot: u64) -> [(HeaderName, String); 1] {
-    [(ETAG, format!("\"{snapshot}\""))]
-}
-
 /// A stray parameter may be the rest of a name whose `&` was not escaped.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -118,7 +114,7 @@ async fn get(Extension(backend): Extension<Arc<Backend>>, document: Parameters<D
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, Class::CHOICES))?;
     let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
-    Ok((headers, tag(snapshot), [("lanternfold-snapshot", snapshot)], bytes).into_response())
+    Ok((headers, tag::header(backend.just_seen(snapshot)), [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
 
 fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
@@ -192,7 +188,7 @@ struct Upload {
 async fn put(
     Extension(backend): Extension<Arc<Backend>>,
     upload: Parameters<Upload>,
-    Seen(seen): Seen,
+    IfMatch(seen): IfMatch,
     _: WholeBody,
     body: Body,
 ) -> Reply {
@@ -210,7 +206,7 @@ async fn put(
     if !cautions.is_empty() {
         reply["cautions"] = cautions.iter().map(|code| json!({ "code": code, "message": code.to_string() })).collect();
     }
-    Ok((tag(receipt.snapshot), Json(reply)).into_response())
+    Ok((tag::header(backend.just_seen(receipt.snapshot)), Json(reply)).into_response())
 }
 
 #[derive(Deserialize)]
@@ -223,7 +219,7 @@ struct Deletion {
 async fn delete(
     Extension(backend): Extension<Arc<Backend>>,
     document: Parameters<Deletion>,
-    Seen(seen): Seen,
+    IfMatch(seen): IfMatch,
 ) -> Reply {
     let receipt = backend.delete(document.0.name, seen).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_client::search::{Page, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved, Seen};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -234,14 +234,13 @@ impl Backend {
         given: Fields,
         earlier: EarlierDetails,
         may_replace: bool,
-        seen: Option<u64>,
+        seen: Option<Seen>,
     ) -> Result<(Receipt, Vec<Caution>), Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
         if seen.is_some() && !may_replace {
             return Err(Problem::new(Kind::BadInput, "Give If-Match or replace=false, not both."));
         }
-        self.check_reached(seen).await?;
         let seen = if may_replace { seen } else { Some(self.free_at(&name).await?) };
         let is_pdf = bytes.starts_with(b"%PDF-");
         let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.shared.pdfs).await;
@@ -259,28 +258,26 @@ impl Backend {
     }
 
     /// A snapshot, as new as any, that lacks this name.
-    async fn free_at(&self, name: &Name) -> Result<u64, Problem> {
+    async fn free_at(&self, name: &Name) -> Result<Seen, Problem> {
         self.library.refresh_listing().await?;
         self.library.require_member()?;
         let listing = self.library.listing().ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))?;
         match listing.get(name.as_str()) {
             Some(_) => Err(Problem::new(Kind::Exists, "The library already holds a document of this name.")),
-            None => Ok(listing.snapshot()),
+            None => Ok(self.just_seen(listing.snapshot())),
         }
     }
 
-    pub async fn delete(self: &Arc<Self>, name: Name, seen: Option<u64>) -> Result<Receipt, Problem> {
-        self.check_reached(seen).await?;
+    pub async fn delete(self: &Arc<Self>, name: Name, seen: Option<Seen>) -> Result<Receipt, Problem> {
         match self.library.delete(name, seen).await {
             Err(Error::Refused(Cause::Changed)) => Err(changed()),
             deleted => Ok(self.show(deleted?).await),
         }
     }
 
-    /// No write comes after a snapshot that is yet to be made, so such a condition would always hold.
-    async fn check_reached(&self, seen: Option<u64>) -> Result<(), Problem> {
-        let is_ahead = seen > self.library.newest_seen() && seen > Some(self.library.refresh().await?);
-        if is_ahead { Err(changed()) } else { Ok(()) }
+    /// For the snapshot of a retrieval, a listing or a receipt that has just come.
+    pub fn just_seen(&self, snapshot: u64) -> Seen {
+        Seen { snapshot, history: self.library.history() }
     }
 
     /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.

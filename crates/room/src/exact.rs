@@ -1,9 +1,9 @@
 //! Refuses the requests that would otherwise be carried out as something else than their sender meant.
 
 use axum::extract::{FromRequestParts, Query};
-use axum::http::header::{self, HeaderName, HeaderValue};
+use axum::http::header::{self, HeaderName};
 use axum::http::request::Parts;
-use lanternfold_client::Name;
+use lanternfold_client::{Name, Seen};
 use percent_encoding::percent_decode_str;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
@@ -21,7 +21,7 @@ pub type NoParameters = Parameters<Nothing>;
 pub struct Nothing {}
 
 /// The snapshot in a write's `If-Match`, if it has one. It sets no condition that we would ignore.
-pub struct Seen(pub Option<u64>);
+pub struct IfMatch(pub Option<Seen>);
 
 /// The request's body is a whole document, as it is to be stored.
 pub struct WholeBody;
@@ -36,7 +36,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Seen {
+impl<S: Sync> FromRequestParts<S> for IfMatch {
     type Rejection = Problem;
 
     async fn from_request_parts(Parts { headers, .. }: &mut Parts, _: &S) -> Result<Self, Problem> {
@@ -46,8 +46,7 @@ impl<S: Sync> FromRequestParts<S> for Seen {
             !has_other,
             "A write takes no If- header but If-Match. To keep a name that is taken, add replace=false.",
         )?;
-        let snapshot = |tag: &HeaderValue| tag.to_str().ok()?.strip_prefix('"')?.strip_suffix('"')?.parse().ok();
-        let tags = Vec::from_iter(headers.get_all(header::IF_MATCH).iter().map(snapshot));
+        let tags = Vec::from_iter(headers.get_all(header::IF_MATCH).iter().map(crate::tag::parse));
         require(matches!(tags[..], [] | [Some(_)]), "If-Match takes one ETag of this document, with its quotes.")?;
         Ok(Self(tags.first().copied().flatten()))
     }

@@ -15,6 +15,7 @@ mod library;
 mod problem;
 mod scope;
 mod search_index;
+mod tag;
 
 use std::convert::Infallible;
 use std::ffi::OsString;

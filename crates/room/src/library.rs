@@ -7,7 +7,8 @@ use bytes::Bytes;
 use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{
-    About, Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+    About, Class, Client, Details, EarlierDetails, Error, HistoryId, LibraryStatus, Limits, Listing, Name, Receipt,
+    Retrieved, Seen,
 };
 use lanternfold_intake::details;
 use lanternfold_intake::pdf::Sandbox;
@@ -30,6 +31,8 @@ pub trait Library: Send + Sync + 'static {
     fn snapshot(&self) -> Option<u64>;
     /// The number of [`lanternfold_client::Steps::newest_head`].
     fn newest_seen(&self) -> Option<u64>;
+    /// See [`Client::history`].
+    fn history(&self) -> HistoryId;
     /// See [`Client::progress`].
     fn progress(&self) -> Option<(u64, u64)>;
     /// See [`Client::can_write`].
@@ -57,18 +60,18 @@ pub trait Library: Send + Sync + 'static {
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
     /// See [`Client::search_text`].
     async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error>;
-    /// Stores a document. The text of a PDF is extracted in `pdfs`. For `seen`, see [`Client::having_seen`].
+    /// Stores a document. The text of a PDF is extracted in `pdfs`. For `seen`, see [`Client::having_seen_exactly`].
     async fn put(
         &self,
         name: Name,
         bytes: Bytes,
         details: Details,
         earlier: EarlierDetails,
-        seen: Option<u64>,
+        seen: Option<Seen>,
         pdfs: &Sandbox,
     ) -> Result<(Receipt, Vec<Caution>), Error>;
     /// Removes a document.
-    async fn delete(&self, name: Name, seen: Option<u64>) -> Result<Receipt, Error>;
+    async fn delete(&self, name: Name, seen: Option<Seen>) -> Result<Receipt, Error>;
 }
 
 /// What `lanternfold status` reports, and what that means for a reader.
@@ -113,6 +116,10 @@ impl Library for Client {
 
     fn newest_seen(&self) -> Option<u64> {
         self.steps().newest_head().map(|head| head.number())
+    }
+
+    fn history(&self) -> HistoryId {
+        self.history()
     }
 
     fn progress(&self) -> Option<(u64, u64)> {
@@ -177,17 +184,17 @@ impl Library for Client {
         bytes: Bytes,
         details: Details,
         earlier: EarlierDetails,
-        seen: Option<u64>,
+        seen: Option<Seen>,
         pdfs: &Sandbox,
     ) -> Result<(Receipt, Vec<Caution>), Error> {
         let Vetted { heading, caution } = details::vet(&name, &bytes, pdfs).await.map_err(Error::Unread)?;
-        let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen));
+        let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen_exactly(seen));
         let stored = writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await?;
         Ok((stored.receipt, caution.into_iter().chain(stored.lacks_text).collect()))
     }
 
-    async fn delete(&self, name: Name, seen: Option<u64>) -> Result<Receipt, Error> {
-        seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen)).delete(name).await
+    async fn delete(&self, name: Name, seen: Option<Seen>) -> Result<Receipt, Error> {
+        seen.map_or_else(|| self.clone(), |seen| self.having_seen_exactly(seen)).delete(name).await
     }
 
     async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error> {

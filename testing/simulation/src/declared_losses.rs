@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Error, Mismatch};
+use lanternfold_client::{Cause, Error, Mismatch, Options, Seen};
 use lanternfold_librarian::{RecoveryError, recover_register};
 use lanternfold_protocol::Membership;
 use lanternfold_protocol::messages::State;
@@ -92,6 +92,44 @@ fn what_is_declared_lost_stays_so_and_only_a_device_that_saw_it_is_told() {
         let told = harmed.get(&load.name(0)).await;
         assert!(matches!(told, Err(Error::Verification(Mismatch::Loss(_)))), "{told:?}");
         assert_eq!(read(load).await.unwrap(), [20]);
+    });
+}
+
+#[test]
+fn a_write_that_was_decided_on_a_lost_snapshot_is_refused_once_its_number_has_come_again() {
+    with_a_loss(async |load| {
+        let (library, servers, name) = (&load.library, &load.library.servers(), load.name(0));
+        let ((profile, network), folder) = (library.network_of(Role::Writer), tempfile::tempdir().unwrap());
+        let state = Some(folder.path().to_owned());
+        let start = || library.open(&profile, Options { state: state.clone(), ..Options::default() }, network.clone());
+        let (running, colleague) = (start(), load.person(Role::Writer).client);
+        sleep(SECOND).await;
+        running.put(name.clone(), vec![7]).await.unwrap();
+        let (copies, mut lost) = (Vec::from_iter(servers.iter().map(|server| server.drive.files())), 0);
+        for byte in 8..14 {
+            lost = running.put(name.clone(), vec![byte]).await.unwrap().snapshot;
+        }
+        let exact = Seen { snapshot: lost, history: running.history() };
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        servers.iter().zip(copies).for_each(|(server, copy)| _ = server.drive.replace(copy));
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        declare_loss(library).await;
+        recover(library).await.unwrap();
+        sleep(5 * SECOND).await;
+
+        assert!(colleague.put(name.clone(), vec![20]).await.unwrap().snapshot < lost);
+        while colleague.put(load.name(1), vec![0]).await.unwrap().snapshot < lost {}
+        running.accept_loss().await.unwrap().unwrap();
+        colleague.put(load.name(1), vec![1]).await.unwrap();
+        let now = running.refresh().await.unwrap();
+        for writer in [running.having_seen(lost), start().having_seen(lost), colleague.having_seen_exactly(exact)] {
+            let outcome = writer.put(name.clone(), vec![21]).await;
+            assert!(matches!(outcome, Err(Error::Refused(Cause::Changed))), "{outcome:?}");
+        }
+        assert_eq!(read(load).await.unwrap(), [20]);
+        let written = running.having_seen(now).put(name.clone(), vec![22]).await.unwrap();
+        start().having_seen(written.snapshot).delete(name).await.unwrap();
     });
 }
 

@@ -126,7 +126,7 @@ fn no_part_of_a_signed_write_can_be_changed() {
             |it| it.change = Change::Delete,
             |it| it.id = WriteId([1; 16]),
             |it| it.after = 0,
-            |it| it.seen = Some(1),
+            |it| it.seen = Some(lanternfold_client::Seen { snapshot: 1, history: Default::default() }),
             |it| it.warrant.round += 1,
             |it| it.warrant.stamps.reverse(),
             |it| it.warrant.autograph = None,

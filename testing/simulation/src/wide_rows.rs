@@ -43,7 +43,7 @@ pub async fn put(writer: &Client, text: &str, slots: usize) -> Vec<u8> {
     document
 }
 
-async fn read(client: &Client, text: &str) -> Option<Vec<u8>> {
+pub async fn read(client: &Client, text: &str) -> Option<Vec<u8>> {
     client.get_as(&name(text), Class::SixtyFour).await.unwrap().bytes
 }
 
@@ -71,7 +71,7 @@ fn is_on_any_disk(load: &Load, files: &[File]) -> bool {
     disks.any(|disk| files.iter().any(|file| disk.contains_key(&file.to_string())))
 }
 
-async fn undo(admin: &Client, text: &str) -> Result<(), Error> {
+pub async fn undo(admin: &Client, text: &str) -> Result<(), Error> {
     let Undo::Restore(entry) = admin.admin().log().await?.0.undo_last(&name(text)) else { panic!("none is kept") };
     admin.admin().restore(name(text), entry).await.map(drop)
 }

@@ -14,12 +14,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternfold_net::gather::history::Source;
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, SnapshotId};
-use lanternfold_protocol::trust::{Epoch, EpochCause, Roster};
+use lanternfold_protocol::trust::{Epoch, EpochCause, HistoryId, Roster, Seen};
+use lanternfold_protocol::{Members, Refusal};
 use parking_lot::Mutex;
 
 use super::lineage::Lineage;
+use super::sightings::Sightings;
 use crate::state::{Mark, State};
 use crate::{DeclaredLoss, Error};
 
@@ -33,6 +34,7 @@ pub struct Marks {
     last: Mutex<Option<Head>>,
     /// The marks whose loss a person has accepted.
     accepted: Mutex<BTreeSet<SnapshotId>>,
+    pub(crate) sightings: Sightings,
 }
 
 /// Why a head is not taken.
@@ -60,8 +62,8 @@ enum Standing {
 
 impl Marks {
     pub(crate) fn new(state: State, lineage: Arc<Lineage>) -> Self {
-        let (synced, adding, last, accepted) = Default::default();
-        Self { state, lineage, synced, adding, last, accepted }
+        let (synced, adding, last, accepted, sightings) = Default::default();
+        Self { state, lineage, synced, adding, last, accepted, sightings }
     }
 
     /// The last head that this process has read, listed or written at.
@@ -75,6 +77,19 @@ impl Marks {
         Ok(newest_of(&marks, roster))
     }
 
+    /// The snapshot that a program on this device means by this number. If that may be a lost one, no library has it.
+    pub async fn place(&self, snapshot: u64, members: &Members) -> Result<Seen, Error> {
+        if let Some(epochs) = self.sightings.of(snapshot) {
+            return Ok(Seen { snapshot, history: HistoryId::after(&members.library, &epochs) });
+        }
+        let marks = self.state.marks().await?;
+        let given_up = marks.iter().filter(|mark| is_given_up(mark, &members.roster)).map(|mark| mark.head.number());
+        let last_lost = given_up.max().unwrap_or(0).max(self.state.last_lost().await?);
+        let is_the_mark = newest_of(&marks, &members.roster).is_some_and(|mark| mark.number() == snapshot);
+        let may_be_lost = (1..=last_lost).contains(&snapshot) && !is_the_mark;
+        Ok(Seen { snapshot, history: if may_be_lost { HistoryId::default() } else { HistoryId::of(members) } })
+    }
+
     /// The later of `offered` and the mark, once it is proved to hold all that the device has seen, and is on the disk.
     pub async fn admit(&self, offered: Head, evidence: Evidence<'_>) -> Result<Head, Objection> {
         let marks = self.state.marks().await?;
@@ -86,6 +101,7 @@ impl Marks {
         let earlier = self.compare_all(&self.state.marks().await?, head, evidence).await?;
         self.state.remove_marks(&earlier).await;
         *self.last.lock() = Some(head);
+        [offered, head].iter().for_each(|it| self.sightings.note(it.id, &evidence.roster.epochs));
         Ok(head)
     }
 
@@ -114,6 +130,7 @@ impl Marks {
         self.store(newest, &marks, evidence.roster).await?;
         self.state.remove_marks(&earlier).await;
         *self.last.lock() = Some(newest);
+        self.sightings.note(head.id, &evidence.roster.epochs);
         Ok(())
     }
 

@@ -21,6 +21,8 @@ pub use shared::{Host, Shared, serve};
 pub(crate) const MARKS: &str = "marks/";
 /// Those of the newest roster that it has been sent.
 pub(crate) const ROSTERS: &str = "rosters/";
+/// Those of the losses that a person has accepted.
+pub(crate) const LOSSES: &str = "losses/";
 
 /// One library's keys on one device. A key is a short path, such as `marks/12-ab`, and none is the beginning of another.
 #[async_trait::async_trait]

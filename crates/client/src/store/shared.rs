@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{MARKS, ROSTERS, Store};
+use super::{LOSSES, MARKS, ROSTERS, Store};
 
 /// The way to the program that serves the page.
 #[async_trait::async_trait]
@@ -102,6 +102,6 @@ pub async fn serve(store: &dyn Store, request: &[u8]) -> Bytes {
 
 /// No such key can lead out of its folder.
 fn is_shared(key: &str) -> bool {
-    let name = [MARKS, ROSTERS].into_iter().find_map(|prefix| key.strip_prefix(prefix));
+    let name = [MARKS, ROSTERS, LOSSES].into_iter().find_map(|prefix| key.strip_prefix(prefix));
     name.is_some_and(|name| name.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
+use lanternfold_protocol::trust::Seen;
 
 use super::Remains;
 use super::written::Written;
@@ -49,6 +50,15 @@ impl Deeds {
         self.fetched.contains_key(&entry)
     }
 
+    /// What this edit would store, if anything.
+    pub fn put_of<'a>(&'a self, edit: &'a Edit) -> Option<&'a Put> {
+        match edit {
+            Edit::Put(put) => Some(put),
+            Edit::Restore(Some(entry)) => self.fetched.get(entry)?.as_ref().ok(),
+            _ => None,
+        }
+    }
+
     /// How much the archive must take in. Many writes to one name change few stripes, but each displaces a whole document.
     pub fn displaced_slots(&self) -> usize {
         self.displaced.iter().map(|(_, put)| put.occupants().count()).sum()
@@ -61,7 +71,7 @@ impl Deeds {
         by: &Person,
         name: &Name,
         edit: &Edit,
-        seen: Option<u64>,
+        seen: Option<Seen>,
     ) -> Result<bool, Refusal> {
         let (new, action) = match edit {
             Edit::Put(put) if put.must_be_a_repeat() => return Err(Refusal::Changed),
@@ -82,11 +92,14 @@ impl Deeds {
         let old = plan.standing(name);
         // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
         for owner in old.iter().chain(&new).map(Put::owner) {
-            seen.map_or(Ok(()), |seen| self.check_unchanged(name, seen).and(self.check_unchanged(&owner, seen)))?;
+            seen.map_or(Ok(()), |seen| self.written.check(name, seen).and(self.written.check(&owner, seen)))?;
+        }
+        if let (None, Some(_), Some(pdf), Some(seen)) = (&old, &new, name.of_pdf(), seen) {
+            self.written.check_text_of(&pdf, seen, plan.catalog())?;
         }
         // It brings the text that was seen, which may have been deleted or purged since.
         if let (Action::Reseal, Some(text), Some(seen)) = (action, name.of_text(), seen) {
-            self.check_unchanged(&text, seen)?;
+            self.written.check(&text, seen)?;
         }
         let old = old.filter(|_| self.keeps_versions);
         // To make room instead would let a thief push out the very versions that undo the theft.
@@ -125,11 +138,6 @@ impl Deeds {
         let by = Person { key: by.key, holder: format!("{}{}", by.holder, LogEntry::GIVEN_UP) };
         self.entries.push(LogEntry { by, name, action: Action::Delete, existed: true });
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
-    }
-
-    fn check_unchanged(&self, name: &Name, seen: u64) -> Result<(), Refusal> {
-        let is_in_this_commit = self.entries.iter().any(|entry| entry.name == *name);
-        if is_in_this_commit { Err(Refusal::Changed) } else { self.written.check(name, seen) }
     }
 
     fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {

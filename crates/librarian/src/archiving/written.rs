@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use lanternfold_protocol::catalog::{Catalog, Item, LogPage, Loss, Name, Shelf};
+use lanternfold_protocol::catalog::{Action, Catalog, Item, LogEntry, LogPage, Loss, Name, Shelf};
 use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::trust::{HistoryId, Seen};
 use lanternfold_protocol::{Members, Refusal};
 
 use super::Archivist;
@@ -15,6 +16,10 @@ const MOST_ENTRIES: usize = 1 << 15;
 pub struct Written {
     /// The last snapshot that wrote each name.
     last: BTreeMap<Name, u64>,
+    /// For each name, the snapshots and the entries that took a document from it.
+    displacements: BTreeMap<Name, Vec<(u64, u64)>>,
+    /// Where the log ends.
+    newest: Seen,
     /// No write after this snapshot is missing from those.
     since: u64,
     /// What a write is told that was decided before that.
@@ -23,12 +28,23 @@ pub struct Written {
 
 impl Written {
     /// Fails unless `name` is known to have had no write after snapshot `seen`.
-    pub fn check(&self, name: &Name, seen: u64) -> Result<(), Refusal> {
+    pub fn check(&self, name: &Name, Seen { snapshot: seen, history }: Seen) -> Result<(), Refusal> {
         match self.last.get(name) {
+            _ if history != self.newest.history || seen > self.newest.snapshot => Err(Refusal::Changed),
             Some(&last) if last > seen => Err(Refusal::Changed),
             _ if seen < self.since => Err(self.beyond.clone()),
             _ => Ok(()),
         }
+    }
+
+    /// Fails if a write to `pdf` may have taken its text away after snapshot `seen`. The log has no entry for that. But only
+    /// a long document has a text, and a long version has a row for as long as it is kept.
+    pub fn check_text_of(&self, pdf: &Name, seen: Seen, catalog: &Catalog) -> Result<(), Refusal> {
+        let key = catalog.keyring().tag(pdf).short();
+        let has_a_row = || catalog.wide().iter().any(|(_, row)| row.lodgers.iter().any(|lodger| lodger.key == key));
+        let mut later = self.displacements.get(pdf).into_iter().flatten().filter(|&&(at, _)| at > seen.snapshot);
+        let may_have = later.any(|&(_, entry)| catalog.archive().holder_of(entry).is_none() || has_a_row());
+        if may_have { Err(Refusal::Changed) } else { Ok(()) }
     }
 }
 
@@ -41,7 +57,9 @@ impl Archivist {
         catalog: &Catalog,
         oldest: Option<u64>,
     ) -> Written {
-        let mut written = Written { last: BTreeMap::new(), since: catalog.snapshot(), beyond: Refusal::Changed };
+        let (last, displacements) = Default::default();
+        let newest = Seen { snapshot: catalog.snapshot(), history: HistoryId::of(members) };
+        let mut written = Written { last, displacements, newest, since: newest.snapshot, beyond: Refusal::Changed };
         let Some(oldest) = oldest.filter(|&oldest| oldest < written.since) else { return written };
         let unreadable = || Refusal::Unavailable("part of the log cannot be read; look again, and repeat it".into());
         let mut count = 0;
@@ -62,7 +80,13 @@ impl Archivist {
                     return Written { beyond: unreadable(), ..written };
                 };
                 count += entries.len();
-                entries.into_iter().for_each(|entry| _ = written.last.entry(entry.name).or_insert(snapshot));
+                for (nth, LogEntry { name, action, existed, .. }) in (0..).zip(entries) {
+                    if existed && action != Action::Describe {
+                        let entry = item.entry.saturating_add(nth);
+                        written.displacements.entry(name.clone()).or_default().push((snapshot, entry));
+                    }
+                    written.last.entry(name).or_insert(snapshot);
+                }
                 written.since = snapshot.saturating_sub(1);
                 if written.since <= oldest || count >= MOST_ENTRIES {
                     return written;

@@ -3,14 +3,17 @@
 //! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
 //! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, WriteId};
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, WriteId};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::Choices;
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
 use super::Current;
+use super::reuse::Reuse;
 use crate::archiving::{Archivist, Deeds};
 use crate::delivery::Parcel;
 use crate::losses::Losses;
@@ -35,6 +38,8 @@ pub(super) struct Draft<'a> {
     sources: Sources,
     applied: Vec<(WriteId, bool)>,
     pub turned_down: Vec<WriteId>,
+    /// Those of the applied writes, even if they changed nothing.
+    names: BTreeSet<Name>,
 
     /// Whether it moves documents out of sparse stripes, or erases unused blocks.
     tidied: bool,
@@ -63,7 +68,7 @@ impl<'a> Draft<'a> {
         let (seating, catalog) = (&parent.seating, &parent.seating.catalog);
         let wanted = subjects.iter().filter_map(|subject| subject.version_to_restore()).collect();
         let fetched = archivist.fetch(members, &keyring, catalog.archive(), wanted).await;
-        let oldest_seen = subjects.iter().filter_map(|subject| subject.seen()).min();
+        let oldest_seen = subjects.iter().filter_map(|subject| Some(subject.seen()?.snapshot)).min();
         let written = archivist.written_since(members, &keyring, catalog, oldest_seen).await;
 
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
@@ -84,8 +89,23 @@ impl<'a> Draft<'a> {
             sources: Sources::new(seating.scheme),
             applied: Vec::new(),
             turned_down: Vec::new(),
+            names: BTreeSet::new(),
             tidied: has_erased,
         }
+    }
+
+    /// Asks the servers for [`Choices::scarce`].
+    pub async fn scarce(&self, subjects: &[&Subject]) -> Result<Vec<Digest>, Refusal> {
+        let (seating, mut reused) = (&self.parent.seating, Vec::new());
+        for subject in subjects {
+            let Subject::Document { edit, .. } = subject else { continue };
+            reused.push(Reuse::of_storing(seating, self.deeds.put_of(edit)));
+            if let Edit::Put(put) = edit {
+                let left = self.plan.rival_of(put).filter(|rival| put.leaves(rival));
+                reused.extend(left.map(|rival| Reuse::of_leaving(seating, &rival)));
+            }
+        }
+        Reuse::scarce(self.members, &reused).await
     }
 
     /// Whether this write must wait for a later commit.
@@ -99,8 +119,14 @@ impl<'a> Draft<'a> {
             // To compare a put with what is there reads a stripe, and may write none.
             || self.sources.count() >= 2 * STRIPES_IN_A_COMMIT
             || self.has(id)
+            || matches!(subject, Subject::Document { name, .. } if self.has_a_write_of(name))
             || matches!(subject, Subject::Document { name, edit, .. } if self.plan.is_too_wide_for(name, edit))
             || subject.version_to_restore().is_some_and(|entry| !self.deeds.has_fetched(entry))
+    }
+
+    /// A receipt's snapshot stands for its writer's version, so a commit has one write of a name. A PDF's writes its text too.
+    fn has_a_write_of(&self, name: &Name) -> bool {
+        self.names.contains(name) || [name.of_pdf(), name.of_text()].iter().flatten().any(|it| self.names.contains(it))
     }
 
     /// Whether it applies this write, or turns it down.
@@ -130,15 +156,29 @@ impl<'a> Draft<'a> {
                         &self.keyring,
                     );
                     if repeat.is_some() && put.leaves(&rival) {
-                        self.applied.push((id, true));
-                        return Ok(None);
+                        let reuse = Reuse::of_leaving(seating, &rival);
+                        match reuse.renewal(members, plan, &choices.scarce, Some(put)).await {
+                            Ok(renewal) => {
+                                renewal.add_to(plan);
+                                self.note_applied(id, subject, true);
+                                return Ok(None);
+                            }
+                            Err(refusal) if reuse.is_shared() => return Ok(Some(refusal)),
+                            // It is stored as another document would be.
+                            Err(_) => {}
+                        }
                     }
                 }
                 if let Some(old) = matches!(edit, Edit::Reseal).then(|| plan.standing(name)).flatten() {
                     sources.read(members, seating, self.stripe_cache, old.occupants().collect()).await?;
                     plan.reseal(&self.keyring, old.to_version(|old| sources.document_of(old)));
                 }
-                deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen)
+                let put = deeds.put_of(edit);
+                let renewal = Reuse::of_storing(seating, put).renewal(members, plan, &choices.scarce, put).await;
+                renewal.and_then(|renewal| {
+                    let written = deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen);
+                    written.inspect(|_| renewal.add_to(plan))
+                })
             }
             Subject::Index(write) => Ok(write.add_to(plan)),
             Subject::GiveUp { by, roots } => {
@@ -146,7 +186,14 @@ impl<'a> Draft<'a> {
                 losses.await.map(|losses| losses.add_to(plan, deeds, members, &self.keyring, by))
             }
         };
-        Ok(outcome.map(|existed| self.applied.push((id, existed))).err())
+        Ok(outcome.map(|existed| self.note_applied(id, subject, existed)).err())
+    }
+
+    fn note_applied(&mut self, id: WriteId, subject: &Subject, existed: bool) {
+        self.applied.push((id, existed));
+        if let Subject::Document { name, .. } = subject {
+            self.names.insert(name.clone());
+        }
     }
 
     /// Plans what comes after the writes. Returns whether the commit has anything to do so far.

@@ -135,7 +135,7 @@ impl<'a> WidePlan<'a> {
         }
     }
 
-    pub(super) fn has_lost(&self, id: RowId) -> bool {
+    pub fn has_lost(&self, id: RowId) -> bool {
         self.lost.contains(&id)
     }
 

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Members;
 use crate::catalog::{Head, SnapshotId};
-use crate::trust::Digest;
+use crate::trust::encoding::encode;
+use crate::trust::{Digest, PublicKey};
 
 /// One break in a library's history. Every roster lists all that there have been.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,33 @@ pub enum EpochCause {
     /// The root key was replaced. This gives up only what a device saw under a roster that the new key disowns, since a
     /// thief's own servers may have certified that.
     StolenRoot,
+}
+
+/// Names the stretch of a library's history between two epochs. Only within one does a number mean one snapshot.
+/// The default is no library's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryId(pub [u8; 8]);
+
+/// The snapshot that a write was decided on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// Its number.
+    pub snapshot: u64,
+    /// Where it had that number.
+    pub history: HistoryId,
+}
+
+impl HistoryId {
+    /// That of the snapshots which these members uphold.
+    pub fn of(members: &Members) -> Self {
+        Self::after(&members.library, &members.roster.epochs)
+    }
+
+    /// That which follows these epochs.
+    pub fn after(library: &PublicKey, epochs: &[Epoch]) -> Self {
+        let decided = Vec::from_iter(epochs.iter().filter(|epoch| epoch.kept != Epoch::UNDECIDED));
+        Self(*Digest::of(&encode(&(library, decided))).0.first_chunk().expect("a digest is longer"))
+    }
 }
 
 impl Epoch {

@@ -17,10 +17,9 @@ impl Inventory {
 
     /// The commits that could follow `id`, and that are on disk here with all of their pieces.
     pub fn staged_after(&self, id: SnapshotId) -> Vec<SnapshotId> {
-        let is_saved = |file| self.has(file) && !self.unsaved.contains(&file);
         let is_whole = |staged: &Manifest| {
             let mut files = self.pieces_of(staged).chain([File::Manifest(staged.id())]);
-            !self.being_staged.contains(&staged.id()) && files.all(is_saved)
+            !self.being_staged.contains(&staged.id()) && files.all(|file| self.is_on_disk(file))
         };
         let next = self.numbered(id.number.saturating_add(1)..id.number.saturating_add(2));
         let whole = next.filter(|staged| staged.parent_id() == id && is_whole(staged));
@@ -84,6 +83,11 @@ impl Inventory {
             .filter(|&number| number <= snapshot.id.number)
             .max()
             .max(self.gaps.newest_of(&snapshot.view, snapshot.id.number))
+    }
+
+    /// Whether it is on disk, as far as we know.
+    pub fn is_on_disk(&self, file: File) -> bool {
+        self.has(file) && !self.unsaved.contains(&file)
     }
 
     fn has(&self, file: File) -> bool {

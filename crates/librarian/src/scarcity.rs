@@ -1,0 +1,74 @@
+//! Finding out what too few servers hold. The catalog says only that a write quorum held a document once, and a receipt
+//! says that one holds it now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_protocol::messages::{GetUnheld, GetUnshelved, Lacking, ShortKeys};
+use lanternfold_protocol::timing::{LINK_PATIENCE, STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Members, Refusal};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::Librarian;
+use crate::seating::Seating;
+
+/// By a name's short key, the roots of all that its document lies in.
+type Places = BTreeMap<u64, Vec<Digest>>;
+
+/// A question for the task that commits, which alone has the catalog.
+pub struct Inquiry {
+    asked: GetUnheld,
+    reply: oneshot::Sender<Places>,
+}
+
+/// Those of these roots whose pieces fewer than a write quorum say that they have on disk.
+pub async fn scarce_among(members: &Members, roots: BTreeSet<Digest>) -> Result<BTreeSet<Digest>, Refusal> {
+    let (servers, needed, mut scarce) = (&members.servers, members.roster.scheme.write_quorum(), BTreeSet::new());
+    for roots in Vec::from_iter(roots).chunks(Lacking::MOST) {
+        let ask = |share: usize| async move {
+            let Lacking(lacking) = servers[share].call(GetUnshelved(Lacking(roots.to_vec()))).await?;
+            Ok::<_, Refusal>(BTreeSet::from_iter(lacking))
+        };
+        let first = timeout(STAGING_CALL_LIMIT, of_cell(servers, needed, Some(STRAGGLER_LIMIT), ask)).await;
+        let (heard, mut replies): (Vec<_>, Vec<_>) = first.unwrap_or(Err(Refusal::Stalling))?.into_iter().unzip();
+        if replies.iter().any(|lacking| !lacking.is_empty()) {
+            let rest = (0..servers.len()).filter(|at| !heard.contains(at) && !servers[*at].health().is_lost());
+            let rest = Vec::from_iter(rest.map(|share| timeout(LINK_PATIENCE, ask(share))));
+            replies.extend(join_all(rest).await.into_iter().flatten().flatten());
+        }
+        scarce.extend(roots.iter().filter(|root| replies.iter().filter(|it| !it.contains(root)).count() < needed));
+    }
+    Ok(scarce)
+}
+
+impl Librarian {
+    /// A name that has no document is among them.
+    pub(crate) async fn unheld(&self, asked: GetUnheld) -> Result<ShortKeys, Refusal> {
+        let ((reply, places), ShortKeys(mut keys)) = (oneshot::channel(), asked.keys.clone());
+        _ = self.inquiries.send(Inquiry { asked, reply }).await;
+        let places = places.await.map_err(|_| Refusal::Behind)?;
+        let roots = places.values().flatten().copied().collect();
+        let scarce = scarce_among(&self.membership.members(), roots).await?;
+        keys.retain(|key| places.get(key).is_none_or(|roots| roots.iter().any(|root| scarce.contains(root))));
+        Ok(ShortKeys(keys))
+    }
+}
+
+impl Inquiry {
+    /// It goes unanswered unless the catalog has reached its snapshot.
+    pub fn answer(self, seating: Option<&Seating>) {
+        let Self { asked: GetUnheld { snapshot, keys: ShortKeys(keys) }, reply } = self;
+        let Some(seating) = seating.filter(|it| it.catalog.snapshot() >= snapshot) else { return };
+        let of_key = |key| Some((key, vec![seating.stripe_of(seating.catalog.directory().get(key)?)?.1]));
+        let mut places = Places::from_iter(keys.into_iter().filter_map(of_key));
+        for (_, row) in seating.catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none()) {
+            for lodger in &row.lodgers {
+                places.entry(lodger.key).and_modify(|roots| roots.extend(&row.roots));
+            }
+        }
+        _ = reply.send(places);
+    }
+}
