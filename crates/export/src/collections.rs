@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use lanternfold_protocol::catalog::Name;
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 
+use crate::marks::Part;
 use crate::{Cover, Document, Saved, Writer};
 
 pub(crate) const COLLECTIONS: &str = "collections";
@@ -32,10 +33,17 @@ impl Writer {
     ) -> Result<Saved> {
         let folder = match name.collection() {
             CollectionId::EVERYBODY => PathBuf::new(),
-            id => folder(id, keyring.title(id).context("a document lies in no collection of this library")?),
+            id => self
+                .begin_collection(id, keyring.title(id).context("a document lies in no collection of this library")?)?,
         };
         let saved = Self { dir: self.dir.join(&folder) }.save_document(name.as_str(), is_text, bytes, same)?;
         Ok(Saved { file: folder.join(saved.file), ..saved })
+    }
+
+    /// Returns its folder within the export.
+    pub(crate) fn begin_collection(&self, id: CollectionId, title: &str) -> Result<PathBuf> {
+        let folder = folder(id, title);
+        Part::Collection(in_a_name(title)).begin(&self.dir.join(&folder)).map(|()| folder)
     }
 }
 
@@ -59,19 +67,11 @@ impl Document {
     }
 }
 
-/// Whether this is a folder in which an export has documents of its collections, or their earlier versions.
-pub fn holds_collections(path: &Path) -> bool {
-    let is_beside = |name| path.with_file_name(name).exists();
-    let is_older = || {
-        path.canonicalize().is_ok_and(|it| it.ends_with(Path::new(OLDER).join(COLLECTIONS)))
-            && path.join("../..").join(crate::LOG).exists()
-    };
-    (path.ends_with(COLLECTIONS) || path.ends_with("history"))
-        && is_beside(COLLECTIONS)
-        && (is_beside(crate::LOG) || is_older())
-}
-
 /// The number keeps apart titles that a file system would not.
 fn folder(CollectionId(number): CollectionId, title: &str) -> PathBuf {
-    Path::new(COLLECTIONS).join(format!("{number}-{}", title.replace(|it: char| !it.is_alphanumeric(), "-")))
+    Path::new(COLLECTIONS).join(format!("{number}-{}", in_a_name(title)))
+}
+
+pub(crate) fn in_a_name(title: &str) -> String {
+    title.replace(|it: char| !it.is_alphanumeric(), "-")
 }

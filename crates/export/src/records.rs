@@ -3,9 +3,12 @@
 //! Names are plain text here, exactly as the library had them: a later version may have other rules for names.
 //! In the history, one that is not everybody's comes after U+0003 and its collection's number in four digits.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use lanternfold_protocol::catalog::{Action, Details, DetailsError, Fields, Item, LogEnd, LogEntry, LogPage, Loss};
+use lanternfold_protocol::catalog::{
+    Action, Details, DetailsError, Fields, Item, Keeping, LogEnd, LogEntry, LogPage, Loss,
+};
 use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -24,6 +27,20 @@ pub struct Cover {
     /// The titles of its collections, from number 1 on.
     #[serde(default)]
     pub collections: Vec<String>,
+    /// An older export does not say.
+    #[serde(default)]
+    pub heritage: Option<Heritage>,
+}
+
+/// What a library that is founded with an export takes from the roster of the one that was exported.
+#[derive(Serialize, Deserialize)]
+pub struct Heritage {
+    /// How long it kept earlier versions, and how many bytes of them.
+    pub keeping: Keeping,
+    /// The keys that it had revoked, and those that stand for revoked subjects.
+    pub revoked: BTreeSet<PublicKey>,
+    /// The sign-in provider that those subjects were of.
+    pub issuer: Option<String>,
 }
 
 /// One file of an export.

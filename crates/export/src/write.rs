@@ -13,6 +13,8 @@ use lanternfold_protocol::trust::Digest;
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 
+use crate::lists::hash_line;
+use crate::marks::{MARK, Part};
 use crate::{COVER, Cover, Document, Export, INDEX, LOG, LogItem, Saved, VERSIONS, Version};
 
 /// An export in the making. Many threads may save files at once.
@@ -34,7 +36,7 @@ impl Writer {
     pub fn save_document(&self, name: &str, is_text: bool, bytes: &[u8], same: Option<&Path>) -> Result<Saved> {
         // Putting documents/ and other/ into a library brings the texts along, tied to their PDFs again.
         let (folder, other) = if is_text { ("texts", "other-texts") } else { ("documents", "other") };
-        let is_path = name.split('/').all(|part| !matches!(part, "" | "." | ".."));
+        let is_path = name.split('/').all(|part| !matches!(part, "" | "." | ".." | MARK));
         let by_name = is_path.then(|| self.create_file(Path::new(folder).join(name), same).ok()).flatten();
         let by_hash = || self.create_file(Path::new(other).join(Digest::of(name.as_bytes()).to_string()), same);
         self.fill(by_name.map_or_else(by_hash, Ok), bytes)
@@ -42,6 +44,7 @@ impl Writer {
 
     /// Saves the version that this entry of the log displaced, or that version's text.
     pub fn save_version(&self, entry: u64, is_its_text: bool, bytes: &[u8], same: Option<&Path>) -> Result<Saved> {
+        ["history", "history/versions"].iter().try_for_each(|folder| Part::History.begin(&self.dir.join(folder)))?;
         let file = format!("history/versions/{entry}{}", if is_its_text { ".txt" } else { "" });
         self.fill(self.create_file(file.into(), same), bytes)
     }
@@ -99,6 +102,7 @@ impl Export {
 
 impl Writer {
     /// Writes the lists, once all else is durable. The index comes last, so a folder with `index.jsonl` has every document.
+    /// Its hash file has the hashes of all the other lists too.
     pub fn write_lists(
         &self,
         lacks: Lacks,
@@ -107,38 +111,40 @@ impl Writer {
         versions: &[Version],
         documents: impl Iterator<Item = Result<impl Borrow<Document>>>,
     ) -> Result<()> {
-        create_folder(&self.dir.join(COVER).with_file_name(""))?;
+        Part::History.begin(&self.dir.join("history"))?;
         lanternfold_disk::sync_everything(&self.dir)?;
-        self.write_list::<Cover>(lacks.cover(), [Ok(cover)])?;
-        self.write_list::<LogItem>(LOG, log)?;
-        self.write_list::<Version>(VERSIONS, versions.iter().map(Ok))?;
+        let mut others = self.write_list::<Cover>(lacks.cover().as_ref(), [Ok(cover)])?;
+        others += &self.write_list::<LogItem>(LOG.as_ref(), log)?;
+        others += &self.write_list::<Version>(VERSIONS.as_ref(), versions.iter().map(Ok))?;
         let mut documents = documents.map(|line| line.map(|it| it.borrow().clone())).peekable();
-        let mut draft_index = |(id, folder): (CollectionId, PathBuf)| {
-            let own = documents.peeking_take_while(|line| !line.as_ref().is_ok_and(|it| it.collection() != id));
-            let writer = Self { dir: self.dir.join(&folder) };
-            create_folder(&writer.dir)?;
-            writer.draft_list::<Document>(lacks.index(), own.map(|line| line?.seen_from(&folder)))
-        };
-        let everybodys = draft_index(Default::default())?;
-        cover.folders().try_for_each(|collection| publish(draft_index(collection)?))?;
+        let is_in = |id| move |line: &Result<Document>| !line.as_ref().is_ok_and(|it| it.collection() != id);
+        let everybodys = documents.peeking_take_while(is_in(CollectionId::EVERYBODY));
+        let hash = self.draft_list::<Document>(lacks.index().as_ref(), everybodys)?;
+        for (id, title) in (1..).map(CollectionId).zip(&cover.collections) {
+            let folder = self.begin_collection(id, title)?;
+            let own = documents.peeking_take_while(is_in(id)).map(|line| line?.seen_from(&folder));
+            others += &self.write_list::<Document>(&folder.join(lacks.index()), own)?;
+        }
         ensure!(documents.next().is_none(), "a document lies in no collection of this library");
-        publish(everybodys)
+        self.publish(lacks.index().as_ref(), hash, &others)
     }
 
+    /// Returns its line for the index's hash file.
     fn write_list<T: Serialize>(
         &self,
-        list: &str,
+        list: &Path,
         lines: impl IntoIterator<Item = Result<impl Borrow<T>>>,
-    ) -> Result<()> {
-        publish(self.draft_list(list, lines)?)
+    ) -> Result<String> {
+        let hash = self.draft_list(list, lines)?;
+        self.publish(list, hash, "").map(|()| hash_line(hash, list))
     }
 
-    /// Returns the path that it is to be [published](publish) under.
+    /// Returns its hash.
     fn draft_list<T: Serialize>(
         &self,
-        list: &str,
+        list: &Path,
         lines: impl IntoIterator<Item = Result<impl Borrow<T>>>,
-    ) -> Result<PathBuf> {
+    ) -> Result<Digest> {
         let path = self.dir.join(list);
         let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
         let file = lanternfold_disk::options_with_mode(0o600)
@@ -155,15 +161,16 @@ impl Writer {
             file.write_all(line.as_bytes()).with_context(failed)?;
         }
         file.flush().and_then(|()| file.get_ref().sync_all()).with_context(failed)?;
-        let hash = format!("{}  {}\n", Digest(hash.finalize().into()), path.file_name().unwrap_or_default().display());
-        write(&path.with_added_extension("sha256"), hash.as_bytes())?;
-        Ok(path)
+        Ok(Digest(hash.finalize().into()))
     }
-}
 
-fn publish(path: PathBuf) -> Result<()> {
-    let (draft, failed) = (path.with_added_extension("draft"), || format!("cannot write {}", path.display()));
-    fs::rename(&draft, &path)
-        .and_then(|()| lanternfold_disk::sync_folder(&path.with_file_name(".")))
-        .with_context(failed)
+    /// Gives a draft its name, and a hash file with these `further` lines.
+    fn publish(&self, list: &Path, hash: Digest, further: &str) -> Result<()> {
+        let path = self.dir.join(list);
+        let hashes = hash_line(hash, list.file_name().unwrap_or_default().as_ref()) + further;
+        write(&path.with_added_extension("sha256"), hashes.as_bytes())?;
+        fs::rename(path.with_added_extension("draft"), &path)
+            .and_then(|()| lanternfold_disk::sync_folder(&path.with_file_name(".")))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
 }

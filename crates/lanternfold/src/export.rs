@@ -86,6 +86,7 @@ impl Export {
             manifest: id.manifest,
             age_ms,
             collections: client.collections(),
+            heritage: Some(export::Heritage::of(&client.members().roster)),
         };
         let (versions, slot_bytes, [mut count, mut odd, mut long]) =
             (history.versions(), client.limits().slot_bytes, [0; 3]);

@@ -52,6 +52,8 @@ pub struct Import {
     /// How a CSV writes a double quote within a value [default: as its rows show]
     #[arg(long, value_parser = quotings())]
     quoting: Option<Quoting>,
+    #[arg(skip)]
+    target: Option<String>,
 }
 
 fn quotings() -> impl TypedValueParser<Value = Quoting> {
@@ -77,7 +79,8 @@ struct Tally {
 }
 
 impl Import {
-    pub fn run(self, session: &Session) -> Result<()> {
+    pub fn run(mut self, session: &Session) -> Result<()> {
+        self.target = session.collection.clone();
         let profile = session.profile()?;
         let Credential { retrievals_per_second, .. } = profile.credential.open(&profile.library)?;
         let sender = Sender {

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use globset::GlobSet;
 use lanternfold_client::vetting::{Caution, Vetted, is_litter};
 use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Listing, Name};
+use lanternfold_export::Guard;
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
@@ -101,7 +102,7 @@ impl Put {
         let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
         let details = self.details.as_deref().map(read).transpose()?;
         let mut remarks = Remarks::default();
-        let (mut uploads, mut codes) = self.list(details.as_ref(), &mut remarks);
+        let (mut uploads, mut codes) = self.list(session, details.as_ref(), &mut remarks);
         if let Some(list) = &details {
             let unlisted: Vec<_> = uploads.iter().filter(|upload| upload.row.is_none()).map(|it| &*it.path).collect();
             remarks::on_list(list, &unlisted, uploads.len());
@@ -140,11 +141,17 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list<'a>(&self, details: Option<&'a List>, remarks: &mut Remarks) -> (Vec<Upload<'a>>, Vec<Code>) {
+    fn list<'a>(
+        &self,
+        session: &Session,
+        details: Option<&'a List>,
+        remarks: &mut Remarks,
+    ) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
+            let guard = Guard::new(root, session.collection.as_deref());
             let is_wanted = |path: &Path| {
-                !leaves_out_as_privileged(path)
+                !leaves_out_as_privileged(&guard, path)
                     && !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path))
             };
             let walk = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
@@ -223,16 +230,9 @@ impl Put {
     }
 }
 
-/// Whether this is a folder in which an export has what is not everybody's. If so, it says that.
-pub fn leaves_out_as_privileged(path: &Path) -> bool {
-    let is_privileged = lanternfold_export::holds_collections(path);
-    if is_privileged {
-        eprintln!(
-            "Left out {}: it is not everybody's. Put a collection's documents/ with --collection.",
-            path.display()
-        );
-    }
-    is_privileged
+/// Whether this is a part of an export that the upload's readers may not see. If so, it says that.
+pub fn leaves_out_as_privileged(guard: &Guard, path: &Path) -> bool {
+    guard.objection(path).inspect(|why| eprintln!("Left out {}: {why}.", path.display())).is_some()
 }
 
 fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool {

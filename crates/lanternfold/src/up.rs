@@ -3,6 +3,7 @@ use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
+use lanternfold_export::Export;
 use lanternfold_front::site::{Site, host, sign_in_fragment};
 use lanternfold_node::scan::ScanWith;
 use lanternfold_node::settings::{read_toml, write};
@@ -31,12 +32,12 @@ pub struct Up {
     /// What the servers scan with [default: as last time, or the processor]
     #[arg(long, value_name = "WITH")]
     scan: Option<ScanWith>,
-    /// How long a new library keeps what is deleted or replaced
-    #[arg(long, default_value_t = Keeping::default().days(), value_name = "DAYS")]
-    restore_days: f64,
-    /// How much of that it keeps before it refuses to delete or replace
-    #[arg(long, default_value_t = Keeping::default().gigabytes(), value_name = "GB")]
-    restore_gigabytes: f64,
+    /// How long a new library keeps what is deleted or replaced [default: 30, or with --from as long as the export's library did]
+    #[arg(long, value_name = "DAYS")]
+    restore_days: Option<f64>,
+    /// How much of that it keeps before it refuses to delete or replace [default: 240, or with --from as much as that did]
+    #[arg(long, value_name = "GB")]
+    restore_gigabytes: Option<f64>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
@@ -72,6 +73,7 @@ impl Up {
                 .transpose()?
                 .zip(self.certificate_key.map(absolute).transpose()?),
         };
+        let usual = self.from.as_ref().map_or(Keeping::default(), |from| Export::keeping_in(from, Keeping::default()));
         let plan = Plan {
             dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
@@ -81,7 +83,10 @@ impl Up {
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
             large_from: self.shape.large_from,
-            keeping: Keeping::new(self.restore_days, self.restore_gigabytes),
+            keeping: Keeping::new(
+                self.restore_days.unwrap_or(usual.days()),
+                self.restore_gigabytes.unwrap_or(usual.gigabytes()),
+            ),
             unused_ports: 0,
             relays: self.relays.into(),
             librarians: self.librarians.into(),

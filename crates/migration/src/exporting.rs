@@ -4,14 +4,20 @@ use std::path::Path;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use lanternfold_export::{Cover, Deed, Described, Document, Export, Lacks, LogItem, Version, Write, Writer};
+use lanternfold_export::{Cover, Deed, Described, Document, Export, Heritage, Lacks, LogItem, Version, Write, Writer};
 use lanternfold_format3 as old;
 use lanternfold_protocol::catalog::Fields;
-use lanternfold_protocol::trust::{Digest, PublicKey};
+use lanternfold_protocol::trust::{Digest, PublicKey, Roster};
 use parking_lot::Mutex;
 
-/// Writes all of the library into the new folder `dir`.
-pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &ProgressBar) -> Result<Export> {
+/// Writes all of the library into the new folder `dir`. `roster` is its own, converted.
+pub fn export(
+    key: PublicKey,
+    library: &old::Library,
+    roster: &Roster,
+    dir: &Path,
+    progress: &ProgressBar,
+) -> Result<Export> {
     let (writer, old::SnapshotId { number: snapshot, manifest }) = (Writer::create(dir)?, library.snapshot());
     let (documents, versions) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
     progress.set_length(library.count() as u64);
@@ -47,6 +53,7 @@ pub fn export(key: PublicKey, library: &old::Library, dir: &Path, progress: &Pro
             manifest: Digest(manifest),
             age_ms: library.age_ms(),
             collections: Vec::new(),
+            heritage: Some(Heritage::of(roster)),
         },
         documents: documents.into_inner(),
         log: library.log()?.into_iter().map(log_item).collect(),

@@ -22,6 +22,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use lanternfold_export::{Export, LogItem};
 use lanternfold_format3 as old;
+use lanternfold_node::require;
 use lanternfold_node::settings::NodeSettings;
 use lanternfold_protocol::catalog::SnapshotId;
 
@@ -61,8 +62,14 @@ fn register_in(file: &Path) -> Option<old::SnapshotId> {
 async fn begin_register(node: &NodeSettings, genesis: SnapshotId) -> Result<()> {
     if node.etcd.is_some() {
         let register = node.register()?;
-        let unused = register.read().await?.filter(|held| held.number == genesis.number);
-        register.swap(unused, genesis).await?;
+        let held = register.read().await?;
+        require!(
+            held.is_none_or(|held| held.number == genesis.number),
+            "the register in etcd has gone on from an earlier migration. If that library still runs, start its servers \
+             and repeat this. If every node has gone back, run `etcdctl del lanternfold/{}/register-4` first",
+            node.library
+        );
+        register.swap(held, genesis).await?;
     }
     Ok(())
 }

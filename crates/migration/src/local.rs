@@ -85,9 +85,9 @@ async fn build(
     let tenant = read_secret_toml::<NodeKeys>(&dir.join("tenant.toml"))?.signing;
     let register = folders.iter().filter_map(|data| register_in(&data.join("register"))).max();
     let old = old::Library::open(&library.0, &in_force, folders, register)?;
-    let export = exporting::export(library, &old, &dir.join(WORK).join("export"), progress)?;
     let cell = in_force.cells.first().context("its roster has no cell")?.id;
     let mut roster = roster::convert(in_force, cell, version, old.snapshot())?;
+    let export = exporting::export(library, &old, &roster, &dir.join(WORK).join("export"), progress)?;
     Vault::founding(&tenant).lock(&mut roster, &tenant, &[])?;
     roster.validate()?;
 

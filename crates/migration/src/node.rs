@@ -3,6 +3,8 @@
 //! This is the fence. A node that has seen anything later than the tenant's export does not switch. A write is acknowledged
 //! once a quorum has it, so the new library cannot begin without it. And a node that has switched no longer starts with the
 //! earlier version, so by the time that the new library takes a write, too few are left to answer from the old.
+//!
+//! Whether a node has switched is told by the formats of its roster and heads, never by a folder's being there.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,10 +12,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use lanternfold_disk::{claim, sync_everything};
 use lanternfold_format3 as old;
+use lanternfold_librarian::register;
 use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::settings::{NodeSettings, create_folder, read_binary, read_roster, write};
 use lanternfold_node::{bad_input, membership, require};
 use lanternfold_operations::operator;
+use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{EpochCause, PublicKey, Role, Roster};
 use lanternfold_server::Mark;
 use lanternfold_server::store::{File, parse_head};
@@ -22,6 +27,10 @@ use crate::{BEFORE, WORK, begin_register, register_in, rename, roster, tenant};
 
 /// In [`BEFORE`], until the new files are all in place.
 const UNFINISHED: &str = "unfinished";
+/// In [`BEFORE`], for what lay in the way of a second parcel.
+const SET_ASIDE: &str = "set-aside";
+/// The formats of a server's folder that the earlier version wrote. A head's file begins with one.
+const OLD_FOLDERS: [u8; 2] = [3, 4];
 
 /// Switches a node to the new library. `parcel` has the new tenant's `roster` and `genesis`, and a server's own folder of
 /// `shards`. Returns the node's role, unless it is a server that is no longer needed. A run that was cut short can be
@@ -33,38 +42,29 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
     let ((_, new), genesis) = (read_roster(&roster_file, &settings.library)?, read_binary::<Genesis>(&genesis_file)?);
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
     let Some(role) = role else { return retire(settings, &new, &key).map(|()| None) };
-    let (before, moving) = (data.join(BEFORE), data.join(WORK));
-    let has_this_epoch = settings.load_roster().is_ok_and(|(_, own)| own.epochs.starts_with(&new.epochs));
-    if has_this_epoch && before.exists() && !before.join(UNFINISHED).exists() {
+    let (before, own) = (data.join(BEFORE), settings.load_roster().ok().map(|(_, own)| own));
+    let has_switched = own.is_some() && !has_old_files(data) && !data.join(WORK).exists();
+    let has_this_parcel = own.is_some_and(|own| is_from_parcel(settings, &own, &new, &genesis));
+    if has_switched && has_this_parcel && !before.join(UNFINISHED).exists() {
         return Ok(Some(role));
     }
-    new.share_of(&key).map(|share| Founders::shard_for(&genesis, &genesis_file, share)).transpose()?;
+    let shard = new.share_of(&key).map(|share| Founders::shard_for(&genesis, &genesis_file, share)).transpose()?;
 
     let claimed = claim_stopped(settings)?;
-    if before.exists() {
+    if has_switched {
         // It was cut short, or the tenant has migrated again.
+        let register =
+            if role == Role::Librarian && !has_this_parcel { settings.register()?.read().await? } else { None };
+        require!(
+            before.exists() && new_snapshots(data).chain(register).all(|id| id.number <= genesis.head.id.number),
+            "nothing was changed: this node has served a migrated library"
+        );
         check(settings, &new, &before.join("roster"), vec![before.clone()])?;
-        let heads = [false, true].map(|which| fs::read(data.join(File::Head(which).to_string())).unwrap_or_default());
-        let register = if role == Role::Librarian { settings.register()?.read().await? } else { None };
-        let mut reached = heads.iter().filter_map(|file| parse_head(file)).map(|head| head.id).chain(register);
-        require!(reached.all(|id| id.number <= genesis.head.id.number), "this node has served a migrated library");
         write(&before.join(UNFINISHED), b"")?;
         operator::join(settings, &roster_file, None).await?;
-        stored_files(data)?.into_iter().try_for_each(fs::remove_file)?;
+        make_room(data, &genesis, shard.flatten().as_deref())?;
     } else {
-        let kept = moving.join("roster");
-        let own = if kept.exists() && settings.load_roster().is_ok() { &kept } else { &settings.roster };
-        check(settings, &new, own, vec![data.clone(), moving.clone()])?;
-        create_folder(&moving)?;
-        write(&kept, &fs::read(own)?)?;
-        write(&moving.join(UNFINISHED), b"")?;
-        // From here on the earlier version does not start.
-        operator::join(settings, &roster_file, None).await?;
-        for file in stored_files(data)? {
-            fs::rename(&file, moving.join(file.file_name().unwrap_or_default()))?;
-        }
-        sync_everything(data)?;
-        rename(&moving, &before)?;
+        switch(settings, &new, &roster_file).await?;
     }
     drop(claimed);
 
@@ -76,6 +76,86 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
     fs::remove_file(before.join(UNFINISHED))?;
     sync_everything(data)?;
     Ok(Some(role))
+}
+
+/// Gives the node the new roster, and moves its old files into [`BEFORE`]. A node that has gone back may have left that
+/// folder behind, with any part of what it held.
+async fn switch(settings: &NodeSettings, new: &Roster, roster_file: &Path) -> Result<()> {
+    let (data, before, moving) = (&settings.data, settings.data.join(BEFORE), settings.data.join(WORK));
+    require!(
+        new_snapshots(data).next().is_none() && !(before.exists() && moving.exists()),
+        "nothing was changed: {} has files of a migrated library too. Finish going back first, as docs/migrating.md says",
+        data.display()
+    );
+    let rosters = [settings.roster.clone(), moving.join("roster"), before.join("roster")];
+    let own = rosters.iter().find(|file| roster::read(&settings.library, file).is_ok()).unwrap_or(&settings.roster);
+    check(settings, new, own, vec![data.clone(), moving.clone(), before.clone()])?;
+    let own = fs::read(own)?;
+    if before.exists() {
+        rename(&before, &moving)?;
+    }
+    create_folder(&moving)?;
+    write(&moving.join("roster"), &own)?;
+    write(&moving.join(UNFINISHED), b"")?;
+    // From here on the earlier version does not start.
+    operator::join(settings, roster_file, None).await?;
+    move_into(&moving, stored_files(data)?)?;
+    sync_everything(data)?;
+    rename(&moving, &before)
+}
+
+/// Empties the folder for a genesis. It removes only what that brings again. The rest may be another parcel's, or the old
+/// library's if going back was begun, and nothing tells which.
+fn make_room(data: &Path, genesis: &Genesis, shard: Option<&Path>) -> Result<()> {
+    let own = Vec::from_iter(genesis.files().into_iter().map(|(name, _)| name));
+    let comes_again = |file: &PathBuf| {
+        let name = file.file_name().unwrap_or_default().to_string_lossy();
+        own.iter().any(|own| *own == name)
+            || shard.is_some_and(|shard| shard.join(&*name).exists())
+            || Mark::parse(&name).is_some()
+            || new_snapshot(file).is_some()
+    };
+    let (needless, others): (Vec<_>, Vec<_>) = stored_files(data)?.into_iter().partition(comes_again);
+    if !others.is_empty() {
+        move_into(&data.join(BEFORE).join(SET_ASIDE), others)?;
+    }
+    Ok(needless.into_iter().try_for_each(fs::remove_file)?)
+}
+
+fn move_into(folder: &Path, files: Vec<PathBuf>) -> Result<()> {
+    create_folder(folder)?;
+    Ok(files.iter().try_for_each(|file| fs::rename(file, folder.join(file.file_name().unwrap_or_default())))?)
+}
+
+/// A corrected parcel has the same version and epoch as the first.
+fn is_from_parcel(settings: &NodeSettings, own: &Roster, new: &Roster, genesis: &Genesis) -> bool {
+    let given = read_roster(&settings.given_roster(), &settings.library).ok().map(|(_, given)| given);
+    own.epochs.starts_with(&new.epochs)
+        && given.iter().chain([own]).all(|it| it.version > new.version || encode(it) == encode(new))
+        && new_snapshots(&settings.data).all(|id| id.number > genesis.head.id.number || id == genesis.head.id)
+}
+
+/// Whether a head or the register in this folder is of the format before.
+fn has_old_files(data: &Path) -> bool {
+    let is_old = |file: Vec<u8>| parse_head(&file).is_none() && file.first().is_some_and(|it| OLD_FOLDERS.contains(it));
+    heads(data).iter().flat_map(fs::read).any(is_old) || register_in(&data.join("register")).is_some()
+}
+
+/// What those of this version's format say.
+fn new_snapshots(data: &Path) -> impl Iterator<Item = SnapshotId> {
+    heads(data).into_iter().chain([data.join("register")]).filter_map(|file| new_snapshot(&file))
+}
+
+fn new_snapshot(file: &Path) -> Option<SnapshotId> {
+    match file.file_name()?.to_str()? {
+        "register" => register::from_text(&fs::read(file).ok()?).ok()?,
+        name if name.starts_with("head-") => Some(parse_head(&fs::read(file).ok()?)?.id),
+        _ => None,
+    }
+}
+
+fn heads(data: &Path) -> [PathBuf; 2] {
+    [false, true].map(|which| data.join(File::Head(which).to_string()))
 }
 
 /// For a server of a cell that does not stay. Left as it is, that cell could go on answering from the old library.
@@ -94,9 +174,7 @@ fn retire(settings: &NodeSettings, new: &Roster, key: &PublicKey) -> Result<()> 
         .iter()
         .filter(|file| file.exists())
         .try_for_each(fs::remove_file)?;
-    for file in stored_files(data)? {
-        fs::rename(&file, before.join(file.file_name().unwrap_or_default()))?;
-    }
+    move_into(&before, stored_files(data)?)?;
     sync_everything(&settings.roster.with_file_name("."))?;
     Ok(sync_everything(data)?)
 }

@@ -64,8 +64,9 @@ pub fn migrate(
     let cell = cells::drop_from_tenant(&new, &in_force)?;
     let new_tenant = Tenant::open(&new)?.unlock(passphrase)?;
 
-    let export = exporting::export(library, &old, &exported, progress)?;
-    let changes = new_tenant.succeed(roster::convert(in_force, cell, version, old.snapshot())?, &export, progress)?;
+    let earlier = roster::convert(in_force, cell, version, old.snapshot())?;
+    let export = exporting::export(library, &old, &earlier, &exported, progress)?;
+    let changes = new_tenant.succeed(earlier, &export, progress)?;
     sync_everything(output)?;
     fs::remove_file(output.join(UNFINISHED))?;
     sync_everything(output)?;

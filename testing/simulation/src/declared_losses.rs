@@ -111,7 +111,7 @@ fn a_write_that_was_decided_on_a_lost_snapshot_is_refused_once_its_number_has_co
         }
         let exact = Seen { snapshot: lost, history: running.history() };
         servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
-        servers.iter().zip(copies).for_each(|(server, copy)| _ = server.drive.replace(copy));
+        servers.iter().zip(copies).for_each(|(server, copy)| server.drive.replace(copy));
         servers.iter().for_each(|server| restore(library, server));
         sleep(10 * SECOND).await;
         declare_loss(library).await;

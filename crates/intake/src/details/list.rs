@@ -202,5 +202,20 @@ fn check_hash(path: &Path, text: &[u8], entries: &[Entry]) -> Result<(), ListErr
         Ok(hash) => hash.starts_with(Digest::of(text).to_string().as_bytes()),
         Err(error) => error.kind() == std::io::ErrorKind::NotFound && !is_marked,
     };
-    if is_sound { Ok(()) } else { Err(ListError::Altered(file)) }
+    if is_sound { check_as_collections(path, text) } else { Err(ListError::Altered(file)) }
+}
+
+/// A collection's index must also be as the hash file of its whole export has it, which is the one that is kept elsewhere.
+/// An older export's has only one line.
+fn check_as_collections(path: &Path, text: &[u8]) -> Result<(), ListError> {
+    let objecting = || {
+        let path = resolved(path)?;
+        let collections = path.parent()?.parent().filter(|folder| folder.ends_with("collections"))?;
+        let file = List::hash_file(&collections.with_file_name(path.file_name()?));
+        let (folder, name) = (path.parent()?.file_name()?.to_str()?, path.file_name()?.display());
+        let line = format!("{}  collections/{}/{name}", Digest::of(text), Name::composed(folder));
+        let hashes = std::fs::read_to_string(&file).ok()?;
+        (hashes.lines().count() > 1 && hashes.lines().all(|other| other != line)).then_some(file)
+    };
+    objecting().map_or(Ok(()), |file| Err(ListError::Altered(file)))
 }

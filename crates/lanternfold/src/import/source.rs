@@ -103,11 +103,12 @@ fn batch(all: &mut impl Iterator<Item = Result<Found>>) -> Option<Vec<Result<Fou
 }
 
 /// In the order of the disk, since sorting a folder would hold all its entries.
-fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
+fn files(Import { source: root, prefix, target, .. }: Import) -> Result<All> {
     let is_export = root.join("index.jsonl.sha256").exists();
     require!(!is_export, "{} is an export; bring it back with `put --details`, or `up --from`", root.display());
     let walk = WalkDir::new(&root).follow_links(true).into_iter();
-    let walk = walk.filter_entry(|entry| !leaves_out_as_privileged(entry.path()));
+    let guard = lanternfold_export::Guard::new(&root, target.as_deref());
+    let walk = walk.filter_entry(move |entry| !leaves_out_as_privileged(&guard, entry.path()));
     let document = move |path: &Path, own: &Path| {
         let own = own.to_str().ok_or_else(|| bad_input!("its name is not Unicode"))?;
         let (name, file) = (Name::new(&format!("{prefix}{own}"))?, path.metadata()?);
@@ -138,7 +139,10 @@ fn files(Import { source: root, prefix, .. }: Import) -> Result<All> {
     })))
 }
 
-fn records(Import { source, prefix, name_field, text_field, quoting }: Import, progress: ProgressBar) -> Result<All> {
+fn records(
+    Import { source, prefix, name_field, text_field, quoting, .. }: Import,
+    progress: ProgressBar,
+) -> Result<All> {
     let is_piped = source == Path::new("-");
     let is_file = !is_piped && source.is_file();
     let shown = if is_piped { "standard input".into() } else { source.display().to_string() };

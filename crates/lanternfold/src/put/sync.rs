@@ -84,7 +84,7 @@ impl Sync {
             Put { paths: vec![self.folder.clone()], prefix, excluded: GlobSet::new(&self.exclude)?, ..Put::default() };
 
         let mut remarks = Remarks::default();
-        let (mut uploads, mut codes) = put.list(None, &mut remarks);
+        let (mut uploads, mut codes) = put.list(session, None, &mut remarks);
         let before = listing(&client)?;
         let gone = if self.delete || self.delete_most { self.gone(&put, &uploads, &before)? } else { Vec::new() };
         let (mut ledger, files) = (Ledger::open(session, &client)?, uploads.len());

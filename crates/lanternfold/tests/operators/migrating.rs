@@ -20,7 +20,11 @@ const GUIDE: &str = include_str!("../../../../docs/migrating.md");
 const TWINS: &str = "caf";
 
 fn unpack(library: &str, into: &Path) {
-    let archive = format!("{}/tests/operators/format-3/{library}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    unpack_from(&format!("format-3/{library}"), into);
+}
+
+pub fn unpack_from(archive: &str, into: &Path) {
+    let archive = format!("{}/tests/operators/{archive}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     fs::create_dir_all(into).unwrap();
     assert!(
         Command::new("tar").args(["-xpf", &archive, "--no-same-owner", "-C"]).arg(into).status().unwrap().success()
@@ -34,7 +38,7 @@ fn shell_with(library: &str) -> Shell {
 }
 
 /// Starts `up` with these arguments, and names its profiles as the guide does.
-fn up(shell: &mut Shell, dir: &str, arguments: &str) -> String {
+pub fn up(shell: &mut Shell, dir: &str, arguments: &str) -> String {
     shell.run(&format!(
         "lanternfold up --no-indexer --dir {dir} {arguments} >up.out 2>&1 & UP=$!
         until grep -qs ^ready up.out; do kill -0 $UP || {{ cat up.out; false; }}; sleep 0.05; done
@@ -43,7 +47,7 @@ fn up(shell: &mut Shell, dir: &str, arguments: &str) -> String {
 }
 
 /// A list's lines, with only these fields. Which of the twins keeps its name is not laid down.
-fn lines(list: PathBuf, fields: &[&str]) -> Vec<String> {
+pub fn lines(list: PathBuf, fields: &[&str]) -> Vec<String> {
     let line = |line: &str| {
         let mut line: Value = serde_json::from_str(line).unwrap();
         if line["name"].as_str().unwrap().starts_with(TWINS) {
@@ -201,6 +205,44 @@ fn a_node_that_has_seen_more_than_the_migration_does_not_switch() {
     shell.run(&format!("lanternfold {migrate} moved; for node in server-{{1,2,2}}; do lanternfold migrate node $node moved/tenant; done"));
     shell.run("diff <(ls server-1/data | grep -v ^library) <(ls server-2/data | grep -v ^library)");
     shell.run("diff -r -x 'head-*' -x roster copies/server-2 server-2/data/before-migration");
+}
+
+#[test]
+fn a_node_that_went_back_in_any_way_loses_no_old_file_when_it_migrates_again() {
+    let (mut shell, _) = operators();
+    shell.run(
+        r#"lanternfold migrate library server-*/data --register librarian/data/register -o moved
+        cp -a server-0 switched; lanternfold migrate node switched moved/tenant
+        sums() { find $1/data -type f -exec sha256sum {} + | cut -c-64 | sort -u; }
+        old=node/data/before-migration
+        empty() { find node/data -maxdepth 1 -type f -delete; }
+        rosters() { cp $old/roster node/roster; cp $old/roster node/roster.given; }"#,
+    );
+    for (going_back, switches) in [
+        ("empty; rosters; mv $old/*-* node/data", true),
+        ("empty; rosters; mv $old/*-* node/data; rm $old/roster", true),
+        ("empty; rosters; cp $old/*-* node/data", true),
+        ("empty; rosters", true),
+        ("empty; mv $old/*-* node/data", true),
+        ("rosters; mv $old/piece-* node/data", false),
+    ] {
+        shell.run(&format!("rm -rf node; cp -a switched node; {going_back}"));
+        if switches {
+            shell.run("lanternfold migrate node node moved/tenant; diff -r switched node");
+        } else {
+            shell.refuses("migrate node node moved/tenant", 2, "Finish going back");
+        }
+        assert_eq!(shell.run("comm -23 <(sums server-0) <(sums node)"), "", "{going_back}");
+    }
+
+    // A corrected parcel is taken, even where going back was only begun. No slip in it shortens the time for versions.
+    shell
+        .run("sed -i 's/^name = .*/name = \"Corrected\"/; s/^restore_days = .*/restore_days = 0/' tenant/library.toml");
+    shell.run("lanternfold migrate library server-*/data --register librarian/data/register -o second");
+    shell.run("grep -q '^restore_days = 30' second/tenant/library.toml");
+    shell
+        .run("rm -r node; cp -a switched node; mv $old/piece-* node/data; lanternfold migrate node node second/tenant");
+    assert_eq!(shell.run("cmp node/roster second/tenant/roster; comm -23 <(sums server-0) <(sums node)"), "");
 }
 
 #[test]

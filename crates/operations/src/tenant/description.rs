@@ -87,10 +87,20 @@ impl Description {
 
     /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
     pub fn allow_long_documents(dir: &Path) -> Result<()> {
+        Self::set_line(dir, "long_documents", true)
+    }
+
+    /// Likewise sets what is kept of earlier versions.
+    pub fn keep(dir: &Path, keeping: Keeping) -> Result<()> {
+        Self::set_line(dir, "restore_days", keeping.days())?;
+        Self::set_line(dir, "restore_gigabytes", keeping.gigabytes())
+    }
+
+    fn set_line(dir: &Path, key: &str, value: impl std::fmt::Display) -> Result<()> {
         Self::load(dir)?;
         let text = std::fs::read_to_string(dir.join(FILE))?;
-        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), "long_documents = true");
-        match lines.iter().position(|line| line.trim_start().starts_with("long_documents")) {
+        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), &*format!("{key} = {value}"));
+        match lines.iter().position(|line| line.trim_start().starts_with(key)) {
             Some(at) => lines[at] = setting,
             None => lines.insert(0, setting),
         }

@@ -18,13 +18,21 @@ impl Tenant {
     pub fn sign_with(&self, export: &Export, progress: &ProgressBar) -> Result<Roster> {
         require!(self.published()?.is_empty(), "this library has begun; `lanternfold put` adds documents to it");
         self.require_new()?;
-        self.found(self.described()?, export, progress)
+        let mut roster = self.described_for(export)?;
+        export.revoke_in(&mut roster);
+        roster.revoked.extend(self.revoked_subjects(&roster)?);
+        for (role, node) in roster.nodes() {
+            let why = "was revoked in the library that was exported; make it new keys";
+            require!(!roster.revoked.contains(&node.key), "the {role} at {} {why}", node.address);
+        }
+        roster.validate()?;
+        self.found(roster, export, progress)
     }
 
     /// Signs the first roster of a library that takes the place of an `earlier` one under the same key. That has the
     /// version and the epochs to go on with. Returns how the description and the cards make the new roster differ.
     pub fn succeed(&self, earlier: Roster, export: &Export, progress: &ProgressBar) -> Result<Vec<String>> {
-        let mut roster = succession::follow(&[&earlier], self.described()?, earlier.version)?;
+        let mut roster = succession::follow(&[&earlier], self.described_for(export)?, earlier.version)?;
         roster.revoked.extend(self.revoked_subjects(&roster)?);
         roster.validate()?;
         Ok(succession::changes(&earlier, &self.found(roster, export, progress)?))
@@ -41,6 +49,22 @@ impl Tenant {
         self.refuse_peoples_keys(&described)?;
         let version = self.charters.era() * Charters::VERSIONS + 1;
         Ok(Roster { version, charters: self.charters.clone(), ..described })
+    }
+
+    /// The same, once the description keeps the export's versions for as long as its library did. Otherwise they would be
+    /// erased at once, or at the next signing.
+    fn described_for(&self, export: &Export) -> Result<Roster> {
+        let described = self.described()?;
+        let keeping = Export::keeping_in(&export.dir, described.keeping);
+        if keeping != described.keeping {
+            let (days, gigabytes) = (keeping.days(), keeping.gigabytes());
+            Description::keep(&self.dir, keeping)?;
+            eprintln!(
+                "library.toml now has restore_days = {days} and restore_gigabytes = {gigabytes}, so that no earlier \
+                 version is lost. You can lower them once the library runs."
+            );
+        }
+        Ok(Roster { keeping, ..described })
     }
 
     /// For a folder that has published nothing.

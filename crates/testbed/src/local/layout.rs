@@ -160,7 +160,8 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
     let (mut roster, keys) = crate::enlist("Local library", scheme, &addresses);
     (roster.long_documents, roster.settling_ms) = (plan.long_documents, plan.settling_ms);
-    roster.keeping = plan.keeping;
+    (roster.keeping, roster.web.sign_in) = (plan.keeping, plan.web.sign_in.clone());
+    export.iter().for_each(|export| export.revoke_in(&mut roster));
     let furnish = |(node, keys): (&Process, &NodeKeys)| {
         let is_server = node.role == Role::Server;
         let settings = NodeSettings {
