@@ -28,7 +28,7 @@ enum Fetched {
     /// With how many documents all collections have, and what opens the listings that are searched.
     Lists(TextSearch, Delivery, u32, Box<dyn FnOnce() -> Result<Listings, Error> + Send + Sync>),
     /// With a snapshot, and where each record's document lies.
-    Records(TextSearch, u64, Result<Vec<Option<Hint>>, Error>),
+    Records(TextSearch, u64, Result<Vec<Hint>, Error>),
 }
 
 impl Client {

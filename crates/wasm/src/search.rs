@@ -82,12 +82,11 @@ impl Search {
     }
 
     /// The `page` that the local API would give, each document's score, and its place among the records.
-    pub fn page(self, snapshot: f64, hints: Vec<JsValue>) -> Outcome<JsValue> {
-        let hint = |(name, parts): (_, JsValue)| {
-            let parts = parts.dyn_into::<Array>().ok()?;
-            Hint::posted(name, &[0, 1].map(|at| Uint8Array::new(&parts.get(at)).to_vec())).ok()
+    pub fn page(self, snapshot: f64, hints: Vec<Array>) -> Outcome<JsValue> {
+        let hint = |(name, parts): (_, Array)| {
+            Hint::posted(name, &[0, 1].map(|at| Uint8Array::new(&parts.get(at)).to_vec())).map_err(Problem::input)
         };
-        let hints = Vec::from_iter(self.0.names().into_iter().zip(hints).map(hint));
+        let hints = self.0.names().into_iter().zip(hints).map(hint).collect::<Result<Vec<_>, _>>()?;
         let (page, places) = self.0.page(snapshot as u64, &hints)?;
         Ok(with_field(&json!({ "places": places }), "ranked", with_scores(&page)))
     }

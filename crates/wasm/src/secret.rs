@@ -125,8 +125,9 @@ impl Retrieval {
             }
             Ok(Opened::Hints(hints)) => {
                 let parts = |hint: &PostedHint| Array::from_iter(hint.iter().map(|part| Uint8Array::from(&part[..])));
-                let hints = Array::from_iter(hints.iter().map(|hint| JsValue::from(hint.as_ref().map(parts))));
-                with_field(&json!({ "outcome": "hints" }), "hints", hints)
+                let hints =
+                    hints.iter().map(|(exists, hint)| with_field(&json!({ "exists": exists }), "parts", parts(hint)));
+                with_field(&json!({ "outcome": "hints" }), "hints", Array::from_iter(hints))
             }
             Err(error) => {
                 let Problem { kind, message } = error.into();

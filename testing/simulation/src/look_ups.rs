@@ -129,18 +129,22 @@ fn a_result_opens_without_a_look_up_whatever_has_become_of_it() {
         let (hints, spans) = reader.spans(reader.client.locate(&Vec::from_iter((0..5).map(name)))).await;
         assert_eq!(spans, [Span::Directory(LookUp::Results)]);
         let hints = hints.unwrap();
-        assert_eq!(Vec::from_iter(hints.iter().map(Option::is_some)), [true, true, true, true, false]);
+        assert_eq!(Vec::from_iter(hints.iter().map(|hint| hint.exists())), [true, true, true, true, false]);
 
         writer.put(name(1), Vec::from_iter(0..100)).await.unwrap();
         writer.delete(name(2)).await.unwrap();
         writer.delete(name(3)).await.unwrap();
         put_many(&writer, 10..20, 1).await;
         writer.put(name(3), vec![3; 20]).await.unwrap();
-        let expected = [Some(vec![1; 20]), Some(Vec::from_iter(0..100)), None, Some(vec![3; 20])];
-        for (hint, expected) in hints.iter().flatten().zip(expected) {
+        let expected = [Some(vec![1; 20]), Some(Vec::from_iter(0..100)), None, Some(vec![3; 20]), None];
+        for (hint, expected) in hints.iter().zip(expected) {
             let (found, spans) = reader.spans(reader.client.get_by(hint)).await;
             assert_eq!((found.unwrap().bytes, spans), (expected, vec![Span::Documents]));
         }
+
+        writer.put(name(4), vec![4; 20]).await.unwrap();
+        let (found, spans) = reader.spans(reader.client.get_by(&hints[4])).await;
+        assert_eq!((found.unwrap().bytes, spans), (Some(vec![4; 20]), vec![Span::Documents]), "it has come since");
 
         // A device that has not seen those commits cannot vouch for any hint.
         for number in 20..40 {
@@ -148,7 +152,7 @@ fn a_result_opens_without_a_look_up_whatever_has_become_of_it() {
         }
         let newcomer = Watched::open(load).await;
         for (at, byte) in [(0, 1), (3, 3)] {
-            let (found, spans) = newcomer.spans(newcomer.client.get_by(hints[at].as_ref().unwrap())).await;
+            let (found, spans) = newcomer.spans(newcomer.client.get_by(&hints[at])).await;
             assert_eq!((found.unwrap().bytes, spans), (Some(vec![byte; 20]), vec![LOOK_UP, Span::Documents]));
         }
 

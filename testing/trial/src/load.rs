@@ -187,7 +187,7 @@ impl Clients {
 /// Returns when the request is due.
 async fn locate(request: &Request, device: &Client, clock: Clock) -> Result<Option<Hint>, Error> {
     let hint = match request.verb {
-        Verb::Get => device.locate(std::slice::from_ref(&request.name)).await.map(|mut hints| hints.remove(0)),
+        Verb::Get => device.locate(std::slice::from_ref(&request.name)).await.map(|mut hints| hints.pop()),
         _ => Ok(None),
     };
     tokio::time::sleep_until(clock.instant(request.at).into()).await;

@@ -283,8 +283,13 @@ impl Stage {
             patiently(|| self.writer.put(names[0].clone(), "Soon gone.")).await?;
             let hints = patiently(|| self.writer.locate(&names)).await?;
             patiently(|| self.writer.delete(names[0].clone())).await?;
-            hints.into_iter().collect::<Option<_>>().context("both were there")
+            Ok(hints)
         })
+    }
+
+    pub(crate) fn hints_of_missing_and_present(&self) -> Result<Vec<Hint>> {
+        let names = [self.names.missing.clone(), self.names.first.clone()];
+        Ok(self.runtime.block_on(patiently(|| self.writer.locate(&names)))?)
     }
 
     /// What a correct retrieval returns.

@@ -219,8 +219,7 @@ export class Reader {
     if (![1, 4, 16, 64, 256, 1024].includes(slots)) {
       throw new ReaderError("input", "a retrieval fetches 1, 4, 16, 64, 256 or 1024 slots");
     }
-    if (hint && hint.name.normalize() !== name.normalize())
-      throw new ReaderError("input", "the hint is another name's");
+    if (hint) checkHint(hint, name);
     if (rest.collection !== undefined && checkTitle(rest.collection)?.normalize() !== collection?.normalize())
       throw new ReaderError("input", "the hint is of another collection");
     const [number, parts] = [this.#retrievals++, slots === 1 ? hint?.parts : undefined];
@@ -233,15 +232,15 @@ export class Reader {
   }
 
   /**
-   * Looks up to 12 names up privately, and gives a hint for each that the library has. Peers see the call, and neither the
+   * Looks up to 12 names up privately, and gives a hint for each, also a missing one. Peers see the call, and neither the
    * names nor their number. They also see whether a `get` has a hint, so locate all of a search's results, always, and
    * nothing else. The promise settles as that of `get` does.
    */
-  async locate(names: string[], options: InCollection = {}): Promise<(Hint | undefined)[]> {
+  async locate(names: string[], options: InCollection = {}): Promise<Hint[]> {
     return this.#locate(names, Array(names.length).fill(this.#collectionIn(checkOptions(options, ["collection"]))));
   }
 
-  async #locate(names: string[], collections: (string | null)[]): Promise<(Hint | undefined)[]> {
+  async #locate(names: string[], collections: (string | null)[]): Promise<Hint[]> {
     if (names.length > RESULTS_LOCATED) throw new ReaderError("input", "at most 12 names can be located at once");
     for (const name of names) checkName(name);
     const number = this.#retrievals++;
@@ -251,7 +250,7 @@ export class Reader {
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     const hints = opened!.outcome === "hints" ? opened!.hints : [];
-    return names.map((name, at) => hints[at] && { name, collection: collections[at], parts: hints[at] });
+    return names.map((name, at) => ({ name, collection: collections[at], ...hints[at] }));
   }
 
   /**
@@ -345,7 +344,7 @@ export class Reader {
     );
     return withinPause(RANKING_MS, () => {
       if (failure) throw failure;
-      const hints = located.slice(0, names.length).map((hint) => hint?.parts);
+      const hints = located.slice(0, names.length).map((hint) => [...hint.parts]);
       const { ranked, places } = inModule(() => search.page(switched, hints));
       return { subject, switched, found: { ...ranked, hints: places.map((at: number) => located[at]) } };
     });
@@ -539,4 +538,13 @@ function given(details: Details = {}): Details {
 function startOf(text: string): string {
   const { read } = new TextEncoder().encodeInto(text, new Uint8Array(HEADING_BYTES));
   return text.slice(0, read).toWellFormed();
+}
+
+function checkHint(hint: Hint, name: string) {
+  try {
+    wasm.Wish.hinted(hint.name, ...hint.parts, false).free();
+  } catch {
+    throw new ReaderError("input", "the hint is damaged");
+  }
+  if (hint.name.normalize() !== name.normalize()) throw new ReaderError("input", "the hint is another name's");
 }

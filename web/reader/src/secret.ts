@@ -29,7 +29,7 @@ export interface Handover {
 export type Opened =
   | Retrieved
   | { outcome: "blocks"; blocks: Bytes[] }
-  | { outcome: "hints"; hints: (Hint["parts"] | undefined)[] }
+  | { outcome: "hints"; hints: Pick<Hint, "exists" | "parts">[] }
   | { outcome: "failed"; kind: ErrorKind; why: string };
 
 export type Wanted =

@@ -144,10 +144,12 @@ export interface GetOptions {
   hint?: Hint;
 }
 
-/** Where a document lay at one snapshot. It is as secret as the name. */
+/** Where a document lay at one snapshot, or that it was absent. It is as secret as the name. */
 export interface Hint {
   readonly name: string;
   readonly collection: string | null;
+  /** Whether the library had it then. Peers see a `get` that is left out, so never skip one for this. */
+  readonly exists: boolean;
   readonly parts: readonly [snapshot: Uint8Array, rest: Uint8Array];
 }
 

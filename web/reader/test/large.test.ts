@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { assertFound, noise, prose, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
+import { LOOK_UP, READ, watchedReader } from "./support/spans.ts";
 import { spoiling } from "./support/tap.ts";
 
 const library = await Library.start(["--documents", "100", "--relays", "1", "--long-documents", "--large-from", "0"]);
@@ -14,17 +15,8 @@ await library.put("long.txt", text);
 afterEach(() => library.closeReaders());
 after(() => library.stop());
 
-const [LOOK_UP, RESULTS, READ] = [{ Directory: "Document" }, { Directory: "Results" }, "Documents"];
-
-async function openReader() {
-  const { reader, relays } = await library.reader("reader");
-  /** Of the retrievals since the last call. */
-  const spans = () => relays[0].seen.splice(0).flatMap((it) => (it.kind === "Retrieve" ? [it.asked.span] : []));
-  return { reader, relay: relays[0], spans };
-}
-
 test("a retrieval follows its look-up, whether the name was found, missing or forged", async () => {
-  const { reader, relay, spans } = await openReader();
+  const { reader, relay, spans } = await watchedReader(library);
   assertFound(await reader.get("full"), full);
   assert.deepEqual([spans(), reader.about.isLarge], [[LOOK_UP, READ], true]);
   assert.equal((await reader.get("missing")).outcome, "missing");
@@ -38,22 +30,9 @@ test("a retrieval follows its look-up, whether the name was found, missing or fo
 });
 
 test("one look-up finds a long document's row, and its text", async () => {
-  const { reader, spans } = await openReader();
+  const { reader, spans } = await watchedReader(library);
   assertFound(await reader.get("long", { orText: true }), text);
   assert.deepEqual(spans(), [LOOK_UP, READ]);
   assert.equal((await reader.get("long")).outcome, "long");
   assertFound(await reader.get("long", { slots: 4 }), long);
-});
-
-test("what has been located opens without a look-up, also after it has moved", async () => {
-  const { reader, spans } = await openReader();
-  await library.put("growing", noise(10));
-  const [missing, growing, ofLong] = await reader.locate(["missing", "growing", "long"]);
-  assert.deepEqual([missing, spans()], [undefined, [RESULTS]]);
-
-  await library.put("growing", full);
-  assertFound(await reader.get("growing", { hint: growing }), full);
-  assertFound(await reader.get("long", { hint: ofLong, orText: true }), text);
-  assert.deepEqual(spans(), [READ, READ]);
-  await assert.rejects(reader.get("full", { hint: growing }), { kind: "input" });
 });

@@ -279,7 +279,7 @@ export class Library {
     const snapshot = this.listedAt;
     const located = await this.#attempt(this.#reader.locate([name], { collection }));
     if (located instanceof ReaderError) throw located;
-    if (!located[0]) return;
+    if (!located[0].exists) return;
     const found = await this.searchLarge({ names: name, collection }, { limit: Infinity });
     const hit = found instanceof ReaderError ? undefined : found.documents.find((hit) => keyOf(hit) === keyOf(place));
     if (hit && !hit.outdated && hit.snapshot >= from) return hit;

@@ -288,20 +288,21 @@ impl TextSearch {
         self.records.iter().map(|(_, name, _)| name).chain(self.cited()).cloned().collect()
     }
 
-    /// The results, given for each of those names its hint, if the library has it at `snapshot`.
+    /// The results, given for each of those names its hint at `snapshot`.
     /// It also says for each result which of the names it has.
-    pub fn page(mut self, snapshot: u64, hints: &[Option<Hint>]) -> Result<(TextPage, Vec<usize>), Error> {
+    pub fn page(mut self, snapshot: u64, hints: &[Hint]) -> Result<(TextPage, Vec<usize>), Error> {
         self.check()?;
         let (all, mut each, cited) = (self.names(), hints.iter(), self.cited().cloned());
         self.records.retain_mut(|(_, name, record)| {
-            let Some(Some(hint)) = each.next() else { return false };
+            let Some(hint) = each.next().filter(|hint| hint.exists()) else { return false };
             record.is_outdated = hint.is_redescribed_since(self.header.snapshot);
             Some(&*name) != cited.as_ref()
         });
         let (mut page, names) = self.shortlist.page(&self.records, &self.subject.query, self.is_by_name());
         let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect_vec();
-        page.documents.iter_mut().zip(&places).for_each(|(hit, &at)| hit.hint = hints[at].clone());
-        Ok((self.text_page(Page { snapshot, ..page }, 0, matches!(each.next(), Some(None))), places))
+        page.documents.iter_mut().zip(&places).for_each(|(hit, &at)| hit.hint = hints.get(at).cloned());
+        let is_cited_gone = each.next().is_some_and(|hint| !hint.exists());
+        Ok((self.text_page(Page { snapshot, ..page }, 0, is_cited_gone), places))
     }
 
     /// Fails if any step has. Call it only when no round is left.

@@ -55,11 +55,21 @@ pub struct Wish {
 /// A retrieval that was verified.
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Opened {
-    Found { snapshot: u64, bytes: Vec<u8>, is_text: bool },
-    Missing { snapshot: u64 },
-    Long { snapshot: u64, parts: usize },
+    Found {
+        snapshot: u64,
+        bytes: Vec<u8>,
+        is_text: bool,
+    },
+    Missing {
+        snapshot: u64,
+    },
+    Long {
+        snapshot: u64,
+        parts: usize,
+    },
     Blocks(Vec<Vec<u8>>),
-    Hints(Vec<Option<PostedHint>>),
+    /// Each with whether its document exists.
+    Hints(Vec<(bool, PostedHint)>),
 }
 
 /// Its snapshot, which is all that the network half may be given, and the rest.
@@ -188,7 +198,8 @@ impl Retrieval {
         if wish.own.purpose == Purpose::Results {
             let (set, fold) = self.replies.remove(0);
             let located = self.openers[set].open_results(&Replies::Fold(fold), &self.plain[0])?.into_iter();
-            return Ok(Opened::Hints(located.map(|it| it.map(|(at, rest)| [encode(&at), encode(&rest)])).collect()));
+            let hints = located.map(|(at, rest)| (rest[0].exists(), [encode(&at), encode(&rest)]));
+            return Ok(Opened::Hints(hints.collect()));
         }
         let (scheme, mut decoded) = (self.openers[self.replies[0].0].scheme, std::mem::take(&mut self.spool));
         let mut ranges = Ranges::new(scheme);

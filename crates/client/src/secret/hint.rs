@@ -4,7 +4,7 @@ use lanternfold_protocol::catalog::{Name, SnapshotId, Whereabouts};
 use lanternfold_protocol::queries::LookUp;
 use lanternfold_protocol::trust::encoding::{Malformed, decode};
 
-/// Where a document lay at one snapshot. It is as secret as its name.
+/// Where a document lay at one snapshot, or that it was absent. It is as secret as its name.
 #[derive(Clone)]
 pub struct Hint {
     pub(crate) name: Name,
@@ -21,6 +21,11 @@ impl Hint {
     /// The document's.
     pub fn name(&self) -> &Name {
         &self.name
+    }
+
+    /// Whether the library had it then. Peers see a retrieval that is left out, so never skip one for this.
+    pub fn exists(&self) -> bool {
+        self.located.1[0].exists()
     }
 
     /// Whether the document's details had been changed since that snapshot of a large library.

@@ -159,9 +159,9 @@ impl Opener {
     }
 
     /// The same by documents, for a look-up of results.
-    pub fn open_results(&self, replies: &Replies, plain: &PlainFold) -> Result<Vec<Option<Located>>, Error> {
+    pub fn open_results(&self, replies: &Replies, plain: &PlainFold) -> Result<Vec<Located>, Error> {
         let all = self.open_buckets(replies, plain);
-        let located = all.as_chunks().0.iter().map(|pair: &[_; 2]| pair[0].exists().then_some((self.head.id, *pair)));
+        let located = all.as_chunks().0.iter().map(|pair| (self.head.id, *pair));
         if all[0].is_forged { Err(Error::Verification(Mismatch::Answers)) } else { Ok(located.collect()) }
     }
 

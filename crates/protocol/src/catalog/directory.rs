@@ -139,9 +139,8 @@ impl Directory {
         let moved = documents.iter().filter(|moved| moved.from != moved.to);
         let updates = moved.map(|moved| Update { key: moved.key, fact: moved.to.map(Fact::slot) });
         let updates = updates.chain(berths(commit.new_rows()).map(|(key, fact)| Update { key, fact: Some(fact) }));
-        let (to_old, to_new) = updates.partition(|update| self.get(update.key).is_some());
         let (blocks, rows) = ([runs(|it| it.from), runs(|it| it.to)], RowChanges::of(commit).without_names());
-        Brief { outset, blocks, rows, updates: Updates::new(to_old, to_new) }
+        Brief { outset, blocks, rows, updates: Updates::new(updates.collect()) }
     }
 
     /// Its section of a checkpoint.

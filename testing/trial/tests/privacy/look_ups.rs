@@ -23,13 +23,14 @@ fn neither_a_look_up_nor_a_stale_hint_tells_two_targets_apart() {
                 &report.comparisons
             {
                 // A look-up has two queries, and its retrieval one.
-                assert_eq!(attempts > 4 * rounds, pair != StaleAndFreshHint, "{comparison}");
+                assert_eq!(attempts > 4 * rounds, !pair.is_of_hints(), "{comparison}");
                 let must_fail =
                     condition == RelayAimsAtBucketFiller || pair == SpoiledAndSound && route == Route::Relayed;
                 assert!(!must_fail || failures > rounds / 2, "{comparison}");
             }
         };
         silent(&[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound, StaleAndFreshHint], &[Healthy]);
+        silent(&[HintsOfMissingAndPresent], &[Healthy]);
         silent(&[PresentAndMissing, FourForShortAndLong], &[SixDown]);
         silent(&[FirstAndLastBucket], &[RelayAimsAtBucketFiller]);
     });
@@ -47,5 +48,6 @@ fn every_planted_leak_of_a_look_up_is_caught() {
         caught(DELAY_IF_FOUND, PresentAndMissing, Healthy, "time from the first query to the last");
         caught(UNCHECKED_BUCKET_FILLER, FirstAndLastBucket, RelayAimsAtBucketFiller, "failures");
         caught(LOOK_UP_IF_STALE, StaleAndFreshHint, Healthy, "queries");
+        caught(LOOK_UP_IF_STALE, HintsOfMissingAndPresent, Healthy, "queries");
     });
 }

@@ -116,9 +116,9 @@ fn updates_keep_a_finding_true_or_else_void_them_all() {
         slots
     };
     assert_eq!(after(1..2, Some(50)), [Some(50), Some(2)]);
-    assert_eq!(after(1000..2000, Some(60)), [Some(50), Some(2)], "an import moves nothing");
+    assert_eq!(after(1000..1024, Some(60)), [Some(50), Some(2)], "new names move nothing");
     assert_eq!(after(2..3, None), [Some(50), Some(u32::MAX)]);
     assert_eq!(after(2..3, Some(70)), [Some(50), Some(70)]);
-    assert_eq!(after(2000..3000, Some(60)), [None, None], "it may have brought a deleted name back");
+    assert_eq!(after(2000..3000, Some(60)), [None, None], "it may have brought a name that was found absent");
     assert_eq!(after(10..90, Some(80)), [None, None]);
 }

@@ -33,35 +33,22 @@ pub(super) struct Update {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Omitted {
     Nothing,
+    /// Only stored manifests have this.
     NewNames,
     #[default]
     Everything,
 }
 
 impl Updates {
-    /// Of one commit, which makes these changes to names that were there, and these to new ones.
-    pub(super) fn new(to_old: Vec<Update>, to_new: Vec<Update>) -> Self {
-        if to_old.len() + to_new.len() <= MOST_LISTED {
-            Self { listed: [to_old, to_new].concat(), omitted: Omitted::Nothing }
-        } else if to_old.len() <= MOST_LISTED {
-            Self { listed: to_old, omitted: Omitted::NewNames }
-        } else {
-            Self::default()
-        }
+    /// Of one commit, which makes these changes.
+    pub(super) fn new(listed: Vec<Update>) -> Self {
+        if listed.len() <= MOST_LISTED { Self { listed, omitted: Omitted::Nothing } } else { Self::default() }
     }
 
-    /// Those of several commits in a row, unless they may lack a change to a name that was there before the first.
+    /// Those of several commits in a row, unless they lack any. New names count, since a finding may be that one is absent.
     pub(crate) fn joined<'a>(commits: impl Iterator<Item = &'a Self>) -> Option<Self> {
-        let (mut listed, mut has_deleted) = (Vec::new(), false);
-        for commit in commits {
-            // A name that was deleted may come back as a new one.
-            if commit.omitted == Omitted::Everything || commit.omitted == Omitted::NewNames && has_deleted {
-                return None;
-            }
-            has_deleted |= commit.listed.iter().any(|update| update.fact.is_none());
-            listed.extend(&commit.listed);
-        }
-        Some(Self { listed, omitted: Omitted::NewNames })
+        let lists = commits.map(|commit| (commit.omitted == Omitted::Nothing).then_some(&commit.listed[..]));
+        Some(Self { listed: lists.collect::<Option<Vec<_>>>()?.concat(), omitted: Omitted::Nothing })
     }
 
     /// Where a name lies afterwards that lay `before`. It reads every update, and branches on none.
