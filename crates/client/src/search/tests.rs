@@ -284,3 +284,12 @@ fn a_name_is_found_by_the_spelling_that_it_was_uploaded_under() {
     let index = NameSearch::new(listing([(typed.clone(), Fields::default())]));
     assert_eq!(index.search(&SearchRequest { text: typed, ..SearchRequest::default() }).found, 1);
 }
+
+#[test]
+fn an_update_misses_none_of_many_changes_although_one_name_changed_in_two_collections() {
+    let named = |names: Vec<String>| listing(names.into_iter().map(|name| (name, Fields::default())));
+    let many = (0..MOST_CHANGES).map(|at| format!("note-{at}")).chain(["cover".into(), "zebra".into()]);
+    let both = named(vec!["cover".into()]).among(&named(many.collect()));
+    let updated = NameSearch::new(named(vec!["zebra-crossing".into()])).updated(both.into());
+    assert_eq!(names(&updated.search(&SearchRequest { text: "zebra".into(), ..SearchRequest::default() })), ["zebra"]);
+}
