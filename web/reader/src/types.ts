@@ -132,7 +132,7 @@ export interface TextResults {
 }
 
 export interface GetOptions {
-  /** Where to look, if not in the collection that is chosen. `null` is everybody's. A `hint` knows its own. */
+  /** Where to look, if not in the collection that is chosen. `null` is everybody's. A `hint` knows its own, and allows no other. */
   collection?: string | null;
   slots?: Slots;
   /**

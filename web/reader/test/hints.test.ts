@@ -31,6 +31,7 @@ test("what has been located opens without a look-up, also after it has moved", a
   assert.deepEqual(spans(), [READ, READ]);
   assert.notDeepEqual((await reader.locate(["growing"]))[0].parts[1], growing.parts[1], "it has moved");
   await assert.rejects(reader.get("long", { hint: growing }), { kind: "input" });
+  await assert.rejects(reader.get("growing", { hint: growing, collection: "Housing" }), { kind: "input" });
 });
 
 test("a located name that is missing takes the same requests as any other, also once it has come", async () => {
