@@ -31,9 +31,9 @@ pub struct Incompatible {
 }
 
 impl Versions {
-    /// Of the frames and messages. A release that adds one keeps the one before, so that operators can take turns.
+    /// Of the frames and messages. Operators can upgrade in turn between two releases that share one.
     pub fn wire() -> Self {
-        Self::only(6)
+        Self::only(7)
     }
 
     /// Of a server's files. It reads them all, and writes the newest.
