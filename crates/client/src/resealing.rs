@@ -40,10 +40,27 @@ impl Admin<'_> {
             newest = newest.max(receipt?.snapshot);
             progress(done + 1, total);
         }
-        let (mut current, mut failure) = (catalog.clone(), None);
-        for (done, listed) in long.iter().enumerate() {
+        let long = Vec::from_iter(long.iter().map(Listed::to_name));
+        let outcome = self.reseal_each(catalog.clone(), &long, |done| progress(short.len() + done, total)).await;
+        writer.settle(newest).await?;
+        outcome
+    }
+
+    /// A long document is [restored](Self::restore) under the key that it had. This seals afresh those among `names` that are
+    /// in a collection, and whose key a removed member may have.
+    pub async fn reseal_restored(self, names: impl IntoIterator<Item = Name>) -> Result<(), Error> {
+        let names = Vec::from_iter(names.into_iter().filter(|name| name.collection().is_titled()));
+        if names.is_empty() || self.0.members().roster.keys.generation() == Generation::default() {
+            return Ok(());
+        }
+        self.reseal_each(self.catalog(None).await?, &names, drop).await
+    }
+
+    async fn reseal_each(self, mut current: Catalog, long: &[Name], progress: impl Fn(usize)) -> Result<(), Error> {
+        let (generation, mut failure) = (self.0.members().roster.keys.generation(), None);
+        for (done, name) in long.iter().enumerate() {
             for tries in 1.. {
-                match self.reseal_long(&current, listed.to_name(), generation).await {
+                match self.reseal_long(&current, name.clone(), generation).await {
                     Err(Error::Refused(Cause::Changed | Cause::Unavailable(Outage::StripeGone)))
                         if tries < MOST_TRIES => {}
                     // One that its writer has stored wrongly must not keep the others from their turn.
@@ -56,9 +73,8 @@ impl Admin<'_> {
                 }
                 current = self.catalog(Some(current)).await?;
             }
-            progress(short.len() + done + 1, total);
+            progress(done + 1);
         }
-        writer.settle(newest).await?;
         failure.map_or(Ok(()), Err)
     }
 

@@ -118,6 +118,7 @@ impl Expected<'_> {
             role: self.sign_in.role(&groups).ok_or(Fault::NoRole)?,
             expires_unix_seconds: newest.exp.min(newest.iat + LONGEST_SECONDS).min(last_moment),
             retrievals_per_second: self.sign_in.retrievals_per_second,
+            standing: 0,
         };
         let groups = groups.into_iter().map(Into::into).collect();
         Ok((credential, SignedIn { page: self.key, alias, groups, ends_unix_seconds: last_moment }))

@@ -8,7 +8,7 @@ use lanternfold_export::Export;
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::{
-    Desk, Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine,
+    Desk, Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine, Undone,
 };
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
@@ -80,6 +80,11 @@ enum Action {
         /// Even if such a roster replaced this folder's servers, or too few of its own reply, go back to them, and give up what they do not hold
         #[arg(long, requires = "stolen")]
         abandon_writes: bool,
+        // It undoes a thief's revocations; there is no gain to measure. Off because nothing tells them from the tenant's own.
+        // Turn it on only if you have revoked nobody since the backup. See journal/decisions/rosters-name-their-ancestors.md.
+        /// Whoever such rosters revoked was revoked by the thief: let them in again
+        #[arg(long, requires = "stolen")]
+        readmit: bool,
         /// Replace the recovery keys too, and write the new ones into this new folder
         #[arg(long, value_name = "DIR")]
         new_recovery: Option<PathBuf>,
@@ -225,8 +230,8 @@ impl TenantArgs {
                 }
                 Ok(())
             }
-            Action::ReplaceRoot { recovery, stolen, abandon_writes, new_recovery, count } => {
-                let theft = stolen.then_some(Theft { abandon_writes });
+            Action::ReplaceRoot { recovery, stolen, abandon_writes, readmit, new_recovery, count } => {
+                let theft = stolen.then_some(Theft { abandon_writes, readmit });
                 let plan = new_recovery.map(|folder| count.in_folder(folder));
                 let here = std::sync::Arc::new(ThisMachine);
                 let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), theft, passphrase::new, here);
@@ -282,7 +287,14 @@ impl TenantArgs {
             }
             Action::Collection(action) => {
                 let tenant = tenant()?;
-                if action.run(&tenant)? { publish_alone(&tenant) } else { Ok(()) }
+                let removes = matches!(action, CollectionAction::Remove(_));
+                action.run(&tenant)?.then(|| publish_alone(&tenant)).transpose()?;
+                if removes {
+                    println!(
+                        "If they kept their keys, the earlier documents stay open to them until `lanternfold reseal`."
+                    );
+                }
+                Ok(())
             }
             Action::TurnKeys => {
                 let tenant = tenant()?;
@@ -323,19 +335,29 @@ fn warn_of_recovery_keys(folder: &Path) {
     }
 }
 
-fn report(Replaced { kept, dropped, undone, retained, removed }: &Replaced) {
-    if let Some(changes) = undone {
-        println!("This undoes a roster that this folder did not publish:");
-        changes.iter().for_each(|change| println!("  {change}"));
-    }
+fn report_undone(Undone { changes, retained, removed, revoked, forgotten, .. }: &Undone) {
+    println!("This undoes a roster that this folder did not publish:");
+    changes.iter().for_each(|change| println!("  {change}"));
     for line in removed {
-        eprintln!("warning: {line}, as in that roster. If the thief did this, run `lanternfold tenant collection add`");
-    }
-    for line in retained {
         eprintln!(
-            "warning: {line} stays, since going back cannot be done safely; put it in library.toml before you sign"
+            "warning: {line} has ended, as in that roster. If the thief did this, run `lanternfold tenant collection add`"
         );
     }
+    for who in revoked.values() {
+        eprintln!("warning: {who} stays revoked, as in that roster. If the thief did this, see docs/disasters.md");
+    }
+    if *forgotten > 0 {
+        eprintln!(
+            "warning: there is no room for {forgotten} more of its revoked keys; repeat your own `revoke --subject`"
+        );
+    }
+    for line in retained {
+        eprintln!("warning: {line} stays, since going back cannot be done safely; it is now in library.toml");
+    }
+}
+
+fn report(Replaced { kept, dropped, undone }: &Replaced) {
+    undone.iter().for_each(report_undone);
     println!("The root key is replaced. {} credentials from this folder go on working, and no others.", kept.len());
     for record in kept.iter().filter(|record| record.role != Role::Reader) {
         println!("  {} {:?}", record.role, record.holder);
@@ -384,14 +406,15 @@ fn publish_alone(tenant: &Tenant) -> Result<()> {
 }
 
 fn publish(tenant: &Tenant, gone: bool) -> Result<()> {
-    let Published { version, reached, unreached, strangers } = online(tenant.publish(gone))??;
+    let Published { version, reached, unreached, strangers, undone } = online(tenant.publish(gone))??;
+    undone.iter().for_each(report_undone);
     for (role, address) in &unreached {
         eprintln!("warning: the {role} at {address} was not reached; it will hear from its peers when it is back");
     }
     if let Some(first) = strangers.first() {
         eprintln!(
             "warning: {} nodes of an undone roster were not told of this one, such as {first:?}. Any that are yours \
-             would serve old documents: run `lanternfold tenant publish` when they are up. If they are a thief's, or \
+             serve old documents until they hear: run `lanternfold tenant publish` when they are up. If they are a thief's, or \
              will never run again, `publish --gone` forgets them",
             strangers.len()
         );

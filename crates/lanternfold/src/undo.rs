@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use lanternfold_client::{Cause, Client, Error, Gap, Logged, Name, Since, Undo};
 use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, Person};
@@ -128,7 +128,7 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             let why = "that is the text of a PDF that has been replaced or deleted since; restore that PDF first";
             ensure!(!log.as_ref().is_some_and(|log| log.is_stray_text(entry)), Failure(Code::BadInput, why.into()));
             let client = log.map_or_else(|| client.clone(), |log| client.having_seen(log.snapshot()));
-            let outcome = client.admin().restore(name, Some(entry)).await;
+            let outcome = client.admin().restore(name.clone(), Some(entry)).await;
             // The usual advice, to try again, would undo that write.
             let why = "nothing was restored, since somebody has just written it; see `lanternfold log NAME`";
             ensure!(!matches!(outcome, Err(Error::Refused(Cause::Changed))), Failure(Code::Other, why.into()));
@@ -152,7 +152,12 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             return Err(Failure(Code::NotFound, why.into()).into());
         }
     }
-    Ok(())
+    reseal(client, [name]).await
+}
+
+async fn reseal(client: &Client, restored: impl IntoIterator<Item = Name>) -> Result<()> {
+    let why = "a long document is restored, but removed members may have its key; run `lanternfold reseal` for its collection";
+    client.admin().reseal_restored(restored).await.context(why)
 }
 
 /// Works in rounds, each from the log as it then is. A restore is refused if its name has been written since.
@@ -214,6 +219,7 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
     codes.extend(failed.into_values());
     settle_all(client, &Vec::from_iter(restored.values().copied())).await?;
     eprintln!("Put back {} of the {names} names that {who} wrote.", restored.len());
+    reseal(client, restored.into_keys()).await?;
     // Restores may be our own, since an admin can undo their own work.
     let is_busy = log
         .by(theirs, Since::Entry(last + 1))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Difference, Head, Manifest, Patch, Piece};
-use lanternfold_protocol::messages::{Call, Publish, Stage};
+use lanternfold_protocol::messages::{Call, Publish, Restage, Stage};
 use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
@@ -51,18 +51,19 @@ impl From<Vec<Piece>> for Parcel {
 }
 
 /// Returns once a write quorum has the manifest and its pieces on disk. `coded` has those of each stripe
-/// and volume.
+/// and volume. Unless it `is_committed` already, a server with a newer roster refuses it, and we fetch that roster.
 pub async fn stage(
     librarian: &Arc<Librarian>,
     members: &Members,
     manifest: &Manifest,
     coded: &[Parcel],
+    is_committed: bool,
 ) -> Result<(), Refusal> {
     let send = |peer: Arc<Peer>, share: usize| {
         let pieces: Vec<_> = coded.iter().filter_map(|parcel| parcel.pieces.get(share).cloned()).collect();
         let patches = coded.iter().filter_map(|parcel| parcel.patches.get(share).cloned()).collect();
-        let staging =
-            stage_one(peer.clone(), Stage { manifest: manifest.bytes().clone(), pieces: patches }, pieces.clone());
+        let stage = Stage { manifest: manifest.bytes().clone(), pieces: patches };
+        let staging = stage_one(librarian.clone(), peer.clone(), stage, pieces.clone(), is_committed);
         let (server, snapshot) = (peer.node.key, manifest.number);
         let librarian = librarian.clone();
         let keep = move || {
@@ -84,12 +85,21 @@ pub async fn stage(
 }
 
 /// Patches only ever save us the sending: a server that cannot use them is sent the `whole` pieces after all.
-async fn stage_one(peer: Arc<Peer>, stage: Stage, whole: Vec<Piece>) -> Result<(), Refusal> {
+async fn stage_one(
+    librarian: Arc<Librarian>,
+    peer: Arc<Peer>,
+    stage: Stage,
+    pieces: Vec<Piece>,
+    is_committed: bool,
+) -> Result<(), Refusal> {
     let (manifest, has_patches) = (stage.manifest.clone(), stage.pieces.iter().any(|patch| patch.base().is_some()));
+    let whole = || Stage { manifest, pieces: pieces.into_iter().map(Patch::from).collect() };
     match call(peer.clone(), stage, STAGING_CALL_LIMIT).await {
-        Err(Refusal::Missing | Refusal::Malformed) if has_patches => {
-            call(peer, Stage { manifest, pieces: whole.into_iter().map(Patch::from).collect() }, STAGING_CALL_LIMIT)
-                .await
+        Err(Refusal::Missing | Refusal::Malformed) if has_patches => call(peer, whole(), STAGING_CALL_LIMIT).await,
+        Err(Refusal::Changed) if is_committed => call(peer, Restage(whole()), STAGING_CALL_LIMIT).await,
+        Err(Refusal::Changed) => {
+            _ = librarian.membership.learn_from(&peer).await;
+            Err(Refusal::Unavailable("the servers hold a newer roster than this librarian".into()))
         }
         outcome => outcome,
     }

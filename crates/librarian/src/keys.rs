@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::keyring::{Keyring, Vault};
-use lanternfold_protocol::messages::{GetKeys, OfferRoster};
+use lanternfold_protocol::messages::{GetKeys, HoldsRoster, OfferRoster};
 use lanternfold_protocol::timing::NODE_PATIENCE;
-use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::timeout;
 
@@ -17,8 +16,10 @@ use crate::delivery::to_a_quorum;
 pub struct Keys {
     /// The last that opened, and the roster that it is from.
     vault: Option<(Arc<Members>, Arc<Vault>)>,
-    /// The escrow that a write quorum of servers is known to have stored.
-    stored: Option<Digest>,
+    /// The same for the last that a write quorum of servers is known to have stored.
+    stored: Option<(Arc<Members>, Arc<Vault>)>,
+    /// Whether a secret has come that the catalog may have been opened without.
+    has_late_secret: bool,
 }
 
 impl Librarian {
@@ -43,16 +44,28 @@ impl Librarian {
         let vault = members.roster.keys.open(&self.key).ok();
         // A thief of the root key could otherwise have writes acknowledged that nobody can open once it is put out.
         let continues = |vault: &Vault| {
-            keys.vault.as_ref().is_none_or(|(from, last)| {
-                from.roster.is_draft || from.roster.charters != members.roster.charters || vault.continues(last)
-            })
+            let has_lost = |from: &Members| members.roster.annex.ancestors.reject(from.id);
+            keys.vault.as_ref().filter(|(from, _)| !has_lost(from)).or(keys.stored.as_ref()).is_none_or(
+                |(from, last)| {
+                    let is_changing_root =
+                        from.roster.charters != members.roster.charters || from.roster.has_a_new_root();
+                    from.roster.is_draft || is_changing_root || vault.continues(last)
+                },
+            )
         };
         let vault =
             vault.filter(|it| it.is_recoverable(&members.roster, &members.library) && continues(it)).map(Arc::new);
         let why = "the roster's keys lack earlier ones, or are not wrapped for this librarian and the recovery keys";
         let vault = vault.ok_or_else(|| Refusal::Unavailable(why.into()))?;
+        keys.has_late_secret |= keys.vault.as_ref().is_some_and(|(_, last)| !vault.continues(last));
         keys.vault = Some((members, vault.clone()));
         Ok(vault)
+    }
+
+    /// Whether what was opened so far must be opened again. It says so once.
+    pub(crate) fn takes_late_secret(&self) -> bool {
+        _ = self.vault();
+        std::mem::take(&mut self.keys.lock().has_late_secret)
     }
 
     pub(crate) fn hand_out_keys(&self, GetKeys { edition, by }: GetKeys) -> Result<Bytes, Refusal> {
@@ -67,18 +80,24 @@ impl Librarian {
         }
     }
 
-    /// Nothing is sealed under a new secret before a write quorum of servers has it, wrapped for the recovery keys. They
-    /// were all given the first.
+    /// Nothing is committed under a roster before a write quorum of servers has it. So its secrets are stored for the recovery
+    /// keys, and of two rival rosters only one is ever written under. They were all given the first.
     pub(crate) async fn store_secrets(&self, members: &Members) -> Result<(), Refusal> {
         self.vault()?;
-        let escrow = Some(members.roster.keys.extent());
-        if members.roster.keys.has_later_secrets() && self.keys.lock().stored != escrow {
+        let is_stored = self.keys.lock().stored.as_ref().is_some_and(|(stored, _)| stored.id == members.id);
+        let opened = self.keys.lock().vault.clone().filter(|(from, _)| from.id == members.id);
+        if members.roster.version > 1 && !is_stored {
             let offer = |server: Arc<Peer>, _| {
-                let offer = OfferRoster(members.signed.clone());
-                async move { timeout(NODE_PATIENCE, server.call(offer)).await.unwrap_or(Err(Refusal::Broken)).map(drop) }
+                let (id, offer) = (members.id, OfferRoster(members.signed.clone()));
+                let calls = async move {
+                    if server.call(HoldsRoster(id)).await? { Ok(()) } else { server.call(offer).await.map(drop) }
+                };
+                async move { timeout(NODE_PATIENCE, calls).await.unwrap_or(Err(Refusal::Broken)) }
             };
             to_a_quorum(members, NODE_PATIENCE, NODE_PATIENCE, offer).await?;
-            self.keys.lock().stored = escrow;
+        }
+        if opened.is_some() {
+            self.keys.lock().stored = opened;
         }
         Ok(())
     }

@@ -249,6 +249,7 @@ fn roster() -> Roster {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        annex: Default::default(),
         keys: Default::default(),
         settling_ms: 0,
         keeping: Default::default(),

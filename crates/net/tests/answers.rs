@@ -128,6 +128,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        annex: Default::default(),
         keys: Default::default(),
         web: Default::default(),
     };

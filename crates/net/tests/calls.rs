@@ -96,6 +96,7 @@ impl Running {
             is_draft: false,
             epochs: Vec::new(),
             keeps_checking: false,
+            annex: Default::default(),
             keys: Default::default(),
             web: Default::default(),
         };

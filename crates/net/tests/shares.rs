@@ -64,6 +64,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        annex: Default::default(),
         keys: Default::default(),
         settling_ms: 0,
         keeping: Default::default(),
@@ -83,6 +84,7 @@ fn reader() -> Signed<Credential> {
         role: Role::Reader,
         expires_unix_seconds: u64::MAX,
         retrievals_per_second: 10,
+        standing: 0,
     };
     Signed::new(&credential, &key(TENANT))
 }

@@ -58,6 +58,14 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     let mut rosters = Vec::from_iter(rosters.into_values().flatten());
     rosters.sort_by_key(|(_, roster)| std::cmp::Reverse(roster.version));
 
+    let keeps = |folder: &PathBuf, roster: &Roster| {
+        let file = std::fs::read(folder.join(File::Keys(roster.version).to_string())).unwrap_or_default();
+        roster_in(&file, &library).is_some_and(|(_, kept)| kept.id() == roster.id())
+    };
+    let copies = |roster: &Roster| folders.iter().filter(|folder| keeps(folder, roster)).count();
+    let lost = crate::tenant::losers(rosters.iter().map(|(_, roster)| roster), copies);
+    rosters.retain(|(_, roster)| !lost.contains(&roster.id()));
+
     // The newest root key's first roster has all earlier secrets. Later ones may be a thief's, and may lack some.
     let (signed, roster) = rosters.first().ok_or_else(|| bad_input!("no folder has the library's keys"))?;
     let of_its_root = rosters.iter().rev().filter(|(_, it)| it.charters == roster.charters);

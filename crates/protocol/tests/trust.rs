@@ -34,6 +34,7 @@ fn roster() -> Roster {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        annex: Default::default(),
         keys: Default::default(),
         web: Default::default(),
     }
@@ -46,6 +47,7 @@ fn opening_key(seed: u8) -> OpeningKey {
 fn credential() -> Credential {
     let key = key(100).public();
     Credential {
+        standing: 0,
         charters: Default::default(),
         holder: "Ada".into(),
         key,

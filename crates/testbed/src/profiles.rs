@@ -47,6 +47,7 @@ pub fn hand_out(
             role,
             expires_unix_seconds: u64::MAX,
             retrievals_per_second: 100_000,
+            standing: 0,
         };
         let profile = Profile {
             library: tenant.public(),

@@ -71,6 +71,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         is_draft: false,
         epochs: Vec::new(),
         keeps_checking: false,
+        annex: Default::default(),
         web: Default::default(),
         keys: Default::default(),
     };
@@ -82,6 +83,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         role: Role::Writer,
         expires_unix_seconds: u64::MAX,
         retrievals_per_second: 100,
+        standing: 0,
     };
     let (credential, signed) = (Signed::new(&credential, tenant), Signed::new(&roster, tenant));
     let profile =

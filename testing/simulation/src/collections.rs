@@ -10,9 +10,10 @@ use lanternfold_operations::tenant::People;
 use lanternfold_protocol::keyring::{CollectionId, Collections, Keyring, Member, NoKey, Right};
 use lanternfold_protocol::messages::{Call, GetKeys, OfferRoster, Request};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{PublicKey, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Ancestors, Annex, PublicKey, Role, Roster, Signed};
 use lanternfold_server::store::File;
 
+use crate::faults::{MachineFault, inject, restore};
 use crate::library::Library;
 use crate::regressions::holds;
 use crate::shape::Shape;
@@ -219,5 +220,53 @@ fn a_device_passes_over_a_librarian_that_hands_out_false_keys() {
         }
         assert_reads(&reader, "brief").await;
         assert!(reader.keyring().holds(A));
+    });
+}
+
+/// The librarian would otherwise hear of the roster only from the next server that it happens to ask.
+#[test]
+fn a_librarian_that_slept_through_a_removal_commits_nothing_under_the_roster_before() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
+        let [(writer, writers), (_, leavers)] = [(); 2].map(|()| person(library, Role::Writer));
+        create(library).await;
+        add(library, writers, Right::Write).await;
+        add(library, leavers, Right::Read).await;
+        writer.collection("A").put(name("advice"), "settle").await.unwrap();
+        inject(library, &librarian, MachineFault::Pause);
+        remove(library, leavers).await;
+        let before = library.truth.lock().committed.len();
+        restore(library, &librarian);
+        writer.collection("A").put(name("offer"), "half").await.unwrap();
+        let version = library.roster().version;
+        assert!(library.truth.lock().committed[before..].iter().all(|manifest| manifest.roster == version));
+    });
+}
+
+/// One server alone has a roster, and a twin of the tenant's folder then goes on without knowing of it.
+#[test]
+fn a_node_refuses_a_rival_of_its_roster_until_most_servers_hold_that() {
+    holds(Shape::small(), async |load| {
+        let (library, reader) = (&load.library, person(&load.library, Role::Reader).0);
+        let (first, servers) = (library.roster(), reader.members().servers.clone());
+        let child = |version| {
+            let annex = Annex { ancestors: Ancestors::new(version, &first, []), ..Annex::default() };
+            Roster { version, annex, ..Roster::clone(&first) }
+        };
+        let (machines, [second, third]) = (library.servers(), [2, 3].map(child));
+        let (stray, others) =
+            (&machines[0], Vec::from_iter(library.nodes().into_iter().filter(|it| it.name != machines[0].name)));
+        others.iter().for_each(|machine| inject(library, machine, MachineFault::Kill));
+        servers[0].call(OfferRoster(Signed::new(&second, &library.root()))).await.unwrap();
+        let third = library.issue(third);
+        assert!(servers[0].call(OfferRoster(third.clone())).await.is_err());
+
+        inject(library, stray, MachineFault::Kill);
+        others.iter().for_each(|machine| restore(library, machine));
+        while servers[1].call(OfferRoster(third.clone())).await.is_err() {}
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        restore(library, stray);
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        assert_eq!(crate::late_heads::status(stray).roster, 3);
     });
 }

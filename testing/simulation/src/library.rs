@@ -90,6 +90,7 @@ impl Library {
             is_draft: false,
             epochs: Vec::new(),
             keeps_checking: false,
+            annex: Default::default(),
             web: Default::default(),
             keys: Default::default(),
         };
@@ -301,6 +302,7 @@ impl Library {
             role,
             expires_unix_seconds: i64::MAX as u64,
             retrievals_per_second,
+            standing: 0,
         };
         crate::tenant::note_issued(self, credential.clone());
         let vault = self.rosters.lock()[0].keys.open(&self.tenant).expect("the first root key opens the first keys");

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_node::settings::{create_folder, read_roster, write_binary, write_toml};
 use lanternfold_operations::tenant::{Surroundings, Tenant, Terms, Theft};
-use lanternfold_protocol::trust::{Credential, Node, PublicKey, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Credential, Digest, Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Link, Network};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -31,6 +32,8 @@ pub struct Office {
     unrecorded: Mutex<Vec<Credential>>,
     /// Whether `replace-root` has the folder, and has yet to read which credentials to keep.
     is_appointing: Mutex<bool>,
+    /// How often a command has drawn by chance.
+    draws: AtomicU64,
     /// Every root key that a command has made.
     pub roots: Mutex<Vec<SigningKey>>,
 }
@@ -141,7 +144,7 @@ async fn with_folder(library: &Arc<Library>, command: impl AsyncFnOnce(&Tenant))
 
 async fn with_a_new_root(library: &Arc<Library>, is_stolen: bool, command: impl AsyncFnOnce(&Tenant)) {
     let _turn = library.office.turn.lock().await;
-    let (dir, theft) = (folder(library), is_stolen.then_some(Theft { abandon_writes: true }));
+    let (dir, theft) = (folder(library), is_stolen.then_some(Theft { abandon_writes: true, readmit: true }));
     let replace = async || {
         drop(open(library));
         let (recovery, surroundings) = ([dir.join("recovery.toml")], Arc::new(Simulated(library.clone())));
@@ -232,6 +235,10 @@ impl Surroundings for Simulated {
         let key = SigningKey::from_seed(dice::array());
         self.0.office.roots.lock().push(key.clone());
         key
+    }
+
+    fn chance(&self) -> [u8; 32] {
+        Digest::of(&self.0.office.draws.fetch_add(1, Relaxed).to_le_bytes()).0
     }
 
     fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network> {

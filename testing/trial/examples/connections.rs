@@ -118,6 +118,7 @@ async fn main() -> Result<()> {
             role: Role::Reader,
             expires_unix_seconds: u64::MAX,
             retrievals_per_second: 10,
+            standing: 0,
         };
         let credential = Signed::new(&credential, &tenant);
         let device = if route == Route::Transport {

@@ -8,8 +8,8 @@ use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::GetKeys;
 use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout};
 use lanternfold_protocol::timing::{NODE_PATIENCE, POLL_PAUSE, USUAL_CALL};
-use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Role, SigningKey};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use parking_lot::Mutex;
 
@@ -20,6 +20,7 @@ pub struct KeyHolder {
     ring: Mutex<Arc<Keyring>>,
     /// A page has none that it can read, so it stores no keys and takes no spare.
     owner: Mutex<Option<SigningKey>>,
+    role: Role,
     state: State,
     pub(super) asking: Mutex<Option<Asking>>,
     /// The collection that a librarian last said we may write to, and when. The writes of an import share that.
@@ -41,6 +42,7 @@ impl KeyHolder {
         Arc::new(Self {
             ring,
             owner: given.secret_key.clone().into(),
+            role: given.role,
             state,
             asking: Mutex::default(),
             writable: Mutex::default(),
@@ -76,7 +78,7 @@ impl KeyHolder {
 
     pub(super) fn take_spare(&self, members: &Members) {
         let owner = self.owner().filter(|_| !self.has_everybodys(members));
-        if let Some(ring) = owner.and_then(|owner| members.roster.keys.with_spare(&self.ring(), &owner)) {
+        if let Some(ring) = owner.and_then(|owner| members.roster.keys.with_spare_of(&self.ring(), &owner, self.role)) {
             *self.ring.lock() = ring.into();
         }
     }

@@ -86,6 +86,7 @@ impl Tenancy {
             role,
             expires_unix_seconds,
             retrievals_per_second: 20,
+            standing: 0,
         };
         amend(&mut credential);
         Caller { key, credential: Some(Signed::new(&credential, &self.tenant)) }

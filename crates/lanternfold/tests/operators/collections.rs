@@ -41,6 +41,35 @@ fn members_come_and_go_and_the_recovery_keys_and_any_30_disks_give_back_everythi
 }
 
 #[test]
+fn a_long_document_that_is_restored_after_a_removal_gets_a_new_key() {
+    let mut shell = crate::mistakes::small_library(&["Make a collection"]);
+    shell.run(
+        r#"housing() { lanternfold --profile $1.toml --collection Housing "${@:2}"; }
+        head -c 400K /dev/urandom >bundle; housing clerk put bundle; housing clerk rm bundle
+        lanternfold tenant collection remove Housing ada; housing registrar restore bundle
+        lanternfold --profile registrar.toml export all; cmp bundle $(find all -path '*documents/bundle')"#,
+    );
+    shell.prints("housing registrar log bundle | tail -1", "reseal");
+    shell.prints("housing registrar restore bundle", "It is restored already.");
+}
+
+#[test]
+#[should_panic(expected = "she opens an earlier document")]
+fn known_bug_1064_kept_keys_open_earlier_documents_until_a_reseal() {
+    let mut shell = crate::mistakes::small_library(&["Make a collection"]);
+    shell.run("lanternfold tenant issue ada --key $KEY -o again; lanternfold profile accept ada.toml again");
+    shell.run("lanternfold tenant collection remove Housing ada; lanternfold tenant issue visitor -o visitor.toml");
+    let [kept, visitor] =
+        ["ada.toml", "visitor.toml"].map(|it| lanternfold_client::Profile::load(shell.path(it)).unwrap());
+    std::fs::write(shell.path("visitor.toml"), lanternfold_client::Profile { keys: kept.keys, ..visitor }.to_toml())
+        .unwrap();
+    let got = shell.run(
+        "stop librarian; lanternfold --profile visitor.toml --state own get advice.txt --collection Housing || true",
+    );
+    assert!(!got.contains("deposit"), "she opens an earlier document");
+}
+
+#[test]
 fn a_document_of_several_chunks_is_sealed_afresh_and_its_writer_can_still_be_undone() {
     let mut shell = Shell::with_library();
     shell.run(

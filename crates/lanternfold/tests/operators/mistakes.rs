@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use crate::guide::Shell;
 
 const AT_ONCE: usize = 12;
-const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Import a library"];
+pub const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Import a library"];
 pub const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
                            s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/; s/^settling_ms = .*/settling_ms = 0/' tenant/library.toml";
 

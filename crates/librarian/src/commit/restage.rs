@@ -29,8 +29,8 @@ impl Committer {
         };
         let outcome = match pieces.await {
             Ok(pieces) => {
-                delivery::stage(&self.librarian, members, manifest, &Vec::from_iter(pieces.into_iter().map(Into::into)))
-                    .await
+                let parcels = Vec::from_iter(pieces.into_iter().map(Into::into));
+                delivery::stage(&self.librarian, members, manifest, &parcels, true).await
             }
             Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
                 "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \

@@ -1,9 +1,11 @@
 //! Making collections, and choosing their members. Each change is a roster of its own, as a revocation is.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::keyring::{CollectionError, Member, Right, Vault};
-use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::keyring::{CollectionError, Collections, Member, Right, Vault};
+use lanternfold_protocol::trust::{HolderTag, Role};
 use serde::Serialize;
 
 use super::{Record, Tenant};
@@ -39,11 +41,19 @@ pub struct Membership {
     pub right: Right,
 }
 
+/// What one of the tenant's words for [`People`] stands for.
+struct Named<'a> {
+    who: &'a str,
+    tag: Option<HolderTag>,
+    /// Each with whose it is.
+    members: Vec<(Member, Option<HolderTag>)>,
+}
+
 impl Tenant {
     /// The collections of the roster in force, oldest first.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let (collections, issued) = (self.vault_in_force()?.collections, self.live_credentials(&self.in_force()?.1)?);
-        let holders = std::collections::BTreeMap::from_iter(issued.into_iter().map(|it| (it.key, it.holder)));
+        let holders = BTreeMap::from_iter(issued.into_iter().map(|it| (it.key, it.holder)));
         let mut listed =
             Vec::from_iter(collections.iter().map(|(_, name)| Collection { name: name.into(), members: Vec::new() }));
         for (collection, member, right) in collections.rights() {
@@ -56,8 +66,26 @@ impl Tenant {
         Ok(listed)
     }
 
+    /// A line for each right. The words may be a thief's, so they are quoted.
+    pub(super) fn lines_of(&self, collections: &Collections) -> Result<BTreeSet<String>> {
+        let holders = BTreeMap::from_iter(self.credentials()?.into_iter().map(|it| (it.key, it.holder)));
+        let titles = BTreeMap::from_iter(collections.iter());
+        let line = |(id, member, right): (_, &Member, Right)| {
+            let who = match member {
+                Member::Key(key) if let Some(holder) = holders.get(key) => format!("{holder:?}, key {key:.12},"),
+                Member::Key(key) => format!("the key {key}"),
+                Member::Group(group) => format!("the group {group:?}"),
+            };
+            format!("the right of {who} to {} {:?}", format!("{right:?}").to_lowercase(), titles[&id])
+        };
+        Ok(collections.rights().map(line).collect())
+    }
+
     /// Signs a roster with these further collections.
     pub fn create_collections(&self, names: &[String]) -> Result<()> {
+        // A roster that is yet to be taken over from may have used the next number.
+        let why = "nothing was changed: first finish replacing the root key, with `lanternfold tenant publish`";
+        require!(!self.in_force()?.1.has_a_new_root(), "{why}");
         self.change_keys(|vault| names.iter().try_for_each(|name| input(vault.collections.create(name)).map(drop)))
     }
 
@@ -67,8 +95,12 @@ impl Tenant {
         self.change_keys(|vault| {
             for name in collections {
                 let id = input(vault.collections.find(name))?;
-                let mut members = members.iter().flat_map(|(_, members)| members);
-                members.try_for_each(|member| input(vault.collections.add(id, member.clone(), right)))?;
+                for (member, holder) in members.iter().flat_map(|named| &named.members) {
+                    input(vault.collections.add(id, member.clone(), right))?;
+                    if let (Member::Key(key), Some(holder)) = (member, holder) {
+                        vault.collections.note_holder(*key, *holder);
+                    }
+                }
             }
             Ok(())
         })
@@ -80,7 +112,10 @@ impl Tenant {
         self.change_keys(|vault| {
             for name in collections {
                 let id = input(vault.collections.find(name))?;
-                for (who, members) in &members {
+                for Named { who, tag, members } in &members {
+                    // Another copy of the folder may have issued a key and added it.
+                    let noted = tag.iter().flat_map(|&tag| in_force.keys_of(tag)).map(Member::Key);
+                    let members = Vec::from_iter(members.iter().map(|(member, _)| member.clone()).chain(noted));
                     members.iter().for_each(|member| _ = vault.collections.remove(id, member));
                     require!(
                         members.iter().any(|member| in_force.right(id, member).is_some()),
@@ -102,14 +137,13 @@ impl Tenant {
     }
 
     fn change_keys(&self, change: impl FnOnce(&mut Vault) -> Result<()>) -> Result<()> {
-        let (mut roster, mut vault) = (Roster { version: self.next_version()?, ..self.in_force()?.1 }, self.vault()?);
-        roster.revoked.extend(self.pending_revocations());
+        let (roster, mut vault) = self.next()?;
         change(&mut vault)?;
-        self.draft(&self.with_keys(roster, vault)?)
+        self.draft_next(roster, vault).map(drop)
     }
 
     /// What each name stands for. Those who are to be `given` a right must be able to use it.
-    fn members<'a>(&self, people: &'a People, given: Option<Right>) -> Result<Vec<(&'a String, Vec<Member>)>> {
+    fn members<'a>(&self, people: &'a People, given: Option<Right>) -> Result<Vec<Named<'a>>> {
         let (roster, mut members) = (self.in_force()?.1, Vec::new());
         let issued = if given.is_some() { self.live_credentials(&roster) } else { self.credentials() }?;
         for who in &people.holders {
@@ -119,15 +153,18 @@ impl Tenant {
             let is_unrecorded = named.is_empty() && key.is_some();
             require!(is_unrecorded || !named.is_empty(), "{who:?} has no credential; first `lanternfold tenant issue`");
             require!(is_unrecorded || named.iter().any(has_use), "{who:?} has no writer's credential");
-            members.push((who, named.iter().map(|it| it.key).chain(key).map(Member::Key).collect()));
+            let recorded = named.iter().map(|it| (Member::Key(it.key), Some(HolderTag::of(&it.holder))));
+            let keys = recorded.chain(key.map(|key| (Member::Key(key), None))).collect();
+            members.push(Named { who, tag: Some(HolderTag::of(who)), members: keys });
         }
         let sign_in = || roster.web.sign_in.as_ref().ok_or_else(|| bad_input!("this library has no sign-in provider"));
         for group in &people.groups {
             given.map(|_| sign_in()).transpose()?;
-            members.push((group, vec![Member::Group(group.clone())]));
+            members.push(Named { who: group, tag: None, members: vec![(Member::Group(group.clone()), None)] });
         }
         for subject in &people.subjects {
-            members.push((subject, vec![Member::Key(sign_in()?.person(subject))]));
+            let tag = Some(HolderTag::of_subject(subject));
+            members.push(Named { who: subject, tag, members: vec![(Member::Key(sign_in()?.person(subject)), tag)] });
         }
         Ok(members)
     }

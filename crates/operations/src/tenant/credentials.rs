@@ -9,7 +9,7 @@ use lanternfold_node::{BadInput, bad_input, require};
 use lanternfold_protocol::keyring::{Claimant, Keyring, Wrapped};
 use lanternfold_protocol::trust::encoding::{armored, encode};
 use lanternfold_protocol::trust::{
-    Credential, Digest, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
+    Credential, Digest, HolderTag, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,14 @@ pub struct Record {
     pub role: Role,
     expires_unix_seconds: u64,
     retrievals_per_second: u32,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(super) standing: u32,
     /// By this a later root key keeps it in force.
     pub(super) digest: Digest,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 impl Tenant {
@@ -73,9 +79,17 @@ impl Tenant {
     ) -> Result<Grant> {
         let (signed, roster) = self.in_force()?;
         require!(role.is_person(), "a {role} is listed in the roster, and needs no credential");
-        require!(!roster.revoked.contains(&key), "this key was revoked; its holder must make a new one");
+        let (mut next, mut vault) = (roster.clone(), self.vault_in_force()?);
+        self.carry_on(&mut next, &mut vault)?;
+        let was_dismissed =
+            self.credentials()?.iter().any(|it| it.key == key && next.dismisses(&it.holder, it.standing));
+        require!(
+            !next.revoked.contains(&key) && !was_dismissed,
+            "this key was revoked; its holder must make a new one"
+        );
         require!(roster.nodes().all(|(_, node)| node.key != key), "this key is a node's");
-        let ring = self.vault()?.keyring_of(&Claimant { key, role, groups: Vec::new() });
+        let standing = next.annex.dismissed.get(&HolderTag::of(&holder)).copied().unwrap_or(0);
+        let ring = vault.keyring_of(&Claimant { key, role, groups: Vec::new() });
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
         let credential = Credential {
             charters: roster.charters,
@@ -84,10 +98,19 @@ impl Tenant {
             role,
             expires_unix_seconds,
             retrievals_per_second,
+            standing,
         };
         let mut issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
         let digest = credential.digest();
-        issued.credential.push(Record { holder, key, role, expires_unix_seconds, retrievals_per_second, digest });
+        issued.credential.push(Record {
+            holder,
+            key,
+            role,
+            expires_unix_seconds,
+            retrievals_per_second,
+            standing,
+            digest,
+        });
         write_toml(&self.dir.join(ISSUED), &issued)?;
         Ok(Grant {
             library: self.library(),
@@ -97,7 +120,7 @@ impl Tenant {
         })
     }
 
-    /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. Only revocations
+    /// Signs a roster that shuts out every key issued to `who`, by any copy of this folder, or the one key that `who` is. Only revocations
     /// are new in it, so that a change which is half prepared neither goes out with it nor holds it up.
     pub fn revoke(&self, who: &str) -> Result<()> {
         // First, since it tells a folder of another format from a damaged one.
@@ -111,7 +134,7 @@ impl Tenant {
             keys.iter().all(|key| roster.share_of(key).is_none() || issued.iter().any(|it| it.key == *key)),
             "this is a server's key; see \"Replace a machine\" in the operators' guide"
         );
-        self.shut_out(keys)
+        self.shut_out(keys, issued.iter().any(|credential| credential.holder == who).then_some(who))
     }
 
     /// As [`Self::revoke`], for the person whose tokens from the sign-in provider have this subject.
@@ -121,7 +144,7 @@ impl Tenant {
         let mut issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
         issued.revoked_subjects.insert(subject.into());
         write_toml(&self.dir.join(ISSUED), &issued)?;
-        self.shut_out(vec![sign_in.person(subject)])
+        self.shut_out(vec![sign_in.person(subject)], None)
     }
 
     /// What stands for those who were revoked by their subjects, under the provider that `roster` names.
@@ -131,15 +154,21 @@ impl Tenant {
         Ok(issued.revoked_subjects.iter().map(|subject| sign_in.person(subject)).collect())
     }
 
-    fn shut_out(&self, keys: Vec<PublicKey>) -> Result<()> {
-        let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
+    fn shut_out(&self, keys: Vec<PublicKey>, holder: Option<&str>) -> Result<()> {
+        let (mut roster, mut vault) = self.next()?;
         // A revocation cannot be undone, and either of these would cut the library off from its own documents.
         require!(
             !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
             "this is the library's own key or its root key; see `lanternfold tenant replace-root`"
         );
-        roster.revoked.extend(keys.into_iter().chain(self.pending_revocations()));
-        self.draft(&self.with_keys(roster, self.vault()?)?)
+        self.note(|notes| notes.inherited.retain(|key| !keys.contains(key)))?;
+        roster.revoked.extend(keys);
+        if let Some(holder) = holder {
+            let [a, b, c, d, ..] = self.surroundings.chance();
+            roster.annex.dismissed.insert(HolderTag::of(holder), u32::from_le_bytes([a, b, c, d]).max(1));
+            vault.turn();
+        }
+        self.draft_next(roster, vault).map(drop)
     }
 
     /// A card proves nothing about its key, so an operator could give a person's.
@@ -153,8 +182,16 @@ impl Tenant {
 
     /// Those that are neither revoked nor expired, oldest first.
     pub(super) fn live_credentials(&self, roster: &Roster) -> Result<Vec<Record>> {
-        let is_live = |it: &Record| it.expires_unix_seconds > unix_seconds() && !roster.revoked.contains(&it.key);
+        let is_live = |it: &Record| {
+            let is_out = roster.revoked.contains(&it.key) || roster.dismisses(&it.holder, it.standing);
+            it.expires_unix_seconds > unix_seconds() && !is_out
+        };
         Ok(self.credentials()?.into_iter().filter(is_live).collect())
+    }
+
+    /// Their keys.
+    pub(super) fn live_keys(&self, roster: &Roster) -> Result<Vec<PublicKey>> {
+        Ok(self.live_credentials(roster)?.iter().map(|record| record.key).collect())
     }
 
     /// All that this folder has issued, oldest first.

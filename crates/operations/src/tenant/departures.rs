@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use lanternfold_node::settings::{read_toml_or_default, write_toml};
-use lanternfold_protocol::trust::{Node, PublicKey, Roster};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "untold.toml";
+/// A thief may have listed any number.
+const MOST_NAMED: usize = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Untold {
@@ -18,13 +20,28 @@ struct Untold {
     /// The nodes of rosters that a new root key undid. They may be a thief's, so no roster waits for them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     strangers: BTreeSet<Node>,
+    /// The keys of the servers among them, those of the newest rosters first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    strange_servers: Vec<PublicKey>,
 }
 
-/// Has the next roster offered to these too. The tenant may have added them after the backup that it now works from.
-pub fn add_strangers(dir: &Path, strangers: BTreeSet<Node>) -> Result<()> {
+/// Has the next roster offered also to the nodes that only the `undone` ones list. The tenant may have added them after the
+/// backup that it now works from.
+pub fn add_strangers(dir: &Path, ours: &Roster, undone: &[Roster]) -> Result<()> {
     let mut untold: Untold = read_toml_or_default(&dir.join(FILE))?;
-    untold.strangers.extend(strangers);
+    let known = BTreeSet::from_iter(ours.nodes().map(|(_, node)| node.key));
+    for (role, node) in undone.iter().rev().flat_map(Roster::nodes).filter(|(_, node)| !known.contains(&node.key)) {
+        if untold.strangers.insert(node.clone()) && role == Role::Server {
+            untold.strange_servers.push(node.key);
+        }
+    }
     if untold.strangers.is_empty() { Ok(()) } else { write_toml(&dir.join(FILE), &untold) }
+}
+
+/// The servers among those that have yet to be told, for `roster` to name. Its nodes then let them ask for it.
+pub fn untold_servers(dir: &Path, roster: &Roster) -> Result<BTreeSet<PublicKey>> {
+    let untold: Untold = read_toml_or_default(&dir.join(FILE))?;
+    Ok(untold.strange_servers.into_iter().filter(|key| roster.share_of(key).is_none()).take(MOST_NAMED).collect())
 }
 
 pub struct Departures<'a> {
@@ -64,6 +81,8 @@ impl<'a> Departures<'a> {
     pub fn end(mut self, is_done: impl Fn(&PublicKey) -> bool) -> Result<Vec<String>> {
         self.untold.servers.retain(|key| !is_done(key));
         self.untold.strangers.retain(|node| !is_done(&node.key));
+        let left = BTreeSet::from_iter(self.untold.strangers.iter().map(|node| node.key));
+        self.untold.strange_servers.retain(|key| left.contains(key));
         self.save()?;
         Ok(self.untold.strangers.into_iter().map(|node| node.address).collect())
     }

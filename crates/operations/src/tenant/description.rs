@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use lanternfold_disk::create_private_folder;
 use lanternfold_node::bad_input;
-use lanternfold_node::settings::{port_of, read_toml, write};
+use lanternfold_node::settings::{port_of, read_toml, write, write_toml};
 use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::{Node, Role, Roster, Share, SignIn, Web};
 use lanternfold_scheme::Scheme;
@@ -87,28 +87,63 @@ impl Description {
 
     /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
     pub fn allow_long_documents(dir: &Path) -> Result<()> {
-        Self::set_line(dir, "long_documents", true)
+        Self::load(dir)?;
+        Self::set(dir, vec![("long_documents", true.into())])
     }
 
     /// Likewise sets what is kept of earlier versions.
     pub fn keep(dir: &Path, keeping: Keeping) -> Result<()> {
-        Self::set_line(dir, "restore_days", keeping.days())?;
-        Self::set_line(dir, "restore_gigabytes", keeping.gigabytes())
+        Self::set(
+            dir,
+            vec![("restore_days", number(keeping.days())), ("restore_gigabytes", number(keeping.gigabytes()))],
+        )
     }
 
-    fn set_line(dir: &Path, key: &str, value: impl std::fmt::Display) -> Result<()> {
-        Self::load(dir)?;
-        let text = std::fs::read_to_string(dir.join(FILE))?;
-        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), &*format!("{key} = {value}"));
-        match lines.iter().position(|line| line.trim_start().starts_with(key)) {
-            Some(at) => lines[at] = setting,
-            None => lines.insert(0, setting),
+    /// Takes on the settings that changed between the roster that the description is `known` to match, and `now`. Another copy
+    /// of the folder changed those, and signing must not change them back. What the tenant has edited here stays, unless it
+    /// would erase versions that are now kept.
+    pub fn follow(dir: &Path, known: &Roster, now: &Roster) -> Result<()> {
+        // A test library has none, and a damaged one must not hold up a revocation.
+        let Ok(own) = Self::load(dir) else { return Ok(()) };
+        let mut settings: Vec<(&str, toml_edit::Value)> = Vec::new();
+        let amounts = [("restore_days", Keeping::days as fn(_) -> _), ("restore_gigabytes", Keeping::gigabytes)];
+        for (name, of) in amounts {
+            let [own, known, now] = [own.keeping(), known.keeping, now.keeping].map(of);
+            settings.extend((now != known && (own == known || own < now)).then(|| (name, number(now))));
         }
-        write(&dir.join(FILE), (lines.join("\n") + "\n").as_bytes())
+        let is_newly_long = now.long_documents && !known.long_documents && !own.long_documents;
+        settings.extend(is_newly_long.then(|| ("long_documents", true.into())));
+        settings.extend((own.name == known.name && own.name != now.name).then(|| ("name", (&now.name).into())));
+        let settles_anew = now.settling_ms != known.settling_ms && [0, known.settling_ms].contains(&own.settling_ms);
+        settings.extend(settles_anew.then(|| ("settling_ms", i64::from(now.settling_ms).into())));
+        Self::set(dir, settings)?;
+
+        let file = dir.join(SIGN_IN);
+        match &now.web.sign_in {
+            now if *now == known.web.sign_in || sign_in(dir).ok().as_ref() != Some(&known.web.sign_in) => Ok(()),
+            Some(now) => write_toml(&file, now),
+            None => Ok(std::fs::remove_file(file)?),
+        }
+    }
+
+    /// Changes these settings, and leaves the rest of the file as the tenant wrote it.
+    fn set(dir: &Path, settings: Vec<(&str, toml_edit::Value)>) -> Result<()> {
+        if settings.is_empty() {
+            return Ok(());
+        }
+        let mut file: toml_edit::DocumentMut = std::fs::read_to_string(dir.join(FILE))?.parse()?;
+        settings.into_iter().for_each(|(name, value)| file[name] = value.into());
+        write(&dir.join(FILE), file.to_string().as_bytes())
+    }
+
+    fn keeping(&self) -> Keeping {
+        let usual = Keeping::default();
+        Keeping::new(self.restore_days.unwrap_or(usual.days()), self.restore_gigabytes.unwrap_or(usual.gigabytes()))
     }
 
     /// The roster as it would be if it were the library's first.
     pub fn roster(self, dir: &Path) -> Result<Roster> {
+        let keeping = self.keeping();
         let (shares, servers) = servers(&dir.join(self.servers), self.scheme.servers)?;
         let relays = cards(&dir.join(self.relays), Role::Relay)?;
         let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
@@ -120,16 +155,13 @@ impl Description {
             );
         }
         let fronts = relays.iter().chain(&librarians).filter_map(|card| Some((card.key, card.web.clone()?))).collect();
-        let sign_in: Option<SignIn> = dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()?;
-        let web = Web { fronts, sign_in };
+        let web = Web { fronts, sign_in: sign_in(dir)? };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, settling_ms, .. } = self;
         let is_unset = settling_ms == 0 && !test && scheme.can_settle();
         let settling_ms = if is_unset { Roster::USUAL_SETTLING_MS } else { settling_ms };
-        let days = self.restore_days.unwrap_or(Keeping::default().days());
-        let gigabytes = self.restore_gigabytes.unwrap_or(Keeping::default().gigabytes());
         ensure!(
-            days >= 0.0 && gigabytes > 0.0,
+            self.restore_days.is_none_or(|days| days >= 0.0) && self.restore_gigabytes.is_none_or(|it| it > 0.0),
             "restore_days cannot be negative, and restore_gigabytes must be positive"
         );
         let roster = Roster {
@@ -139,7 +171,7 @@ impl Description {
             scheme,
             long_documents,
             settling_ms,
-            keeping: Keeping::new(days, gigabytes),
+            keeping,
             shares,
             servers,
             relays,
@@ -150,6 +182,15 @@ impl Description {
         roster.validate()?;
         Ok(roster)
     }
+}
+
+/// A whole one is written without a point, as a person would.
+fn number(amount: f64) -> toml_edit::Value {
+    if amount.fract() == 0.0 { (amount as i64).into() } else { amount.into() }
+}
+
+fn sign_in(dir: &Path) -> Result<Option<SignIn>> {
+    dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()
 }
 
 /// The one card of each share in `folder`.

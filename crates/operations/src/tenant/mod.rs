@@ -2,23 +2,25 @@
 //!
 //! A roster is signed as a draft first and published later, because new nodes need it before they can start. Each new
 //! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace but
-//! its revocations.
+//! those whom it shut out.
 
 mod collections;
 mod credentials;
 mod departures;
 mod description;
 mod desk;
+mod drafts;
 mod founding;
 mod invitations;
 mod key_file;
-mod keys;
 mod new_root;
+mod notes;
 mod publish;
+mod rivals;
 mod succession;
 mod surroundings;
+mod undone;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,14 +35,15 @@ pub(crate) use key_file::RecoveryKey;
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
-use lanternfold_node::settings::{create_folder, read_binary, read_roster, read_toml, write_binary, write_toml};
+use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::keyring::Vault;
-use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Charter, Charters, Digest, PublicKey, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
 pub use new_root::{Replaced, Theft};
 pub use publish::Published;
+pub(crate) use rivals::losers;
 pub use surroundings::{Surroundings, ThisMachine};
+pub use undone::Undone;
 
 use self::description::Description;
 use self::key_file::KeyFile;
@@ -65,6 +68,10 @@ pub struct Tenant {
     charters: Charters,
     /// The root key, unless the folder was opened for something that signs nothing.
     key: Option<SigningKey>,
+    /// The recovery keys, if they have just appointed that.
+    recovery: Vec<SigningKey>,
+    /// See [`Theft::readmit`].
+    readmits: bool,
     /// See [`Self::accepting_losses`].
     accepts_losses: bool,
     surroundings: Arc<dyn Surroundings>,
@@ -112,6 +119,8 @@ impl Tenant {
             library,
             charters,
             key: None,
+            recovery: Vec::new(),
+            readmits: false,
             accepts_losses: false,
             surroundings: Arc::new(ThisMachine),
             _turn,
@@ -121,6 +130,12 @@ impl Tenant {
     /// Decrypts the root key.
     pub fn unlock(self, passphrase: impl FnOnce() -> Result<String>) -> Result<Self> {
         let key = read_toml::<KeyFile>(&self.dir.join(KEYS))?.decrypt(passphrase)?;
+        // The first `sign` may have ended between filing its roster and writing this file.
+        if !self.dir.join(ROSTER).exists()
+            && let Ok((signed, _)) = self.last_published()
+        {
+            write_binary(&self.dir.join(ROSTER), &signed)?;
+        }
         Ok(Self { key: Some(key), ..self })
     }
 
@@ -147,7 +162,7 @@ impl Tenant {
     /// in force. The first comes with the genesis, and is in force from the start.
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
         // This refuses a folder of another format, whose description may not be readable.
-        self.published()?;
+        self.published()?.last().map(|(_, last)| self.describe(last)).transpose()?;
         self.sign_as(self.described()?)
     }
 
@@ -160,49 +175,40 @@ impl Tenant {
             let described = self.with_keys(described, Vault::founding(self.key()))?;
             write_binary(&self.dir.join(GENESIS), &genesis)?;
             self.release(&described)?;
+            self.note_as_original()?;
             return Ok((described, Vec::new()));
         };
         let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
-        let (signed, mut pending) = (self.signed()?, self.pending_revocations());
-        pending.extend(self.revoked_subjects(&described)?);
-        let follow = |version| {
-            let mut roster = succession::follow(&earlier, described.clone(), version)?;
-            roster.revoked.extend(&pending);
-            anyhow::Ok(roster)
+        let (signed, (next, vault)) = (self.signed()?, self.next()?);
+        let mut roster = Roster { annex: next.annex, ..succession::follow(&earlier, described, next.version)? };
+        roster.revoked.extend(next.revoked.into_iter().chain(self.revoked_subjects(&roster)?));
+        let (had, has) = (self.lines_of(&self.vault_in_force()?.collections)?, self.lines_of(&vault.collections)?);
+        let is_current = match self.pending_draft()? {
+            Some(_) => self.require_current_draft().is_ok(),
+            None => drafts::are_alike(&signed, in_force) && self.overruled()?.is_empty(),
         };
-        let is_newer = signed.version > in_force.version && self.require_current_draft().is_ok();
-        let is_current = is_newer || encode(&signed) == encode(in_force);
-        let roster = match (Roster { keys: signed.keys.clone(), ..follow(signed.version)? }) {
-            same if encode(&same) == encode(&signed) && is_current => same,
-            _ => self.with_keys(follow(self.next_version()?)?, self.vault()?)?,
-        };
+        let again = Roster { version: signed.version, keys: signed.keys.clone(), ..roster.clone() };
+        let roster =
+            if is_current && drafts::are_alike(&again, &signed) { signed } else { self.draft_next(roster, vault)? };
         write_binary(&self.dir.join(INTENDED), &roster)?;
-        // The file stays the published one if nothing has changed, since that is also of use to people.
-        if roster.version > in_force.version {
-            self.draft(&roster)?;
-        }
-        let changes = succession::changes(in_force, &roster);
+        let mut changes = succession::changes(in_force, &roster);
+        changes.extend(had.difference(&has).map(|line| format!("- {line}")));
         Ok((roster, changes))
     }
 
     /// Signs the first of the two rosters by which the library goes on from whatever most servers hold. [`Self::publish`]
     /// puts both in force.
     pub fn declare_loss(&self) -> Result<()> {
-        let mut roster = self.in_force()?.1.declaring_a_loss(self.next_version()?);
-        roster.revoked.extend(self.pending_revocations());
-        self.draft(&self.with_keys(roster, self.vault()?)?)
+        let (roster, mut vault) = self.next()?;
+        // What is given up may include rosters, whose keys people have.
+        vault.renew();
+        let version = roster.version;
+        self.draft_next(roster.declaring_a_loss(version), vault).map(drop)
     }
 
     /// The snapshot that the library goes on from, if the roster in force declares a loss.
     pub fn kept_after_a_loss(&self) -> Result<Option<u64>> {
         Ok(self.in_force()?.1.kept_after_a_loss().map(|kept| kept.number))
-    }
-
-    /// Whether what [`Self::sign`] made last was never published, and a revocation or a new root key took its place.
-    pub fn has_set_a_draft_aside(&self) -> Result<bool> {
-        let Ok(intended) = std::fs::read(self.dir.join(INTENDED)) else { return Ok(false) };
-        let differs = |roster: &Roster| encode(roster)[..] != intended[..];
-        Ok(differs(&self.signed()?) && self.published()?.iter().all(|(_, roster)| differs(roster)))
     }
 
     /// The page, for the roster in force.
@@ -224,60 +230,6 @@ impl Tenant {
         Description::allow_long_documents(&self.dir)
     }
 
-    /// Writes a draft for new nodes to start with. No running node takes it.
-    fn draft(&self, roster: &Roster) -> Result<()> {
-        let draft = Roster { is_draft: true, ..roster.clone() };
-        write_binary(&self.dir.join(BASIS), &self.basis_of(&draft)?)?;
-        write_binary(&self.dir.join(ROSTER), &Signed::new(&draft, self.key()))
-    }
-
-    fn basis_of(&self, draft: &Roster) -> Result<Digest> {
-        Ok(Digest::of(&encode(&(draft, self.last_published()?.1))))
-    }
-
-    /// The draft of a folder from a backup may have a higher version than a roster that was then copied in, and would undo it.
-    fn require_current_draft(&self) -> Result<()> {
-        let Some(draft) = self.pending_draft()? else { return Ok(()) };
-        require!(
-            read_binary::<Digest>(&self.dir.join(BASIS)).ok() == Some(self.basis_of(&draft)?),
-            "nothing was published: the draft may have been made before roster {} came into {}, and would undo it. \
-             Sign or revoke again. If you sign, check what it shows, since library.toml and the cards may be older too",
-            self.last_published()?.1.version,
-            self.dir.join(PUBLISHED).display()
-        );
-        Ok(())
-    }
-
-    /// The draft, if there is one that was never filed. Without one, [`Self::publish`] has nothing new to put in force.
-    pub fn pending_draft(&self) -> Result<Option<Roster>> {
-        let (signed, file) = (encode(&self.signed()?), read_roster(&self.dir.join(ROSTER), &self.library)?.1);
-        let is_filed = self.published()?.iter().any(|(_, roster)| encode(roster) == signed);
-        Ok((file.is_draft && !is_filed).then_some(file))
-    }
-
-    /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
-    fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
-        let signed = Signed::new(roster, self.key());
-        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
-        write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
-    }
-
-    /// What the draft revokes. A `revoke` that was interrupted or refused has left it nowhere else.
-    fn pending_revocations(&self) -> BTreeSet<PublicKey> {
-        let signed = read_roster(&self.dir.join(ROSTER), &self.library).ok().map(|(_, signed)| signed);
-        signed.filter(|signed| signed.is_draft).map(|draft| draft.revoked).unwrap_or_default()
-    }
-
-    fn next_version(&self) -> Result<u64> {
-        Ok(self.signed()?.version.max(self.in_force()?.1.version) + 1)
-    }
-
-    /// The roster that was signed last, as it would be published.
-    fn signed(&self) -> Result<Roster> {
-        let (in_force, signed) = (self.in_force()?.1, read_roster(&self.dir.join(ROSTER), &self.library)?.1);
-        Ok(if signed.charters == self.charters { Roster { is_draft: false, ..signed } } else { in_force })
-    }
-
     fn in_force(&self) -> Result<(Signed<Roster>, Roster)> {
         let (signed, roster) = self.last_published()?;
         let why = "this folder's root key is not the one that signed its last roster; restore the newer tenant.toml, \
@@ -293,14 +245,21 @@ impl Tenant {
             .ok_or_else(|| bad_input!("there is no roster yet; run `lanternfold tenant sign`"))?)
     }
 
-    /// Oldest first.
+    /// Oldest first. Of two with one version, a node's file that was copied here comes after the folder's own.
     fn published(&self) -> Result<Vec<(Signed<Roster>, Roster)>> {
-        let files = files_in(&self.dir.join(PUBLISHED))?;
+        let mut files = files_in(&self.dir.join(PUBLISHED))?;
+        files.sort_by_key(|file| !file.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"roster-")));
         let mut rosters = files.iter().map(|file| read_roster(file, &self.library)).collect::<Result<Vec<_>>>()?;
         // A new node's file may be one, and may have been copied here.
         rosters.retain(|(_, roster)| !roster.is_draft);
         rosters.sort_by_key(|(_, roster)| roster.version);
         Ok(rosters)
+    }
+
+    /// What a node shows, if it is a roster that was published. Any key that was ever the root, and any recovery keys that
+    /// were replaced, can sign one, so its charters remain to be looked at.
+    fn open_sound(&self, shown: &Signed<Roster>) -> Option<Roster> {
+        shown.open(&self.library).ok().filter(|roster| roster.validate().is_ok() && !roster.is_draft)
     }
 }
 

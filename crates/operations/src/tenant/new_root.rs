@@ -1,5 +1,5 @@
 //! Replacing the root key. The new one signs the last roster in this folder again, so whatever else the old one signed
-//! stops counting, apart from the credentials that this folder issued.
+//! stops counting, apart from the credentials that this folder issued, and [what it takes over](super::undone).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -8,16 +8,17 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use lanternfold_node::settings::write_toml;
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::catalog::Keeping;
-use lanternfold_protocol::messages::{GetRoster, GetStatus};
+use lanternfold_protocol::messages::{GetRoster, GetStatus, State};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Charter, Charters, Node, PublicKey, Recovery, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{
+    Annex, Charter, Charters, Digest, Node, PublicKey, Recovery, Roster, Signed, SigningKey,
+};
 use lanternfold_protocol::{Network, Peer, Refusal};
 
 use super::credentials::Record;
 use super::key_file::{KeyFile, PENDING, RecoveryKey, RecoveryPlan};
 use super::publish::{ask, ask_strangers};
-use super::{KEYS, PUBLISHED, Surroundings, Tenant, departures, succession};
+use super::{KEYS, PUBLISHED, Surroundings, Tenant, Undone, departures, succession};
 
 /// At 32 bytes each, these leave a roster short enough for a node to take from the tenant.
 const MOST_KEPT: usize = 20_000;
@@ -28,12 +29,8 @@ pub struct Replaced {
     pub kept: Vec<Record>,
     /// Those for which the roster has no room, and which must be issued again. They are the oldest.
     pub dropped: Vec<Record>,
-    /// How the newest roster that a node held, and that this folder did not publish, differed from this folder's.
-    pub undone: Option<Vec<String>>,
-    /// The settings of such rosters that stay, as lines for the description.
-    pub retained: Vec<String>,
-    /// The rights in collections that such rosters took away, and that are not given back.
-    pub removed: Vec<String>,
+    /// What became of the rosters that this folder did not publish.
+    pub undone: Option<Undone>,
 }
 
 /// The tenant's word that a roster which this folder does not know of is a thief's.
@@ -41,6 +38,8 @@ pub struct Replaced {
 pub struct Theft {
     /// Even one that retired this folder's servers, which may lack whatever was written afterwards.
     pub abandon_writes: bool,
+    /// Every revocation in such rosters is the thief's too, also those that an earlier change of key took over.
+    pub readmit: bool,
 }
 
 /// What the nodes hold that this folder did not publish.
@@ -53,9 +52,9 @@ pub(super) struct Unknown {
     pub(super) is_unheard: bool,
     /// Whether enough servers reply to hold the documents.
     is_held: bool,
-    /// The nodes that they list, and ours does not.
-    strangers: BTreeSet<Node>,
-    /// The librarians among those whose heads our servers hold.
+    /// Whether too few of them have made sure that they are no old copies, which would know of no later roster.
+    is_in_doubt: bool,
+    /// The librarians that only they list, and whose heads our servers hold.
     signers: Vec<Node>,
 }
 
@@ -87,6 +86,8 @@ impl Tenant {
             library,
             charters: Charters::default(),
             key: None,
+            recovery: Vec::new(),
+            readmits: false,
             accepts_losses: false,
             surroundings,
             _turn: super::take_turn(dir)?,
@@ -121,7 +122,7 @@ impl Tenant {
         let (next, new_keys) = generated.map_err(|it| bad_input!("{it}{advice}"))?;
         let root = tenant.surroundings.new_key();
         tenant.charters = then(&old, Charter { root: root.public(), after, recovery: next })?;
-        tenant.key = Some(root);
+        (tenant.key, tenant.recovery) = (Some(root), signers);
         Ok((tenant, new_keys))
     }
 
@@ -134,10 +135,17 @@ impl Tenant {
         passphrase: impl FnOnce() -> Result<String>,
         surroundings: Arc<dyn Surroundings>,
     ) -> Result<(Self, Replaced)> {
-        let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery, surroundings)?;
-        let mut old = tenant.last_published()?.1;
+        let (mut tenant, mut new_keys) = Self::with_new_root(dir, recovery, new_recovery, surroundings.clone())?;
+        // Before any node is asked, since a person may take any time over it.
+        let passphrase = passphrase()?;
+        if tenant.finds_that_its_last_roster_lost().await? {
+            drop(tenant);
+            (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery, surroundings)?;
+        }
+        tenant.readmits = theft.is_some_and(|theft| theft.readmit);
+        let old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
-        let Unknown { later, is_left_behind, is_unheard, is_held, strangers, signers } =
+        let Unknown { later, is_left_behind, is_unheard, is_held, is_in_doubt, signers } =
             tenant.unknown_roster(&tenant.dialer(), &old).await?;
         let undone = later.last().map(|unknown| succession::changes(&old, unknown));
         require!(
@@ -179,55 +187,80 @@ impl Tenant {
                 undone.unwrap_or_default().join("\n")
             ))
         );
+        ensure!(
+            !is_in_doubt || abandons_writes,
+            crate::unavailable(
+                "nothing was changed: the servers have just started, and cannot tell that their disks are no old copies. \
+                 The library may have moved to others since this backup. Start a librarian, and try again. Only if you \
+                 have replaced no servers since, add --stolen --abandon-writes"
+                    .to_owned()
+            )
+        );
 
-        // The tenant may have raised these after the backup. To lower the first would erase kept versions at once, a
-        // smaller archive may be full and refuse writes, and readers hide the time that expanding takes only where
-        // the roster has long documents.
-        let mut retained = Vec::new();
-        let most = |of: fn(Keeping) -> f64| later.iter().chain([&old]).map(|it| of(it.keeping)).fold(0.0, f64::max);
-        let (days, gigabytes) = (most(|it| it.days()), most(|it| it.gigabytes()));
-        if days > old.keeping.days() || gigabytes > old.keeping.gigabytes() {
-            old.keeping = Keeping::new(days, gigabytes);
-            retained.push(format!("restore_days = {}", old.keeping.days()));
-            retained.push(format!("restore_gigabytes = {}", old.keeping.gigabytes()));
-        }
-        if !old.long_documents && later.iter().any(|roster| roster.long_documents) {
-            old.long_documents = true;
-            retained.push("long_documents = true".into());
-        }
-        old.keeps_checking = old.checks_commits();
-        old.revoked.extend(tenant.pending_revocations());
-        let mut kept = tenant.live_credentials(&old)?;
-        let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();
-        let mut roster = Roster {
-            charters: tenant.charters.clone(),
-            version: tenant.charters.era() * Charters::VERSIONS + 1,
-            kept_credentials: kept.iter().map(|record| record.digest).collect(),
-            ..old
-        };
-        // Readers have no other head until the second roster. The old root key can sign them one until then, too.
-        roster.list_as_revoked(signers);
-        let (vault, removed) = tenant.recovered_vault(&roster, &later, recovery).await?;
-        let roster = tenant.with_keys(roster, vault)?;
+        let is_clear = later.is_empty() && !old.has_a_new_root();
+        let rosters = if is_clear { Vec::new() } else { tenant.undone_rosters(later.clone()).await? };
+        departures::add_strangers(dir, &old, &later)?;
+        let overruled = tenant.overruled()?;
+        let (roster, replaced) = tenant.first_roster(old, &rosters, signers)?;
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
-        let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;
+        let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase)?;
         new_recovery.map(|plan| plan.write(tenant.library, new_keys, PENDING)).transpose()?;
-        departures::add_strangers(dir, strangers)?;
+        tenant.describe(&roster)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
+        tenant.note_as_original()?;
+        tenant.note(|notes| notes.absorbed.extend(overruled.iter().map(|it| Digest::of(&encode(it)))))?;
+        replaced.undone.iter().try_for_each(|undone| tenant.note_taken_over(undone))?;
         new_recovery
             .zip(tenant.charters.last())
             .map(|(plan, charter)| RecoveryPlan::confirm(&plan.folder, &charter.recovery))
             .transpose()?;
-        Ok((tenant, Replaced { kept, dropped, undone, retained, removed }))
+        Ok((tenant, Replaced { undone: replaced.undone.filter(|_| !rosters.is_empty()), ..replaced }))
     }
 
-    /// Asks our nodes for any roster that is later than `ours`.
+    /// A roster that never came into force must not be signed again: its secrets and collections are not the library's.
+    async fn finds_that_its_last_roster_lost(&self) -> Result<bool> {
+        if self.notes().unconfirmed_from.is_none() && self.overruled()?.is_empty() {
+            return Ok(false);
+        }
+        self.set_losers_aside(&self.shown_by(&self.dialer(), self.last_published()?.1.servers.iter()).await)
+    }
+
+    /// The new key's first roster, from the folder's last.
+    fn first_roster(&self, old: Roster, undone: &[Roster], signers: Vec<Node>) -> Result<(Roster, Replaced)> {
+        let mut vault = old.keys.recover(&self.recovery)?;
+        // Their credentials end with the old root key.
+        vault.collections.unrecorded.clear();
+        let mut roster = Roster {
+            keeps_checking: old.checks_commits(),
+            charters: self.charters.clone(),
+            version: self.charters.era() * Charters::VERSIONS + 1,
+            annex: Annex {
+                dismissed: old.annex.dismissed.clone(),
+                untold: departures::untold_servers(&self.dir, &old)?,
+                ..Annex::default()
+            },
+            ..old
+        };
+        if self.readmits {
+            roster.revoked = &roster.revoked - &self.notes().inherited;
+        }
+        self.carry_on(&mut roster, &mut vault)?;
+        let undone = Some(self.take_over(&mut roster, &mut vault, undone)?);
+        let mut kept = self.live_credentials(&roster)?;
+        let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();
+        roster.kept_credentials = kept.iter().map(|record| record.digest).collect();
+        // Readers have no other head until the second roster. The old root key can sign them one until then, too.
+        roster.list_as_revoked(signers);
+        Ok((self.with_keys(roster, vault)?, Replaced { kept, dropped, undone }))
+    }
+
+    /// Asks our nodes for any roster that `ours` would undo.
     pub(super) async fn unknown_roster(&self, network: &Arc<dyn Network>, ours: &Roster) -> Result<Unknown> {
         let version = async |peer: &Peer| match peer.call(GetStatus).await {
             Err(Refusal::Denied(_)) => Ok(None),
-            reply => reply.map(|status| Some((status.roster, status.head))),
+            reply => reply.map(|status| Some((status.roster, status.head, status.state))),
         };
         let replies = ask(network, ours.nodes().map(|(_, node)| node), version).await;
         // Relays are trusted with nothing.
@@ -240,8 +273,10 @@ impl Tenant {
         );
         let version_at = |node: &Node| Some(replies.get(&node.key)?.as_ref()?.0);
         let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
-        let newer = async |peer: &Peer| peer.call(GetRoster::newer_than(ours.version)).await;
-        let mut shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
+        let newer = async |peer: &Peer| peer.call(GetRoster::newer_than(0)).await;
+        let mut shown =
+            ask(network, ours.nodes().map(|(_, node)| node).filter(|node| version_at(node).is_some()), newer).await;
+        shown.retain(|key, roster| roster.is_some() || ours.nodes().any(|(_, it)| it.key == *key && is_ahead(it)));
         // Servers that were declared gone never got the roster that replaced them. But the newest that they have may
         // list others, who did.
         let known: BTreeSet<_> = ours.nodes().map(|(_, node)| node.key).collect();
@@ -270,19 +305,26 @@ impl Tenant {
         };
         let is_unheard =
             [ours].into_iter().chain(later.last()).any(|it| it.servers.iter().filter(is_heard).count() < seats);
-        let theirs = later.iter().flat_map(Roster::nodes).map(|(_, node)| node);
-        let strangers = theirs.filter(|node| !known.contains(&node.key)).cloned().collect();
+        let is_sure =
+            |node: &&Node| replies.get(&node.key).is_some_and(|it| it.is_some_and(|it| it.2 != State::Starting));
+        let is_in_doubt = ours.servers.iter().filter(is_sure).count() <= ours.scheme.colluders;
         let servers = ours.servers.iter();
         let heads: Vec<_> = servers.filter_map(|node| replies.get(&node.key)?.as_ref()?.1).collect();
         let signers = ours.strange_signers(&self.library(), &later, &heads);
-        Ok(Unknown { later, is_left_behind, is_unheard, is_held, strangers, signers })
+        Ok(Unknown { later, is_left_behind, is_unheard, is_held, is_in_doubt, signers })
     }
 
-    /// Those of the rosters that nodes have `shown` which are valid and later than `ours`, oldest first.
+    /// Those of the rosters that nodes have `shown` which are valid, and later than `ours` or unknown to it, oldest first.
     fn later_rosters(&self, shown: &BTreeMap<PublicKey, Option<Signed<Roster>>>, ours: &Roster) -> Vec<Roster> {
         let distinct: BTreeMap<_, _> = shown.values().flatten().map(|signed| (encode(signed), signed)).collect();
-        let opened = distinct.into_values().filter_map(|signed| self.open_published(signed, &ours.charters));
-        let mut later: Vec<_> = opened.filter(|roster| roster.version > ours.version).collect();
+        let opened = distinct.into_values().filter_map(|signed| self.open_sound(signed));
+        let (is_late, overruled) = (self.is_late(ours), self.overruled().unwrap_or_default());
+        let is_unknown = |it: &Roster| {
+            let is_beside =
+                (it.version > ours.version || it.rivals(ours)) && overruled.iter().all(|lost| lost.id() != it.id());
+            it.charters.follow(&ours.charters) && is_beside || is_late(it)
+        };
+        let mut later: Vec<_> = opened.filter(is_unknown).collect();
         later.sort_by_key(|roster| roster.version);
         later
     }

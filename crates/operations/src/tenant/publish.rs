@@ -11,18 +11,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use lanternfold_net::gather::newest_held;
-use lanternfold_node::bad_input;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
+use lanternfold_protocol::messages::{GetStatus, OfferRoster, Status};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Charters, Credential, Node, PublicKey, Role, Roster, Signed, unix_seconds};
+use lanternfold_protocol::trust::{Credential, EpochCause, Node, PublicKey, Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::departures::Departures;
 use super::succession::departed;
-use super::{PUBLISHED, Tenant};
+use super::{Tenant, Undone};
 use crate::operator::holds_its_shard;
 
 const NODES_AT_ONCE: usize = 128;
@@ -37,18 +36,28 @@ pub struct Published {
     pub unreached: Vec<(Role, String)>,
     /// The addresses of nodes that only an undone roster lists, and that do not know of this one.
     pub strangers: Vec<String>,
+    /// What a new root key took over from rosters that the old one signed at the last moment.
+    pub undone: Option<Undone>,
 }
 
 impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it replaces. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
-        let published = self.publish_one(gone).await?;
-        if !self.in_force()?.1.awaits_endorsement() {
+        if self.pending_draft()?.is_none() && !self.overruled()?.is_empty() {
+            let (roster, vault) = self.next()?;
+            self.draft_next(roster, vault)?;
+        }
+        let (published, first) = (self.publish_one(gone).await?, self.in_force()?.1);
+        if !first.awaits_endorsement() {
             return Ok(published);
         }
+        let undone = if first.has_a_new_root() { self.take_over_late_rosters().await? } else { None };
+        if undone.is_some() {
+            self.publish_one(gone).await?;
+        }
         self.endorse().await?;
-        self.publish_one(gone).await
+        Ok(Published { undone, ..self.publish_one(gone).await? })
     }
 
     /// The same, but it stops at the first of two rosters.
@@ -59,7 +68,7 @@ impl Tenant {
     /// Signs the second roster of a revocation, a change of root key or a loss. The servers have the first by now, so no
     /// write that it shuts out can be acknowledged beyond the snapshot that it endorses.
     pub async fn endorse(&self) -> Result<()> {
-        let (signed, roster) = self.in_force()?;
+        let (signed, mut roster) = self.in_force()?;
         let members = Membership::new(self.library(), signed, self.dialer(), |_| Ok(()))?.members();
         let held = newest_held(&members).await.ok_or_else(|| {
             let meanwhile = match roster.is_declaring_a_loss() {
@@ -71,6 +80,13 @@ impl Tenant {
                  which snapshot they hold; run `lanternfold tenant publish` when more are up",
             ))
         })?;
+        // A loss that was taken over from an undone roster, and that the servers belie, is a thief's.
+        let endorsed = roster.endorsement.map_or(0, |it| it.since);
+        roster.epochs.retain(|epoch| {
+            let is_taken_over =
+                epoch.cause == EpochCause::Loss && epoch.since > endorsed && self.charters.disown(epoch.since);
+            !(is_taken_over && epoch.drops_snapshot(held.id, held.committed_under))
+        });
         // No node would take that roster, nor any that follows it.
         let why = format!(
             "the servers hold snapshot {}, which an earlier loss gave up for good. Put back the disks that the library \
@@ -83,8 +99,9 @@ impl Tenant {
     }
 
     async fn publish_through(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
-        self.require_current_draft()?;
-        let (new, published) = (self.signed()?, self.published()?);
+        let (new, mut published) = (self.to_publish()?, self.published()?);
+        self.describe(&self.last_published()?.1)?;
+        published.retain(|(_, filed)| !new.annex.ancestors.reject(filed.id()));
         let signed = Signed::new(&new, self.key());
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
         let earlier = published.iter().map(|(_, roster)| roster).filter(|roster| roster.version < new.version);
@@ -104,13 +121,12 @@ impl Tenant {
             }
             sleep(Duration::from_millis(200)).await;
         };
-        let ahead = new.nodes().map(|(_, node)| node);
-        let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
-        self.holders(&network, ahead, &signed, new.version).await?;
-        // An old copy of this folder may have signed so often that its versions have overtaken the real ones.
-        let nodes = old.nodes().map(|(_, node)| node);
-        let ahead = nodes.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster > old.version));
-        self.holders(&network, ahead, &signed, old.version + 1).await?;
+        let nodes = old.nodes().filter(|(_, node)| !staying.contains(&node.key)).chain(new.nodes());
+        let shown = self.shown_by(&network, nodes.map(|(_, it)| it).filter(|it| statuses.contains_key(&it.key))).await;
+        self.require_no_rival(&shown, &new)?;
+        if shown.0.iter().map(|(held, _)| held).any(self.is_late(&new)) {
+            self.require_recovery_keys()?;
+        }
         check_in_touch(old, gone, |key| statuses.contains_key(key))?;
         check_places(old, &new, &statuses)?;
         let is_filed = published.iter().any(|(filed, _)| encode(filed) == encode(&signed));
@@ -132,66 +148,40 @@ impl Tenant {
         let put_out = ask_strangers(&network, departures.strangers(), offer).await;
         let strangers = departures.end(|key| gone || told.contains(key) || put_out.contains_key(key))?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
-        ask(&network, new.servers.iter(), offer).await;
-        ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
+        let is_refused = async |peer: &Peer| match offer(peer).await {
+            Err(Refusal::Invalid(_)) => Ok(true),
+            reply => reply.map(|_| false),
+        };
+        let refusals = ask(&network, new.servers.iter(), is_refused).await.into_values().filter(|&it| it).count();
+        // A rival has come in between. A librarian that took the loser could commit nothing.
+        if refusals <= new.scheme.silent.max(new.scheme.colluders) {
+            ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
+        }
 
-        let holders = self.holders(&network, new.nodes().map(|(_, node)| node), &signed, new.version).await?;
+        let shown = self.shown_by(&network, new.nodes().map(|(_, node)| node)).await;
+        self.require_no_rival(&shown, &new)?;
+        let holders = BTreeSet::from_iter(shown.holders_of(&new));
         let reached = new.servers.iter().filter(|node| holders.contains(&node.key)).count();
         let why = format!("only {reached} servers have roster {} so far", new.version);
         let again = crate::unavailable(format!("{why}; run `lanternfold tenant publish` when more are up"));
         ensure!(reached >= fewest_running(old, &new, gone), again);
+        self.note(|notes| notes.unconfirmed_from = None)?;
         let unreached = new.nodes().filter(|(_, node)| !holders.contains(&node.key));
         let unreached = unreached.map(|(role, node)| (role, node.address.clone())).collect();
-        Ok(Published { version: new.version, reached: holders.len(), unreached, strangers })
-    }
-
-    /// Those of `nodes` that hold this very roster. Its version alone would not show that: a folder restored from a
-    /// backup signs a version again, and a revocation in it would be lost without a word.
-    async fn holders<'a>(
-        &self,
-        network: &Arc<dyn Network>,
-        nodes: impl Iterator<Item = &'a Node>,
-        ours: &Signed<Roster>,
-        version: u64,
-    ) -> Result<BTreeSet<PublicKey>> {
-        let ours = encode(ours);
-        let compare = async |peer: &Peer| {
-            let held = peer.call(GetRoster::newer_than(version - 1)).await?.ok_or(Refusal::Behind)?;
-            let is_ours = encode(&held) == ours;
-            // What an earlier root key signed is about to be replaced, whoever held that key.
-            let lowest = version.max(self.charters.era() * Charters::VERSIONS);
-            let rival = self.open_published(&held, &self.charters).filter(|it| it.version >= lowest);
-            let is_rival = !is_ours && rival.is_some();
-            Ok((is_ours, is_rival.then(|| peer.node.address.clone())))
-        };
-        let replies = ask(network, nodes, compare).await;
-        if let Some(address) = replies.values().find_map(|(_, rival)| rival.as_ref()) {
-            return Err(bad_input!(
-                "the node at {address} holds a roster that this folder does not know of; \
-                 copy that node's `roster` file into {}, and sign or revoke again",
-                self.dir.join(PUBLISHED).display()
-            )
-            .into());
-        }
-        Ok(replies.into_iter().filter(|(_, (is_ours, _))| *is_ours).map(|(key, _)| key).collect())
-    }
-
-    /// What a node shows, if a node under these `charters` would take it. Any key that was ever the root, and any
-    /// recovery keys that were replaced, can sign something that merely opens.
-    pub(super) fn open_published(&self, shown: &Signed<Roster>, charters: &Charters) -> Option<Roster> {
-        let roster = shown.open(&self.library()).ok()?;
-        (roster.validate().is_ok() && !roster.is_draft && roster.charters.follow(charters)).then_some(roster)
+        Ok(Published { version: new.version, reached: holders.len(), unreached, strangers, undone: None })
     }
 
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
     pub(super) fn dialer(&self) -> Arc<dyn Network> {
-        let credential = |key| Credential {
+        let credential = |key: PublicKey| Credential {
             charters: self.charters.clone(),
-            holder: "the tenant".into(),
+            // No name that could have been revoked.
+            holder: format!("the tenant {key:.16}"),
             key,
             role: Role::Admin,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
+            standing: 0,
         };
         self.surroundings.dial(&|key| Signed::new(&credential(key), self.key()))
     }

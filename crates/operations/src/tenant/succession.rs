@@ -1,4 +1,4 @@
-//! Which rosters may follow which. A node checks only the signature and the version, so the rules are kept here.
+//! Which rosters may follow which. A node checks only the signature, the version and the ancestors, so the rules are kept here.
 
 use std::collections::{BTreeMap, BTreeSet};
 

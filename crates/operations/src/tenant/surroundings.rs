@@ -11,6 +11,9 @@ pub trait Surroundings: Send + Sync {
     /// A root key that nobody has had.
     fn new_key(&self) -> SigningKey;
 
+    /// Bytes that no other run of a command draws.
+    fn chance(&self) -> [u8; 32];
+
     /// A way to the nodes, under a key that serves for this alone, with the credential that `vouch_for` gives it.
     fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network>;
 }
@@ -21,6 +24,10 @@ pub struct ThisMachine;
 impl Surroundings for ThisMachine {
     fn new_key(&self) -> SigningKey {
         SigningKey::generate()
+    }
+
+    fn chance(&self) -> [u8; 32] {
+        rand::random()
     }
 
     fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network> {

@@ -51,7 +51,7 @@ impl Head {
     pub fn stands(&self, library: &PublicKey, roster: &Roster) -> bool {
         // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed,
         // or one that was committed under a thief's roster. Readers have no other.
-        let endorsed_era = roster.endorsement.map_or(0, |it| Charters::era_of(it.since));
+        let endorsed_era = roster.endorsed_era();
         let is_outgoing = roster.charters.former_roots(endorsed_era).any(|root| root == self.signer);
         let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) >= endorsed_era;
         let is_disowned = !is_recent && roster.charters.disown(self.roster);

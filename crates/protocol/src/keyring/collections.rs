@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::CollectionId;
 use crate::catalog::Name;
-use crate::trust::{PublicKey, Role};
+use crate::trust::encoding::trailing;
+use crate::trust::{HolderTag, PublicKey, Role};
 
 /// The collections that the tenant has made, with their members. None is ever removed, so no number is used twice.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct Collections {
     members: BTreeMap<Member, BTreeMap<CollectionId, Right>>,
     /// The keys of a test library's own profiles, which get spares although no tenant's folder has a record of them.
     pub unrecorded: BTreeSet<PublicKey>,
+    /// Whose the members' keys are, for a tenant's folder that has no record of them.
+    #[serde(with = "trailing", skip_serializing_if = "trailing::is_absent")]
+    holders: BTreeMap<PublicKey, HolderTag>,
 }
 
 /// Whom the tenant can add to a collection.
@@ -126,6 +130,35 @@ impl Collections {
         }
         rights.insert(collection, right);
         Ok(())
+    }
+
+    /// Notes whose a member's key is.
+    pub fn note_holder(&mut self, key: PublicKey, holder: HolderTag) {
+        self.holders.insert(key, holder);
+    }
+
+    /// The keys that were noted as this holder's.
+    pub fn keys_of(&self, holder: HolderTag) -> impl Iterator<Item = PublicKey> {
+        self.holders.iter().filter(move |(_, it)| **it == holder).map(|(&key, _)| key)
+    }
+
+    pub(super) fn forget_former_holders(&mut self) {
+        self.holders.retain(|&key, _| self.members.contains_key(&Member::Key(key)));
+    }
+
+    /// Takes away what was taken away between `before` and `after`. Collections go by their titles, since those two may be
+    /// of a roster that never came into force.
+    pub fn repeat_removals(&mut self, before: &Self, after: &Self) {
+        for (theirs, member, had) in before.rights() {
+            let left = after.right(theirs, member);
+            if left < Some(had)
+                && let Ok(ours) = self.find(&before.titles[usize::from(theirs.0) - 1])
+                && left < self.right(ours, member)
+            {
+                self.remove(ours, member);
+                _ = left.map(|right| self.add(ours, member.clone(), right));
+            }
+        }
     }
 
     /// Returns whether it was a member.

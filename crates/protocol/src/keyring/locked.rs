@@ -12,7 +12,7 @@ use super::key::Key;
 use super::spares::Spares;
 use super::{CollectionId, Collections, Generation, Holding, Keyring, Vault, Wrapped};
 use crate::trust::encoding::{decode_start, encode};
-use crate::trust::{Digest, PublicKey, SigningKey};
+use crate::trust::{Digest, PublicKey, Role, SigningKey};
 
 const CHECK_BYTES: usize = 16;
 
@@ -63,6 +63,11 @@ impl LockedKeys {
         Digest::of(&encode(&(&self.escrow, &self.generations.later_eras, self.collection_count())))
     }
 
+    /// The same without the spares, as a draft has them. It is handed around, and its generation may never be published.
+    pub fn without_spares(&self) -> Self {
+        Self { spares: Spares::default(), ..self.clone() }
+    }
+
     /// How many collections the tenant has made. Anybody who has the roster can tell.
     pub fn collection_count(&self) -> usize {
         (self.checks.len() / CHECK_BYTES).saturating_sub(2).min(CollectionId::MOST)
@@ -80,8 +85,16 @@ impl LockedKeys {
 
     /// `ring` with the newest generation of its keys, as far as this credential has spares. That takes no librarian.
     pub fn with_spare(&self, ring: &Keyring, key: &SigningKey) -> Option<Keyring> {
-        let mut ring = ring.clone();
-        ring.holdings.extend(self.spares.open(key)?);
+        self.with_spare_of(ring, key, Role::Admin)
+    }
+
+    /// The same without any collection that the spares show a reader or a writer to have left.
+    pub fn with_spare_of(&self, ring: &Keyring, key: &SigningKey, role: Role) -> Option<Keyring> {
+        let (mut ring, (spares, are_all)) = (ring.clone(), self.spares.open(key)?);
+        if are_all && matches!(role, Role::Reader | Role::Writer) {
+            ring.holdings.clear();
+        }
+        ring.holdings.extend(spares);
         Some(ring)
     }
 

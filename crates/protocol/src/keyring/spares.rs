@@ -78,8 +78,9 @@ impl Spares {
         spares
     }
 
-    /// What it has for this credential. A request may leave next, so it opens as many lockers for a member of none as of 100.
-    pub fn open(&self, owner: &SigningKey) -> Option<BTreeMap<CollectionId, Holding>> {
+    /// What it has for this credential, and whether it had room for all of its collections. A request may leave next, so it
+    /// opens as many lockers for a member of none as of 100.
+    pub fn open(&self, owner: &SigningKey) -> Option<(BTreeMap<CollectionId, Holding>, bool)> {
         let mut own = self.owners.iter().filter(|(start, _)| owner.public().0.starts_with(start));
         let keys = own.find_map(|(_, wrapped)| wrapped.open(owner))?;
         let (common, own) = (keys.first()?, keys.get(1));
@@ -92,7 +93,8 @@ impl Spares {
             Some((CollectionId(u16::from_le_bytes(id)), holding))
         };
         // Nobody has the last of these, which therefore gives everybody's.
-        (0..=own.map_or(0, |_| Collections::MOST_HELD)).map(nth_holding).collect()
+        let holdings = (0..=own.map_or(0, |_| Collections::MOST_HELD)).map(nth_holding).collect::<Option<_>>()?;
+        Some((holdings, own.is_some()))
     }
 
     fn put(&mut self, key: &Key, value: &impl Serialize) {

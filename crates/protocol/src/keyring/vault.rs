@@ -24,6 +24,8 @@ const MOST_COLLECTIONS_BYTES: usize = Roster::MOST_BYTES / 2;
 /// Of what the collections leave of that.
 const MOST_LOCKERS_BYTES: usize = 256 << 10;
 const MOST_EXPANDED_BYTES: usize = 32 << 20;
+/// Each era lengthens every ring. Beyond this, one begins only when it must.
+const AMPLE_RING_BYTES: usize = 1 << 20;
 
 /// What the keys of one roster hold.
 pub struct Vault {
@@ -37,6 +39,8 @@ pub struct Vault {
     keyring: Arc<Keyring>,
     /// Whether an era must begin, whoever the next keepers are.
     is_exposed: bool,
+    /// Goes into the secret of the next era.
+    salt: [u8; 32],
 }
 
 impl Vault {
@@ -44,7 +48,7 @@ impl Vault {
     pub fn founding(root: &SigningKey) -> Self {
         let (collections, earlier, locked) = Default::default();
         let (secrets, keyring) = (vec![secret(root, Generation(0))], Keyring::founding(root).into());
-        Self { collections, earlier, locked, secrets, keyring, is_exposed: false }
+        Self { collections, earlier, locked, secrets, keyring, is_exposed: false, salt: [0; 32] }
     }
 
     /// A thief of the root key may have spoiled the list of collections. They then have numbers for titles, and no members.
@@ -65,6 +69,7 @@ impl Vault {
             secrets,
             keyring,
             is_exposed: false,
+            salt: [0; 32],
         })
     }
 
@@ -113,6 +118,19 @@ impl Vault {
         }
     }
 
+    /// The same for rosters of a root key that this vault's roster has already replaced, oldest first. Their eras go before
+    /// those that began `from` the next key on. `used` is the last generation before that which this vault's rosters began.
+    pub fn absorb_before(&mut self, from: Generation, used: Generation, undone: impl IntoIterator<Item = Self>) {
+        let Generations { later_eras, newest } = &mut self.locked.generations;
+        let before = later_eras.partition_point(|&start| start < from);
+        let (eras, secrets) = (later_eras.split_off(before), self.secrets.split_off(before + 1));
+        let last = std::mem::replace(newest, used.max(later_eras.last().copied().unwrap_or_default()));
+        undone.into_iter().for_each(|vault| self.absorb(vault));
+        self.secrets.extend(secrets);
+        self.locked.generations.later_eras.extend(eras);
+        self.locked.generations.newest = self.locked.generations.newest.max(last);
+    }
+
     /// Puts the keys into `roster`, which is otherwise ready for `root` to sign.
     ///
     /// A generation begins if anybody has been shut out, and an era if they knew the secrets. `credentials` are the keys
@@ -123,13 +141,18 @@ impl Vault {
         root: &SigningKey,
         credentials: &[PublicKey],
     ) -> Result<(), CollectionError> {
-        let Self { collections, earlier, locked: mut keys, mut secrets, is_exposed, .. } = self;
+        let Self { mut collections, earlier, locked: mut keys, mut secrets, is_exposed, salt, .. } = self;
+        collections.forget_former_holders();
         let (now, is_first) = (Generation(roster.version as u32), keys.edition == 0);
         let keepers = BTreeSet::from_iter(roster.librarians_in_office().map(|node| node.key).chain([root.public()]));
         let has_lost_a_keeper = is_exposed || keys.keepers.keys().any(|keeper| !keepers.contains(keeper));
         if has_lost_a_keeper {
-            secrets.push(secret(root, now));
-            keys.generations.later_eras.push(now);
+            secrets.push(secret(root, now).derive("salt", &salt));
+            // So that no ring has a generation of the old era that a rival roster may yet use. A new root key leaves room for
+            // those of the rosters that it undoes.
+            let has_same_root = keys.keepers.contains_key(&root.public());
+            let start = if has_same_root { now.min(Generation(keys.generation().0 + 1)) } else { now };
+            keys.generations.later_eras.push(start);
             keys.keepers.clear();
         }
         // The recovery keys change only together with the root key.
@@ -152,11 +175,7 @@ impl Vault {
             (keys.edition, keys.checks) = (roster.version, checks_of(&ring));
             keys.collections = newest.lock(&compressed(&collections)?);
             if turns {
-                let owners = collections.unrecorded.iter().chain(credentials.iter().rev());
-                let owners = owners.filter(|it| !roster.revoked.contains(it));
-                let owners = owners.map(|&key| (key, collections.of(&Member::Key(key))));
-                let room = MOST_LOCKERS_BYTES.min(MOST_COLLECTIONS_BYTES.saturating_sub(keys.collections.len()));
-                keys.spares = Spares::new(&ring, &newest.derive("spare", &now.0.to_le_bytes()), owners, room);
+                keys.spares = spares(&keys, &ring, newest, &collections, roster, credentials);
             }
         }
         roster.keys = keys;
@@ -168,18 +187,54 @@ impl Vault {
         self.locked.exclusions = Digest::default();
     }
 
-    /// For a roster that takes the place of a `draft`. Whoever that shut out stays out, and its librarians count as knowing
-    /// the secrets.
-    pub fn supersede(&mut self, draft: &Self) {
-        self.collections.restrict_to(&draft.collections);
-        self.is_exposed |= draft.secrets.len() > self.secrets.len();
-        if draft.locked.generation() > self.locked.generation() {
+    /// Gives `roster`, which it was opened from, the spares that its draft lacks.
+    pub fn add_spares(&self, roster: &mut Roster, credentials: &[PublicKey]) {
+        let newest = self.secrets.last().expect("a library has a secret");
+        roster.keys.spares = spares(&self.locked, &self.keyring, newest, &self.collections, roster, credentials);
+    }
+
+    /// Makes the next era's secret one that no other copy of the tenant's folder derives.
+    pub fn salt(&mut self, chance: [u8; 32]) {
+        self.salt = chance;
+    }
+
+    /// Has the next roster begin an era, since further generations of this one may have been handed out.
+    pub fn renew(&mut self) {
+        self.is_exposed = true;
+    }
+
+    /// Whether the rings are short enough to [renew](Self::renew) on a mere suspicion.
+    pub fn has_ample_room(&self) -> bool {
+        self.locked.pad(&self.keyring).len() < AMPLE_RING_BYTES
+    }
+
+    /// For a roster that takes the place of one with these keys, which never came into force. If that began a generation or
+    /// an era, so does this, and its librarians count as knowing the secrets.
+    pub fn supersede(&mut self, other: &LockedKeys, its_parents: &LockedKeys) {
+        self.is_exposed |= other.generations.later_eras != its_parents.generations.later_eras;
+        if other.generation() != its_parents.generation() {
             self.turn();
         }
-        for &keeper in draft.locked.keepers.keys() {
+        for &keeper in other.keepers.keys().filter(|it| !its_parents.keepers.contains_key(it)) {
             self.locked.keepers.entry(keeper).or_insert_with(|| Wrapped::new(&self.secrets, &keeper));
         }
     }
+}
+
+/// Of the newest generation of `keys`. `ring` has all of its keys, and `secret` is its era's.
+fn spares(
+    keys: &LockedKeys,
+    ring: &Keyring,
+    secret: &Key,
+    collections: &Collections,
+    roster: &Roster,
+    credentials: &[PublicKey],
+) -> Spares {
+    let owners = collections.unrecorded.iter().chain(credentials.iter().rev());
+    let owners = owners.filter(|it| !roster.revoked.contains(it));
+    let owners = owners.map(|&key| (key, collections.of(&Member::Key(key))));
+    let room = MOST_LOCKERS_BYTES.min(MOST_COLLECTIONS_BYTES.saturating_sub(keys.collections.len()));
+    Spares::new(ring, &secret.derive("spare", &keys.generation().0.to_le_bytes()), owners, room)
 }
 
 /// The root key can open the secrets anyway. Deriving them gives a command that is repeated the same one.

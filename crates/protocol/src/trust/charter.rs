@@ -104,8 +104,12 @@ impl Charters {
 
     /// Whether a roster of this version can only have been a thief's.
     pub fn disown(&self, version: u64) -> bool {
-        let next = self.0.get(Self::era_of(version) as usize + 1);
-        next.is_some_and(|link| version > link.charter.after)
+        self.last_of_era(Self::era_of(version)).is_some_and(|last| version > last)
+    }
+
+    /// The last version that the tenant published in an era that has ended.
+    pub fn last_of_era(&self, era: u64) -> Option<u64> {
+        self.0.get(era as usize + 1).map(|link| link.charter.after)
     }
 
     /// The charter in force, if there is one.
@@ -168,6 +172,11 @@ impl Charters {
         let is_longer = self.0.len() > known.0.len();
         let ours = self.0.get(known.0.len() - 1).map(|link| &link.charter);
         ours.is_some_and(|ours| ours.recovery == last.recovery && (is_longer || ours.root == last.root))
+    }
+
+    /// Whether `earlier` are these, or the first few of them.
+    pub fn begin_with(&self, earlier: &Self) -> bool {
+        self.0.starts_with(&earlier.0)
     }
 
     fn signers_of(&self, at: usize, library: &PublicKey) -> Recovery {

@@ -120,6 +120,41 @@ pub fn at_most<'de, const N: usize, T: Deserialize<'de>, D: Deserializer<'de>>(f
     from.deserialize_seq(List::<T, N>(PhantomData))
 }
 
+/// Serde for the last field of a signed statement, which takes no bytes at all while it has its default.
+pub(crate) mod trailing {
+    use super::*;
+
+    const MARK: u8 = 1;
+
+    pub fn is_absent<T: Default + PartialEq>(value: &T) -> bool {
+        *value == T::default()
+    }
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        (MARK, value).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        struct Marked<T>(PhantomData<T>);
+
+        impl<'de, T: Default + Deserialize<'de>> Visitor<'de> for Marked<T> {
+            type Value = T;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("the end, or a mark and a value")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<T, A::Error> {
+                // Reading one byte can fail only at the end.
+                let Ok(mark) = parts.next_element::<u8>() else { return Ok(T::default()) };
+                parts.next_element()?.filter(|_| mark == Some(MARK)).ok_or_else(|| A::Error::custom("no such mark"))
+            }
+        }
+
+        from.deserialize_tuple(2, Marked(PhantomData))
+    }
+}
+
 /// Serde for 32 bytes: hexadecimal in files that people read, and as they are elsewhere.
 pub(crate) mod hexadecimal {
     use super::*;

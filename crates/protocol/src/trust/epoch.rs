@@ -66,7 +66,8 @@ impl Epoch {
         self.drops_snapshot(head.id, head.roster)
     }
 
-    pub(super) fn drops_snapshot(&self, id: SnapshotId, committed_under: u64) -> bool {
+    /// The same for a snapshot that was committed under this version of the roster.
+    pub fn drops_snapshot(&self, id: SnapshotId, committed_under: u64) -> bool {
         committed_under < self.since && id.number >= self.kept.number && id != self.kept
     }
 }

@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Head, Keeping, SnapshotId};
 use crate::keyring::LockedKeys;
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
-use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
-use crate::trust::{Charters, Credential, Digest, Epoch, EpochCause, Forged, PublicKey, Role, Signed, Statement, Web};
+use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode, trailing};
+use crate::trust::{
+    Annex, Charters, Credential, Digest, Epoch, EpochCause, Forged, PublicKey, Role, Signed, Statement, Web,
+};
 
 /// The longest name of a host, and a port.
 const LONGEST_ADDRESS: usize = 260;
@@ -59,6 +61,9 @@ pub struct Roster {
     pub keeps_checking: bool,
     /// The keys that everything is sealed under, and the collections, for those who may open them.
     pub keys: LockedKeys,
+    /// What it says of the rosters before it.
+    #[serde(with = "trailing", skip_serializing_if = "trailing::is_absent")]
+    pub annex: Annex,
 }
 
 /// The tenant's word for the snapshot that the servers held once they had shut a revoked librarian out. The newest head
@@ -234,7 +239,12 @@ impl Roster {
 
     /// Whether the root key has been replaced since the last endorsement.
     pub fn has_a_new_root(&self) -> bool {
-        self.endorsement.map_or(0, |it| Charters::era_of(it.since)) < self.charters.era()
+        self.endorsed_era() < self.charters.era()
+    }
+
+    /// That of the root key which made the last endorsement.
+    pub fn endorsed_era(&self) -> u64 {
+        self.endorsement.map_or(0, |it| Charters::era_of(it.since))
     }
 
     /// Whether it is the first of the two rosters that it takes to revoke a librarian, replace the root key or declare a loss.

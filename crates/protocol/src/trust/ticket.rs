@@ -65,6 +65,7 @@ impl Ticket {
             role: Role::Reader,
             expires_unix_seconds: terms.expires_unix_seconds,
             retrievals_per_second: roster.web.sign_in.as_ref()?.retrievals_per_second,
+            standing: 0,
         };
         (terms.page == page && terms.rules == rules(library, roster)).then_some((credential, terms.ends_unix_seconds))
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lanternfold_client::Options;
+use lanternfold_operations::tenant::People;
 use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::keyring::Right;
@@ -15,9 +16,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{A, add, create, person, remove};
+use crate::library::Library;
 use crate::readers::Taps;
 use crate::run::run;
 use crate::shape::Shape;
+use crate::tenant::{have_issued, sign_and_publish};
 use crate::wide_rows::name;
 
 /// When, to whom, what, and how many bytes.
@@ -53,6 +56,7 @@ fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
         writer.put(name("earlier").within(A), "earlier").await.unwrap();
         reader.refresh().await.unwrap();
         // The roster then has no spare of the collection's new key for it.
+        fill_the_spares(library).await;
         remove(library, member).await;
         add(library, member, Right::Read).await;
         writer.put(name("later").within(A), "later").await.unwrap();
@@ -68,6 +72,15 @@ fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
     });
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     (std::mem::take(&mut *seen.lock()), has_read)
+}
+
+/// Newer credentials take all the room that a roster has for memberships.
+async fn fill_the_spares(library: &Arc<Library>) {
+    have_issued(library, 26);
+    let titles = Vec::from_iter((0..100).map(|number| number.to_string()));
+    let people = People { holders: vec!["somebody".into()], ..People::default() };
+    sign_and_publish(library, |tenant| tenant.create_collections(&titles)).await;
+    sign_and_publish(library, |tenant| tenant.add_members(&titles, &people, Right::Read)).await;
 }
 
 fn visits() -> Vec<Seen> {

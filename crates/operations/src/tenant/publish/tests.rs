@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
-use lanternfold_protocol::messages::{Call, Request, State};
+use lanternfold_protocol::messages::{Call, GetRoster, Request, State};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::decode;
@@ -8,6 +8,7 @@ use lanternfold_protocol::{Health, Link};
 use parking_lot::Mutex;
 
 use super::*;
+use crate::tenant::PUBLISHED;
 
 /// Stands for every node at once. All are ready under roster 2.
 #[derive(Clone, Default)]
@@ -296,7 +297,8 @@ async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply()
     let (tenant, roster) = tenant_of(dir.path());
     let machine = |_| Node { address: "loot:1".into(), key: SigningKey::generate().public() };
     let strangers: Vec<_> = (0..8 * NODES_AT_ONCE).map(machine).collect();
-    crate::tenant::departures::add_strangers(dir.path(), strangers.iter().cloned().collect()).unwrap();
+    let thiefs = Roster { relays: strangers.clone(), ..roster.clone() };
+    crate::tenant::departures::add_strangers(dir.path(), &roster, &[thiefs]).unwrap();
     tenant.draft(&Roster { version: 3, ..roster }).unwrap();
 
     let began = Instant::now();

@@ -84,6 +84,30 @@ fn only_credentials_that_still_count_have_a_spare() {
 }
 
 #[test]
+fn a_device_that_takes_its_spare_lets_go_of_a_collection_that_it_has_left() {
+    let first = founded();
+    let second = then(&first, |_, vault| _ = vault.collections.remove(A, &Member::Key(key(ADA).public())));
+    let holds = |person, role| second.keys.with_spare_of(&ring(&first, person), &key(person), role).unwrap().holds(A);
+    assert_eq!([holds(ADA, Role::Reader), holds(BEN, Role::Reader), holds(ADA, Role::Indexer)], [false, true, true]);
+}
+
+#[test]
+fn a_secret_that_comes_to_light_after_the_next_root_keys_first_is_put_before_that() {
+    let (first, heir, start) = (founded(), key(60), Generation(1_000_000));
+    let late = revoking(&first, LIBRARIANS[0]);
+    let mut second = Roster { version: 1_000_001, ..first.clone() };
+    open(&first).lock(&mut second, &heir, &[]).unwrap();
+    let (mut third, mut vault) = (Roster { version: 1_000_002, ..second.clone() }, second.keys.open(&heir).unwrap());
+    vault.absorb_before(start, first.keys.generation(), [open(&late)]);
+    vault.renew();
+    vault.lock(&mut third, &heir, &[]).unwrap();
+    let all = third.keys.recover(&RECOVERY.map(key)).unwrap();
+    assert_eq!([&first, &late].map(|roster| reading(all.keyring(), roster, A)), [Ok(()); 2]);
+    let sealed = second.keys.open(&heir).unwrap().keyring().sealer(A).unwrap().seal("record", b"", b"a brief");
+    assert!(all.keyring().open(A, "record", b"", &sealed).is_ok());
+}
+
+#[test]
 fn a_revoked_librarian_cannot_derive_the_next_generation() {
     let (first, second) = (founded(), revoking(&founded(), LIBRARIANS[0]));
     assert!(second.keys.open(&key(LIBRARIANS[0])).is_err());
@@ -147,7 +171,10 @@ fn a_draft_that_is_set_aside_twice_still_removes_its_member_and_its_librarian_le
     });
     let known = draft.keys.open(&key(50)).unwrap().keyring_up_to(100);
     for _ in 0..2 {
-        draft = then(&Roster { version: draft.version, ..first.clone() }, |_, vault| vault.supersede(&open(&draft)));
+        draft = then(&Roster { version: draft.version, ..first.clone() }, |_, vault| {
+            vault.collections.repeat_removals(&open(&first).collections, &open(&draft).collections);
+            vault.supersede(&draft.keys, &first.keys);
+        });
         assert_eq!([ADA, BEN].map(|person| ring(&draft, person).holds(A)), [false, true]);
         assert_eq!([&first, &draft].map(|roster| reading(&known, roster, A)), [Ok(()), Err(Unopened::Damaged)]);
     }

@@ -1,0 +1,13 @@
+# Bug 1015: `replace-root` went back to replaced servers, or left some serving old versions
+
+**Partly fixed.** Found by a review of the guide to disasters, made within the project. It had two halves.
+
+**Replaced servers ran again from old copies,** and knew of no later roster. With relay and librarian off, the command went back to them. It now refuses, without `--abandon-writes`, unless more servers than can lie have made sure that they are current.
+If a librarian and its register are restored with them, nothing can tell.
+
+**Servers of an undone roster were paused, and never heard of the new key.** They did ask the servers of their first roster, which turned them away as strangers. The new roster now names up to 256 of them as `untold`, and those may ask for it, and for nothing else.
+Having our servers call them would have sent calls to addresses of a thief's choosing. A first try judged this only when a connection began, and failed, since theirs were still open.
+
+**What is left.** After `--abandon-writes`, such servers still give old versions for the few seconds until they have asked, or for as long as they reach none of ours. The command warns of them.
+
+**The cost** is 32 bytes of roster for each, until it is told. **The tests** are `old-backup-goes-back-to-restored-servers.py` and `untold-servers-serve-an-old-snapshot.py`.
