@@ -18,6 +18,9 @@ const [HOUSING, FAMILY] = [{ collection: "Housing" }, { collection: "Family" }];
 await dan.put("advice.txt", "Everybody's advice.");
 await dan.put("advice.txt", "Housing's advice.", HOUSING);
 await dan.put("advice.txt", "Family's advice.", { ...FAMILY, title: "On custody" });
+// Enough for a checkpoint. A new device would otherwise know those details from the commits that it reads.
+await library.command("put", ...Array.from({ length: 200 }, (_, at) => file(`filler/${at}.txt`, "text")));
+await dan.put("last.txt", "text");
 
 async function switchTo(page, title) {
   await page.select("#collection", title);
@@ -50,6 +53,7 @@ test("after a reload nothing is added until a collection has been chosen, and th
   await page.removeAllListeners("dialog").on("dialog", (dialog) => dialog.accept().catch(() => {})).reload();
   await sees(page, "#abandoned", "4 changes not acknowledged");
   assert.doesNotMatch(await page.evaluate(() => JSON.stringify([location.href, history.state, sessionStorage, localStorage])), /Housing/);
+  assert.deepEqual(await page.evaluate(() => indexedDB.databases()), []);
 
   await click(page, "Add or delete");
   await choose(page, "Choose files", paths);

@@ -123,7 +123,9 @@ export class Library {
       if (progress.of === "download") this.onDownload(progress);
       if (progress.of === "upload") this.onUpload(progress);
     };
-    this.#reader = await openReader({ config, session, onProgress, quietMs: QUIET_MS }, programs);
+    // Under `lanternfold open` the command keeps what must last. No later start could renew or remove what the page kept.
+    const state = config.via ? null : undefined;
+    this.#reader = await openReader({ config, session, state, onProgress, quietMs: QUIET_MS }, programs);
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
     if (!IS_WEBKIT) await this.#reader.follow();
