@@ -1,6 +1,4 @@
-# Bug 831: nobody rebuilds a checkpoint that every server has lost
+# Bug 831: nobody rebuilt a checkpoint that every server had lost
 
-**Open.** Servers used to build such a checkpoint again from the one before it. They [cannot merge sealed runs](../decisions/sealed-runs.md), and the test was changed to leave one copy.
-The story with no copy is back, as `known_bug_831`. Both stories now also require that every replaced disk had fetched the checkpoint, which is what keeps the case from arising by itself.
-
-A fix would have a librarian merge the runs again, under the generation that first sealed them, for servers that have applied nothing. It was not built.
+**Partly fixed,** as [bug 1031](bug-1031-a-checkpoint-on-no-disk.md). Servers used to build such a checkpoint again from the one before it. They [cannot merge sealed runs](../decisions/sealed-runs.md),
+and the test was changed to leave one copy. A librarian now makes it again, if the one before is left.

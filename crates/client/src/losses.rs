@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use lanternfold_net::gather::{
-    Doubt, Past, Salvaged, is_lost, is_row_spoiled, is_spoiled, is_volume_spoiled, scarce_roots,
+    Doubt, Past, Salvaged, Sought, is_lost, is_row_spoiled, is_spoiled, is_volume_spoiled, scarce_roots,
 };
 use lanternfold_protocol::catalog::{
-    Catalog, Change, Coded, GenerationId, Name, Opened, Receipt, Shelf, SnapshotId, Stripe, WideRow,
+    Catalog, Change, Coded, GenerationId, Item, Lodger, Name, Opened, Receipt, Shelf, Stripe, WideRow,
 };
 use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::{Digest, Role};
@@ -43,6 +43,15 @@ pub struct Remnant {
     pub is_current: bool,
 }
 
+/// What earlier stripes, rows and volumes have of things that cannot be read.
+#[derive(Default)]
+pub struct Remnants {
+    /// Also of deleted documents, whose versions were in those volumes.
+    pub documents: BTreeMap<Name, Remnant>,
+    /// Some of the items of the volumes of versions.
+    pub versions: Vec<Item>,
+}
+
 impl Admin<'_> {
     /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Those
     /// that were found [`spoiled`](Self::spoiled) count too.
@@ -50,11 +59,16 @@ impl Admin<'_> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.root);
         let wide = catalog.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
-        let all: Vec<_> =
-            stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.root)).chain(wide).collect();
-        let spoiled: Vec<_> = all.iter().copied().filter(|root| spoiled.contains(root)).collect();
-        let (mut roots, doubt) = self.0.ask(|network| lost_among(network.members(), all)).await?;
+        let shelf = |shelf| catalog.archive().shelf(shelf).iter().map(|volume| volume.coded.root);
+        // In the order in which they must be given up.
+        let all = Vec::from_iter(shelf(Shelf::Log).chain(stripes).chain(wide).chain(shelf(Shelf::Versions)));
+        let (asked, versions) = (all.clone(), BTreeSet::from_iter(shelf(Shelf::Versions)));
+        let (mut roots, doubts) = self.0.ask(|network| lost_among(network.members(), asked)).await?;
         roots.extend(spoiled);
+        if doubts.keys().any(|root| !versions.contains(root)) {
+            roots.retain(|root| !versions.contains(root));
+        }
+        let doubt = doubts.into_values().next();
 
         let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
         let rows = catalog.wide().iter().filter(|(_, row)| row.roots.iter().any(|root| roots.contains(root)));
@@ -74,7 +88,10 @@ impl Admin<'_> {
         let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| roots.contains(&volume.coded.root));
         losses.has_log = volumes(Shelf::Log).next().is_some();
         losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum::<usize>() + kept.len();
-        Ok(Losses { roots: roots.into_iter().take(Lacking::MOST).collect(), ..losses })
+        Ok(Losses {
+            roots: all.into_iter().filter(|root| roots.contains(root)).take(Lacking::MOST).collect(),
+            ..losses
+        })
     }
 
     /// Reads every stripe and volume, and returns the roots of those that were coded wrongly, and how many could not be read.
@@ -86,39 +103,51 @@ impl Admin<'_> {
         self.0.ask(|network| spoiled_among(network.members(), stripes, volumes, rows)).await
     }
 
-    /// What [giving up](Self::give_up) would find in earlier stripes of documents that cannot be read at `snapshot`.
-    pub async fn remnants(self, snapshot: SnapshotId, names: BTreeSet<Name>) -> Result<BTreeMap<Name, Remnant>, Error> {
-        self.salvage(snapshot, names, Doubt::Fails).await
+    /// What [giving up](Self::give_up) these losses would save. It fails if that hangs on nodes that did not say.
+    pub async fn remnants(self, catalog: &Catalog, losses: &Losses) -> Result<Remnants, Error> {
+        let sought = Sought { names: losses.documents.clone(), volumes: losses.roots.iter().copied().collect() };
+        self.salvage(catalog, sought, Doubt::Fails).await
     }
 
-    /// The newest of each that can be read now, even if a node that is silent may hold a newer one.
+    /// The newest that can be read now of these documents and volumes, even if a node that is silent may hold more.
     pub async fn remnants_at_hand(
         self,
-        snapshot: SnapshotId,
+        catalog: &Catalog,
         names: BTreeSet<Name>,
-    ) -> Result<BTreeMap<Name, Remnant>, Error> {
-        self.salvage(snapshot, names, Doubt::IsPassedOver).await
+        volumes: BTreeSet<Digest>,
+    ) -> Result<Remnants, Error> {
+        self.salvage(catalog, Sought { names, volumes }, Doubt::IsPassedOver).await
     }
 
-    async fn salvage(
+    /// Likewise the stored bytes of these long versions, from rows that they once shared.
+    pub async fn long_remnants_at_hand(
         self,
-        snapshot: SnapshotId,
-        names: BTreeSet<Name>,
-        doubt: Doubt,
-    ) -> Result<BTreeMap<Name, Remnant>, Error> {
-        let (keyring, limits) = (self.0.keyring(), self.0.limits());
+        catalog: &Catalog,
+        lodgers: Vec<Lodger>,
+    ) -> Result<BTreeMap<Lodger, Vec<u8>>, Error> {
+        let (keyring, snapshot) = (self.0.keyring(), catalog.id());
         let salvage = |members: Arc<Members>| async move {
-            let (past, mut remnants) =
-                (Past::fetch(&members, keyring.clone(), snapshot, doubt).await?, BTreeMap::new());
-            for (name, salvaged) in past.documents(&members, &names).await {
-                let Ok(Salvaged { version, is_current }) = salvaged else { continue };
+            let past = Past::fetch(&members, keyring, snapshot, Sought::default(), Doubt::IsPassedOver).await?;
+            past.long_documents(&members, &lodgers).await
+        };
+        Ok(self.0.ask(|network| salvage(network.members())).await??)
+    }
+
+    async fn salvage(self, catalog: &Catalog, mut sought: Sought, doubt: Doubt) -> Result<Remnants, Error> {
+        let (keyring, limits, snapshot) = (self.0.keyring(), self.0.limits(), catalog.id());
+        let versions = catalog.archive().shelf(Shelf::Versions).iter().map(|volume| volume.coded.root);
+        sought.volumes = versions.filter(|root| sought.volumes.contains(root)).collect();
+        let salvage = |members: Arc<Members>| async move {
+            let past = Past::fetch(&members, keyring.clone(), snapshot, sought.clone(), doubt).await?;
+            let mut remnants = Remnants::default();
+            for root in sought.volumes {
+                remnants.versions.extend(past.items(&members, root).await?);
+            }
+            let names = sought.names.into_iter().chain(past.deleted(remnants.versions.iter())).collect();
+            for (name, Salvaged { version, is_current, stored }) in past.documents(&members, names, |_| false).await? {
                 let Ok(opened) = Opened::new(&keyring, limits, &name, &version.seat) else { continue };
-                let lodger = opened.lodger();
-                let stored =
-                    past.long_documents(&members, lodger.as_slice()).await.unwrap_or_default().into_values().next();
-                remnants.extend(
-                    opened.unpack(stored.unwrap_or_default()).map(|bytes| (name, Remnant { bytes, is_current })),
-                );
+                let bytes = opened.unpack(stored.unwrap_or_default());
+                remnants.documents.extend(bytes.map(|bytes| (name, Remnant { bytes, is_current })));
             }
             Ok::<_, Refusal>(remnants)
         };
@@ -134,7 +163,7 @@ impl Admin<'_> {
 }
 
 /// The roots of those of `all` that are lost, and why others may be.
-async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Digest>, Option<Refusal>) {
+async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Digest>, BTreeMap<Digest, Refusal>) {
     let scarce = scarce_roots(&members).await;
     all.retain(|root| scarce.contains(root));
     let check = |root: Digest| {
@@ -143,7 +172,7 @@ async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Di
     };
     let verdicts: Vec<_> = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE).collect().await;
     let lost = verdicts.iter().filter(|(_, verdict)| *verdict == Ok(true)).map(|&(root, _)| root).collect();
-    (lost, verdicts.into_iter().find_map(|(_, verdict)| verdict.err()))
+    (lost, verdicts.into_iter().filter_map(|(root, verdict)| Some((root, verdict.err()?))).collect())
 }
 
 async fn spoiled_among(

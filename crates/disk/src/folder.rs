@@ -18,9 +18,16 @@ struct Held {
 impl Held {
     /// Files go by the path, while the lock and the syncs of their names go by the handle.
     fn check_in_place(&self) -> io::Result<()> {
-        let (held, there) = (self.handle.metadata()?, fs::metadata(&self.path)?);
+        // Never of the kind `NotFound`, which speaks of a file.
+        let (held, there) = (self.handle.metadata()?, fs::metadata(&self.path).map_err(io::Error::other)?);
         let why = "another folder has taken the place of its data folder; put that back, or restart the server";
         if system::is_same_file(&held, &there) { Ok(()) } else { Err(io::Error::other(why)) }
+    }
+
+    /// A file is absent only if the folder is in its place, which it may have taken again just after the first try.
+    fn open(&self, name: &str) -> io::Result<File> {
+        let open = || File::open(self.path.join(name));
+        open().or_else(|_| self.check_in_place().and_then(|()| open()))
     }
 }
 
@@ -60,14 +67,14 @@ impl Disk for Folder {
     }
 
     async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
-        let path = self.0.path.join(name);
-        self.blocking(|_| read_bounded(File::open(path)?)).await
+        let name = name.to_owned();
+        self.blocking(move |held| read_bounded(held.open(&name)?)).await
     }
 
     async fn read_uncached(&self, name: &str) -> io::Result<Vec<u8>> {
-        let path = self.0.path.join(name);
-        self.blocking(|_| {
-            let file = File::open(path)?;
+        let name = name.to_owned();
+        self.blocking(move |held| {
+            let file = held.open(&name)?;
             system::drop_cached(&file)?;
             read_bounded(file)
         })

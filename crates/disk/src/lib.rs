@@ -23,7 +23,7 @@ pub trait Disk: Send + Sync {
     /// The names of the files.
     async fn list(&self) -> io::Result<Vec<String>>;
 
-    /// The whole of one file.
+    /// The whole of one file. `NotFound` means that the folder was there and lacks it. Any other error tells nothing of the file.
     async fn read(&self, name: &str) -> io::Result<Vec<u8>>;
 
     /// Reads what the device holds, rather than what the system remembers writing to it.

@@ -98,3 +98,20 @@ async fn nothing_is_written_into_a_folder_that_has_taken_the_place_of_ours() {
     std::fs::rename(&away, &path).unwrap();
     folder.write(vec![("piece".into(), "ours".into())]).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_file_is_not_called_absent_while_its_folder_is_away() {
+    let home = tempdir().unwrap();
+    let (path, away) = (home.path().join("data"), home.path().join("away"));
+    let folder = Folder::open(&path).unwrap();
+    let is_absent = async || {
+        [folder.read("piece").await, folder.read_uncached("piece").await]
+            .map(|it| it.unwrap_err().kind() == ErrorKind::NotFound)
+    };
+    std::fs::rename(&path, &away).unwrap();
+    assert_eq!(is_absent().await, [false; 2]);
+    std::fs::create_dir(&path).unwrap();
+    assert_eq!(is_absent().await, [false; 2]);
+    std::fs::rename(&away, &path).unwrap();
+    assert_eq!(is_absent().await, [true; 2]);
+}

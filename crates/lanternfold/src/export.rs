@@ -149,7 +149,7 @@ impl Copy<'_> {
             let missing = self.missing(&catalog)?;
             (fewest, fruitless) = if missing < fewest { (missing, 0) } else { (fewest, fruitless + 1) };
             if fruitless == FRUITLESS_ROUNDS {
-                self.documents.salvage(&spooled).await?;
+                let failure = self.salvage(&spooled, &catalog).await?.unwrap_or(failure);
                 let is_whole = self.missing(&catalog)? == 0;
                 return Ok((spooled, (!is_whole).then_some(failure)));
             }
@@ -177,6 +177,22 @@ impl Copy<'_> {
                 return Ok(failure);
             }
         }
+    }
+
+    /// Takes what is missing from wherever it lay before. Returns why it could not look there, if it could not.
+    async fn salvage(
+        &mut self,
+        spooled: &SpooledCatalog,
+        catalog: &Catalog,
+    ) -> Result<Option<lanternfold_client::Error>> {
+        let names = self.documents.missing()?.map(|missing| Ok(missing?.0)).collect::<Result<_>>()?;
+        let volumes = self.history.missing(catalog).map(|(_, volume)| volume.coded.root).collect();
+        let remnants = match self.client.admin().remnants_at_hand(catalog, names, volumes).await {
+            Ok(remnants) => remnants,
+            Err(error) => return Ok(Some(error)),
+        };
+        self.documents.salvage(spooled, remnants.documents)?;
+        self.history.salvage(catalog, remnants.versions).await
     }
 
     /// How many documents and volumes.

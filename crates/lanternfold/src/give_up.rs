@@ -5,7 +5,7 @@ use std::io::Write;
 
 use anyhow::{Result, bail};
 use lanternfold_client::{Catalog, Client, Losses, Name, Remnant};
-use lanternfold_protocol::catalog::Keeping;
+use lanternfold_protocol::catalog::{Keeping, NameTag};
 use lanternfold_protocol::trust::Digest;
 
 use crate::exit::Outage;
@@ -65,20 +65,23 @@ async fn go_on_without(
     describe(&losses);
     while !losses.roots.is_empty() {
         let mut fates = fates(client, &catalog, &losses).await?;
+        let (entries, unreadable) = (catalog.archive().log.entries, losses.documents);
         client.admin().give_up(losses.roots).await?;
         catalog = client.admin().catalog(Some(catalog)).await?;
         losses = client.admin().losses(&catalog, spoiled).await?;
         // After each commit, so that a later failure hides none. The librarian may have had more than the servers.
-        fates.retain(|name, _| !losses.documents.contains(name));
-        for (name, fate) in &mut fates {
-            *fate = if catalog.get(name).is_some() {
-                "saved"
-            } else if *fate == "lost" || client.members().roster.keeping.seconds == 0 {
-                "lost"
-            } else {
-                "older"
+        let kept = catalog.archive().versions().filter(|kept| kept.entry > entries);
+        let kept = BTreeSet::from_iter(kept.map(|kept| kept.tag));
+        fates.retain(|name, fate| {
+            let is_kept = |is_text| kept.contains(&NameTag::of(catalog.keyring(), name, is_text));
+            let may_come_later = *fate == "older" && !unreadable.contains(name);
+            *fate = match catalog.get(name) {
+                Some(_) => "saved",
+                None if is_kept(false) || is_kept(true) => "older",
+                None => "lost",
             };
-        }
+            !losses.documents.contains(name) && (*fate == "older" || !may_come_later)
+        });
         list(client, &fates)?;
     }
     require_no_doubt(&losses)?;
@@ -88,10 +91,14 @@ async fn go_on_without(
 
 /// `saved` if an earlier stripe has the document as it is, `older` if it has an earlier version, and otherwise `lost`.
 async fn fates(client: &Client, catalog: &Catalog, losses: &Losses) -> Result<BTreeMap<Name, &'static str>> {
-    let remnants = client.admin().remnants(catalog.id(), losses.documents.clone()).await?;
+    let remnants = client.admin().remnants(catalog, losses).await?.documents;
     let keeping = client.members().roster.keeping;
-    let mut fates: BTreeMap<_, _> =
-        losses.documents.iter().map(|name| (name.clone(), fate(remnants.get(name), keeping))).collect();
+    let mut fates: BTreeMap<_, _> = losses
+        .documents
+        .iter()
+        .chain(remnants.keys())
+        .map(|name| (name.clone(), fate(remnants.get(name), keeping)))
+        .collect();
     // A text goes with its PDF, though it can be read.
     let texts = fates.iter().filter(|(_, fate)| **fate != "saved").filter_map(|(name, _)| name.of_text());
     for text in Vec::from_iter(texts.filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text))) {

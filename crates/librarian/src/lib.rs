@@ -22,6 +22,7 @@ mod readings;
 mod receipts;
 mod recovery;
 pub mod register;
+mod remaking;
 mod rounds;
 mod runs;
 mod scarcity;
@@ -84,7 +85,7 @@ pub struct Librarian {
     register: Arc<dyn Register>,
     readings: Rounds<Option<SnapshotId>>,
     /// The number of the newest snapshot that any relay shows.
-    seen_by_relays: Rounds<u64>,
+    seen_elsewhere: Rounds<u64>,
     stamps: Stamps,
     /// The writes that colleagues have passed on and no commit has yet, by their digests.
     witnessed: Mutex<Recent<Digest, Arc<Witnessed>>>,
@@ -97,6 +98,8 @@ pub struct Librarian {
     /// instead of a whole stripe's worth from its peers. Each goes once its server has caught up.
     undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
     made: Mutex<runs::Made>,
+    /// The same for a checkpoint that the servers have lost.
+    remade: Arc<tokio::sync::Mutex<Option<remaking::Remade>>>,
     /// Held while a run is made, which may take hundreds of MB.
     merging: Arc<tokio::sync::Mutex<()>>,
     /// How much memory each server last said that it has, and how much we have, in KiB.
@@ -149,7 +152,7 @@ impl Librarian {
             proving: Proving::new(),
             register: register.clone(),
             readings: Rounds::default(),
-            seen_by_relays: Rounds::default(),
+            seen_elsewhere: Rounds::default(),
             witnessed: Mutex::new(Recent::new(WITNESSED_BYTES)),
             proposals,
             inquiries,
@@ -157,6 +160,7 @@ impl Librarian {
             register_asked: Mutex::default(),
             undelivered,
             made: Mutex::default(),
+            remade: Arc::default(),
             merging: Arc::default(),
             memories: Mutex::default(),
             denied_by: Mutex::default(),
@@ -267,6 +271,7 @@ impl Service for Librarian {
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),
             Request::Countersign(Countersign(choices)) => Countersign::reply(self.countersign(*choices).await),
             Request::CountersignRuns(CountersignRuns(id)) => CountersignRuns::reply(self.countersign_runs(id).await),
+            Request::Remake(wanted) => Remake::reply(self.remade_blob(wanted).await),
             Request::GetRun(wanted) => GetRun::reply(self.blob_of_run(wanted)),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetProof(wanted) => GetProof::reply(self.prove(account, wanted).await),

@@ -23,17 +23,19 @@ impl Librarian {
         Ok(self.readings.fresh(read).await?.filter(is_sound))
     }
 
-    /// So is one that is behind what a relay has seen. Only servers that have just started wait for the relays.
+    /// So is one that is behind what a relay or a colleague has seen. Only servers that have just started wait for those.
     pub(crate) async fn reading_for_a_server(&self) -> Result<Option<SnapshotId>, Refusal> {
         let members = self.membership.members();
-        let seen = self.seen_by_relays.fresh(async move { Ok(newest_seen_by_relays(&members).await) }).await?;
+        let seen = self.seen_elsewhere.fresh(async move { Ok(newest_seen(&members).await) }).await?;
         Ok(self.reading().await?.filter(|held| held.number >= seen))
     }
 }
 
-/// A relay keeps nothing on disk, so one that has run on was not restored with the rest. It cannot invent a head.
-async fn newest_seen_by_relays(members: &Members) -> u64 {
-    let calls = Vec::from_iter(members.relays.iter().map(|relay| timeout(LARGE_CALL, relay.call(GetStatus))));
+/// Relays and librarians keep nothing on disk, so one that has run on was not restored with the rest.
+async fn newest_seen(members: &Members) -> u64 {
+    let in_office = members.librarians.iter().filter(|peer| !members.roster.revoked.contains(&peer.node.key));
+    let calls =
+        Vec::from_iter(members.relays.iter().chain(in_office).map(|peer| timeout(LARGE_CALL, peer.call(GetStatus))));
     let heads = join_all(calls).await.into_iter().filter_map(|status| status.ok()?.ok()?.head);
     heads.filter(|head| members.verify(head).is_ok()).map(|head| head.number()).max().unwrap_or(0)
 }

@@ -10,6 +10,7 @@ use futures::TryStreamExt;
 use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{NewRun, Runs, SealedListing, SnapshotId};
+use lanternfold_protocol::keyring::Generation;
 use lanternfold_protocol::messages::{CountersignRuns, GetRun};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::{Digest, PublicKey, Signature};
@@ -27,7 +28,7 @@ impl Librarian {
         members: &Members,
         snapshot: SnapshotId,
     ) -> Result<(Runs, Vec<(PublicKey, Signature)>), Refusal> {
-        let run = self.make_run(members, snapshot).await?;
+        let run = self.make_run(members, snapshot, None).await?;
         let (blobs, runs) = offload(move || (run.to_blobs(), run.runs)).await;
         *self.made.lock() = (snapshot.number, blobs.into_iter().map(|blob| (blob.digest, blob.compressed)).collect());
         if !members.roster.checks_commits() {
@@ -46,7 +47,7 @@ impl Librarian {
     /// Answers a colleague. Servers see to it that the snapshot is in the library's history.
     pub(crate) async fn countersign_runs(&self, snapshot: SnapshotId) -> Result<Signature, Refusal> {
         let members = self.membership.members();
-        let run = self.make_run(&members, snapshot).await?;
+        let run = self.make_run(&members, snapshot, None).await?;
         Ok(self.key.sign(&run.runs.approval(members.library, snapshot)))
     }
 
@@ -56,13 +57,20 @@ impl Librarian {
 
     /// A manifest has named the checkpoint of this number, so the servers have its runs.
     pub(crate) fn forget_runs_up_to(&self, checkpoint: u64) {
+        self.forget_remade();
         let mut made = self.made.lock();
         if made.0 <= checkpoint {
             made.1.clear();
         }
     }
 
-    async fn make_run(&self, members: &Members, snapshot: SnapshotId) -> Result<NewRun, Refusal> {
+    /// Under the newest generation, unless another is given.
+    pub(crate) async fn make_run(
+        &self,
+        members: &Members,
+        snapshot: SnapshotId,
+        generation: Option<Generation>,
+    ) -> Result<NewRun, Refusal> {
         let (turn, keyring) = (self.merging.clone().lock_owned().await, self.keyring());
         let peers = Peers::new(&members.servers, snapshot.number as usize);
         let (checkpoint, log) = history::fetch_log(&peers, snapshot).await?;
@@ -72,7 +80,12 @@ impl Librarian {
         let (listing, slots) = (Bytes::from(listing.await?), Bytes::from(slots.await?));
         offload(move || {
             let (_turn, due) = (turn, SealedListing::new(Arc::new(listing), Some(Arc::new(slots)))?);
-            Ok(NewRun::merge(kept, &due.then(log.iter().map(Arc::as_ref)), &keyring)?)
+            Ok(NewRun::merge_under(
+                kept,
+                &due.then(log.iter().map(Arc::as_ref)),
+                &keyring,
+                generation.unwrap_or(keyring.generation()),
+            )?)
         })
         .await
     }

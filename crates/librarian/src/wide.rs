@@ -53,8 +53,15 @@ pub async fn write(
         let after = volumes.partition_point(|volume| volume.versions[0].entry <= entry);
         volumes[..after].last().is_some_and(|volume| volume.has_version(entry)) || archive.holder_of(entry).is_some()
     };
+    // A row names only the last entry that displaced its document. Any earlier version of the name may have the same bytes,
+    // and outlives that one if its volume is given up.
+    let heir = |entry: u64| {
+        volumes.first().filter(|oldest| oldest.versions[0].entry < entry)?;
+        let gone = plan.catalog.archive().versions().find(|kept| kept.entry == entry)?;
+        archive.versions().rfind(|kept| kept.tag == gone.tag && kept.entry < entry)
+    };
     let fate = |lodger: &Lodger, before: Standing| match plan.standing_of(lodger).unwrap_or(before) {
-        Standing::Kept(entry) if !is_kept(entry) => Standing::Gone,
+        Standing::Kept(entry) if !is_kept(entry) => heir(entry).map_or(Standing::Gone, |it| Standing::Kept(it.entry)),
         standing => standing,
     };
 

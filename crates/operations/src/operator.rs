@@ -13,7 +13,7 @@ use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::membership;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, create_folder, read_binary, read_roster, write_toml};
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::messages::{CheckDisk, GetStatus, State, Status};
 use lanternfold_protocol::timing::NODE_PATIENCE;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
@@ -192,7 +192,7 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSe
 /// Fails unless a write quorum holds the documents now. That the tenant let a server go is not enough: `--gone` does so
 /// with fewer, and others may have failed since.
 async fn check_spare(members: &Members) -> Result<(), lanternfold_client::Error> {
-    let replies = join_all(members.servers.iter().map(|server| timeout(NODE_PATIENCE, server.call(GetStatus)))).await;
+    let replies = join_all(members.servers.iter().map(|server| timeout(NODE_PATIENCE, server.call(CheckDisk)))).await;
     let holding = replies.iter().flatten().flatten().filter(|it| holds_its_shard(it)).count();
     let denials = replies.iter().flatten().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
 

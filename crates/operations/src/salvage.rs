@@ -1,17 +1,20 @@
 //! A library of which only the recovery keys and some servers' data folders are left. The folders stand in for their
 //! servers, and are only read.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use lanternfold_client::{Client, Given};
-use lanternfold_net::gather::history::page;
+use lanternfold_net::gather::history::{catalogs, page};
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::catalog::{Head, Manifest};
-use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, GetPiece, Outline, Page, Request};
+use lanternfold_protocol::catalog::{Blob, Head, Manifest, SnapshotId, Tile};
+use lanternfold_protocol::messages::{
+    Call, GetBlob, GetCatalogs, GetManifests, GetOutline, GetPiece, GetTile, Outline, Page, Request,
+};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
 use lanternfold_protocol::warrant::{Autograph, Intent, Signer};
@@ -21,15 +24,22 @@ use lanternfold_server::store::{File, parse_head, parse_piece};
 
 use crate::tenant::RecoveryKey;
 
-/// One server's data folder.
+/// The data folders of one share, which may be copies of different ages.
 #[derive(Clone)]
 struct Disk {
-    path: Arc<PathBuf>,
+    folders: Arc<[PathBuf]>,
     share: usize,
 }
 
 /// By the keys that the roster has for their shares.
 struct Disks(BTreeMap<PublicKey, Disk>);
+
+/// A head in a folder.
+struct Found<'a> {
+    head: Head,
+    server: PublicKey,
+    folder: &'a PathBuf,
+}
 
 /// A server whose folder is not at hand.
 struct Gone;
@@ -43,20 +53,22 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     let (mut servers, mut heads, mut rosters) = (Vec::new(), Vec::new(), BTreeMap::new());
     for folder in folders {
         let entries = folder.read_dir().map_err(|error| bad_input!("cannot read {}: {error}", folder.display()))?;
-        let mut mark = None;
+        let (mut mark, mut own_heads) = (None, Vec::new());
         for name in entries.flatten().filter_map(|entry| entry.file_name().into_string().ok()) {
             let bytes = || std::fs::read(folder.join(&name)).unwrap_or_default();
             match File::parse(&name) {
-                Some(File::Head(_)) => heads.extend(parse_head(&bytes())),
+                Some(File::Head(_)) => own_heads.extend(parse_head(&bytes())),
                 Some(File::Keys(_)) => _ = rosters.entry(bytes()).or_insert_with_key(|it| roster_in(it, &library)),
                 _ => mark = mark.or(Mark::parse(&name).filter(|mark| mark.library == library)),
             }
         }
         let strange = || bad_input!("{} is not the data folder of a server of this library", folder.display());
-        servers.push((mark.ok_or_else(strange)?.server, folder));
+        let server = mark.ok_or_else(strange)?.server;
+        servers.push((server, folder));
+        heads.extend(own_heads.into_iter().map(|head| Found { head, server, folder }));
     }
     let mut rosters = Vec::from_iter(rosters.into_values().flatten());
-    rosters.sort_by_key(|(_, roster)| std::cmp::Reverse(roster.version));
+    rosters.sort_by_key(|(_, roster)| Reverse(roster.version));
 
     let keeps = |folder: &PathBuf, roster: &Roster| {
         let file = std::fs::read(folder.join(File::Keys(roster.version).to_string())).unwrap_or_default();
@@ -78,23 +90,49 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
 
     // A stolen librarian can sign a head for a snapshot that does not exist.
     let exists = |head: &Head| folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
-    heads.retain(|head| exists(head) && !roster.has_lost(head.id, head.roster));
-    let newest_under = |(_, roster): &(_, Roster)| {
-        heads.iter().filter(|head| head.verify(&library, roster).is_ok()).max_by_key(|head| head.number()).copied()
+    heads.retain(|Found { head, .. }| exists(head) && !roster.has_lost(head.id, head.roster));
+    let valid_under = |(_, roster): &(_, Roster)| {
+        Vec::from_iter(heads.iter().filter(|found| found.head.verify(&library, roster).is_ok()))
     };
-    let head = rosters.iter().find_map(newest_under).ok_or_else(|| bad_input!("no folder has a snapshot"))?;
+    let valid = rosters.iter().map(valid_under).find(|valid| !valid.is_empty()).unwrap_or_default();
+    let head = newest(&valid, roster.scheme.silent)?;
 
-    let disk = |(server, folder): (PublicKey, &PathBuf)| {
-        let share = rosters.iter().find_map(|(_, it)| it.share_of(&server))?;
-        Some((roster.servers.get(share)?.key, Disk { path: folder.clone().into(), share }))
+    let mut by_share = BTreeMap::<usize, Vec<PathBuf>>::new();
+    for (server, folder) in servers {
+        if let Some(share) = rosters.iter().find_map(|(_, it)| it.share_of(&server)) {
+            by_share.entry(share).or_default().push(folder.clone());
+        }
+    }
+    let disk = |(share, folders): (usize, Vec<_>)| {
+        Some((roster.servers.get(share)?.key, Disk { folders: folders.into(), share }))
     };
-    // Of two folders for one share, that of the present server counts.
-    servers.sort_by_key(|(server, _)| roster.share_of(server).is_some());
-    let (disks, needed) = (BTreeMap::from_iter(servers.into_iter().filter_map(disk)), roster.scheme.seats);
+    let (disks, needed) = (BTreeMap::from_iter(by_share.into_iter().filter_map(disk)), roster.scheme.seats);
     require!(disks.len() >= needed, "these are the folders of {} shares, and it takes at least {needed}", disks.len());
     let (keys, signer) = (vault.keyring_up_to(roster.version), Arc::new(Gone));
     let given = Given { library, roster: signed.clone(), role: Role::Admin, rate: 1, signer, keys, secret_key: None };
     Ok(Client::at_rest(&given, Arc::new(Disks(disks)), head)?)
+}
+
+/// A head that reached only a few servers may have been forgotten, and its number given to a commit that was acknowledged.
+/// That one is the commoner, which tells nothing unless more servers have it than a write can do without.
+fn newest(heads: &[&Found], silent: usize) -> Result<Head> {
+    let number = heads.iter().map(|found| found.head.number()).max();
+    let mut rivals = BTreeMap::<SnapshotId, Vec<&Found>>::new();
+    for &found in heads.iter().filter(|found| Some(found.head.number()) == number) {
+        rivals.entry(found.head.id).or_default().push(found);
+    }
+    let servers = |holders: &[&Found]| BTreeSet::from_iter(holders.iter().map(|found| found.server)).len();
+    let mut rivals = Vec::from_iter(rivals.into_values());
+    rivals.sort_by_key(|holders| Reverse(servers(holders)));
+    if let [first, second, ..] = &rivals[..] {
+        let [ones, others] = [first, second].map(|holders| BTreeSet::from_iter(holders.iter().map(|it| it.folder)));
+        require!(
+            servers(first) > silent.max(servers(second)),
+            "{ones:?} and {others:?} have different snapshots of one number, and nothing tells which was acknowledged. \
+             Add folders that are as new, or salvage once without each of the two groups"
+        );
+    }
+    Ok(rivals.first().ok_or_else(|| bad_input!("no folder has a snapshot"))?[0].head)
 }
 
 fn roster_in(file: &[u8], library: &PublicKey) -> Option<(Signed<Roster>, Roster)> {
@@ -105,25 +143,44 @@ fn roster_in(file: &[u8], library: &PublicKey) -> Option<(Signed<Roster>, Roster
 
 impl Disk {
     fn answer(&self, request: Request) -> Result<Bytes, Refusal> {
-        let read = |file: File| std::fs::read(self.path.join(file.to_string())).ok().map(Bytes::from);
         match request {
             Request::GetPiece(GetPiece { root, .. }) => {
-                let piece = read(File::Piece(root)).or_else(|| read(File::Volume(root)));
-                GetPiece::reply(piece.and_then(|file| parse_piece(&file, &root, self.share)).ok_or(Refusal::Missing))
+                let piece = |file| self.read(file, |bytes| parse_piece(&bytes, &root, self.share));
+                GetPiece::reply(piece(File::Piece(root)).or_else(|_| piece(File::Volume(root))))
             }
             Request::GetBlob(GetBlob { checkpoint, digest }) => {
-                GetBlob::reply(read(File::Blob(checkpoint, digest)).ok_or(Refusal::Missing))
+                let is_sound = |bytes: &Bytes| Blob { digest, compressed: bytes.clone() }.open().is_ok();
+                GetBlob::reply(self.read(File::Blob(checkpoint, digest), |bytes| Some(bytes).filter(is_sound)))
+            }
+            Request::GetTile(GetTile(root)) => {
+                GetTile::reply(self.read(File::Tile(root), |bytes| Tile::parse_as(root, &bytes).ok().map(|_| bytes)))
             }
             Request::GetManifests(wanted) => {
-                let page = page(&wanted, |id| Manifest::parse_as(id, read(File::Manifest(id))?).ok().map(Arc::new))?;
+                let page = page(&wanted, |id| self.manifest(id).ok())?;
                 GetManifests::reply(Ok(Page(page.iter().map(|manifest| manifest.bytes().clone()).collect())))
             }
-            Request::GetOutline(GetOutline(id)) => GetOutline::reply(Ok(Outline {
-                manifest: read(File::Manifest(id)).ok_or(Refusal::Missing)?,
-                contents: None,
-            })),
+            Request::GetOutline(GetOutline(id)) => {
+                GetOutline::reply(Ok(Outline { manifest: self.manifest(id)?.bytes().clone(), contents: None }))
+            }
+            Request::GetCatalogs(_) => {
+                let entries = self.folders.iter().flat_map(|folder| folder.read_dir()).flatten().flatten();
+                let files = BTreeSet::from_iter(entries.filter_map(|entry| File::parse(entry.file_name().to_str()?)));
+                let manifest = |file: &File| if let File::Manifest(id) = *file { self.manifest(id).ok() } else { None };
+                let manifests = Vec::from_iter(files.iter().filter_map(manifest));
+                GetCatalogs::reply(Ok(catalogs(&manifests, |id| files.contains(&File::Blob(id.number, id.contents)))))
+            }
             _ => Err(Refusal::Missing),
         }
+    }
+
+    fn manifest(&self, id: SnapshotId) -> Result<Arc<Manifest>, Refusal> {
+        self.read(File::Manifest(id), |bytes| Manifest::parse_as(id, bytes).ok().map(Arc::new))
+    }
+
+    /// The first copy of a file that is sound.
+    fn read<T>(&self, file: File, parse: impl Fn(Bytes) -> Option<T>) -> Result<T, Refusal> {
+        let copies = self.folders.iter().flat_map(|folder| std::fs::read(folder.join(file.to_string())));
+        copies.map(Bytes::from).find_map(parse).ok_or(Refusal::Missing)
     }
 }
 
@@ -160,5 +217,31 @@ impl Link for Gone {
 impl Signer for Gone {
     async fn sign(&self, _: &Intent) -> Option<Autograph> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::trust::{Digest, SigningKey};
+
+    use super::*;
+
+    /// Which group's snapshot is taken. Each has so many servers, with two files each of a snapshot of this number.
+    fn chosen(groups: &[(usize, u64)]) -> Option<u8> {
+        let (key, folder, mut heads) = (SigningKey::generate(), &PathBuf::new(), Vec::new());
+        for (group, &(servers, number)) in (0..).zip(groups) {
+            let head = Head::sign_for(&key.public(), SnapshotId { number, manifest: Digest([group; 32]) }, 1, &key);
+            let servers = (0..servers).flat_map(|_| [SigningKey::generate().public(); 2]);
+            heads.extend(servers.map(|server| Found { head, server, folder }));
+        }
+        newest(&Vec::from_iter(&heads), 6).ok().map(|head| head.id.manifest.0[0])
+    }
+
+    #[test]
+    fn of_two_snapshots_of_one_number_one_is_taken_only_if_the_other_cannot_have_been_acknowledged() {
+        assert_eq!([chosen(&[(39, 5), (1, 5)]), chosen(&[(6, 5), (18, 5)])], [Some(0), Some(1)]);
+        assert_eq!(chosen(&[(30, 4), (4, 5), (6, 5)]), None);
+        assert_eq!(chosen(&[(12, 5), (12, 5)]), None);
+        assert_eq!(chosen(&[(12, 5), (12, 5), (1, 6)]), Some(2));
     }
 }

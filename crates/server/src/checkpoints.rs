@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lanternfold_net::gather::history::{self, Source};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Blob, CheckpointId, Manifest, PublicCatalog, Section};
-use lanternfold_protocol::messages::{Call, Compact, GetBlob, GetRun};
+use lanternfold_protocol::messages::{Call, Compact, GetBlob, GetRun, Remake};
 use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL, SEND_LIMIT};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Peer, Refusal, offload};
@@ -100,6 +100,16 @@ impl Server {
             return Ok(());
         }
         self.hold_checkpoint(manifest.checkpoint, f64::INFINITY).await
+    }
+
+    /// A blob of the newest checkpoint that no server has, from a librarian.
+    pub(crate) async fn remade_blob(&self, GetBlob { checkpoint, digest }: GetBlob) -> Option<(Blob, Vec<u8>)> {
+        let newest = Some(self.inventory.lock()).and_then(|inventory| inventory.manifest(inventory.head?.id));
+        let (named_by, members) = (newest.filter(|it| it.checkpoint.number == checkpoint)?.id(), self.members());
+        let remade =
+            any_of(&members.librarians, LINK_PATIENCE, |peer| fetch(peer, Remake { named_by, digest }, digest));
+        let blob = Blob { digest, compressed: remade.await.ok()? };
+        offload(move || blob.open().ok().map(|plain| (blob, plain))).await
     }
 
     /// Reads all of a checkpoint, which fetches from peers whatever of it is missing or damaged.

@@ -106,6 +106,11 @@ impl Leftovers {
         self.swept_up_to = up_to;
     }
 
+    /// No piece waits for evidence that only snapshots before this one need.
+    pub fn released_up_to(&self, is_needed: impl Fn(File) -> bool) -> u64 {
+        self.erased_up_to(|file| self.files[&file].may_go || is_needed(file))
+    }
+
     /// No piece is left that only snapshots before this one need.
     pub fn erased_up_to(&self, is_needed: impl Fn(File) -> bool) -> u64 {
         let left = self.files.iter().filter(|&(&file, _)| !is_needed(file));

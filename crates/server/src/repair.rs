@@ -74,6 +74,14 @@ impl Server {
     pub(crate) async fn fetch_own(&self, root: Digest) -> Result<(Piece, usize), Refusal> {
         let (members, scheme, share) = (self.members(), self.scheme, self.share);
 
+        // The fault may have passed, and may have struck so many that none could rebuild it. Callers write it anew all the
+        // same, since the file may be that of a write which failed.
+        if let Ok(piece) = self.store.probe_piece(root, share).await {
+            self.is_rebuilding.store(false, Relaxed);
+            let read_bytes = piece.data.len();
+            return Ok((piece, read_bytes));
+        }
+
         // A copy costs one piece, and rebuilding as many as a stripe has seats. A librarian keeps what it could not deliver.
         let holders: Vec<_> = members.librarians.iter().filter(|peer| !peer.health().is_doubtful()).collect();
         let copy = any_of(holders, USUAL_CALL, |peer| fetch_piece(peer, root, share));

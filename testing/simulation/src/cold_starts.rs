@@ -275,3 +275,58 @@ fn a_relay_that_ran_on_shows_that_servers_and_register_went_back_together() {
         assert!(is_served(load).await);
     });
 }
+
+#[test]
+fn a_librarian_that_has_just_started_does_not_vouch_for_a_register_that_a_colleague_knows_to_be_old() {
+    tell(2, Shape { librarians: 2, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.servers());
+        let (disks, register) =
+            (Vec::from_iter(servers.iter().map(|it| it.drive.files())), library.register.lock().value);
+        correct(load).await;
+        sleep(5 * SECOND).await;
+        let mut restarted = library.nodes();
+        restarted.retain(|node| !Arc::ptr_eq(node, &library.machine("librarian-0")));
+        kill(load, &restarted);
+        servers.iter().zip(disks).for_each(|(server, files)| server.drive.replace(files));
+        library.register.lock().value = register;
+        start(load, &restarted).await;
+        assert_waits(load, "the register is empty or older").await;
+    });
+}
+
+#[test]
+fn empty_disks_are_rebuilt_though_fewer_than_a_pin_quorum_are_left() {
+    for (empty, restarted) in [(5, 5), (6, 6), (5, 10), (6, 10)] {
+        tell(1, shape(), async |load| {
+            let servers = &load.library.servers();
+            correct(load).await;
+            sleep(5 * SECOND).await;
+            kill(load, &servers[..restarted]);
+            servers[..empty].iter().for_each(|server| server.drive.replace(Default::default()));
+            start(load, &servers[..restarted]).await;
+            assert!(is_served(load).await, "{empty} are empty");
+        });
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_damaged_everywhere_is_made_again_though_the_keys_have_changed_since() {
+    tell(1, shape(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        while library.truth.lock().newest().earlier_checkpoints[0] == 0 {
+            writer.put(load.name(0), vec![7]).await.unwrap();
+        }
+        crate::tenant::revoke(library, lanternfold_protocol::trust::PublicKey([9; 32])).await;
+        correct(load).await;
+        let (truth, nodes) = (library.truth.lock().newest(), library.nodes());
+        assert!(truth.generation().is_some_and(|generation| generation.0 > 1));
+        kill(load, &nodes);
+        for server in library.servers() {
+            let (mut files, named) = (server.drive.files(), format!("checkpoint-{}-", truth.checkpoint.number));
+            files.iter_mut().filter(|(name, _)| name.starts_with(&named)).for_each(|(_, bytes)| bytes.truncate(5));
+            server.drive.replace(files);
+        }
+        start(load, &nodes).await;
+        assert!(is_served(load).await);
+    });
+}

@@ -244,8 +244,7 @@ fn servers_that_start_at_a_head_whose_checkpoint_is_on_one_disk_fetch_it() {
 }
 
 #[test]
-#[should_panic(expected = "a server has not come by the checkpoint")]
-fn known_bug_831_servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_get_it() {
+fn servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_get_it() {
     start_at_a_head_whose_checkpoint_is_on(0);
 }
 
@@ -266,6 +265,10 @@ fn start_at_a_head_whose_checkpoint_is_on(disks: usize) {
                 machine.drive.files().into_iter().filter(|(name, _)| share < disks || !name.starts_with(&named));
             machine.drive.replace(files.collect());
             restore(library, machine);
+        }
+        // Only a librarian can seal the runs again.
+        if disks == 0 {
+            restore(library, &librarian);
         }
         sleep(30 * SECOND).await;
         let newest = library.truth.lock().newest().number;

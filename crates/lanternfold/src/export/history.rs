@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use lanternfold_client::{Client, Error, Log, LogPages, Mismatch};
 use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
-use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, NameTag, Opened, Shelf, Volume};
+use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, Lodger, NameTag, Opened, Shelf, Volume};
 use lanternfold_protocol::trust::Digest;
 
 use crate::terminal::bar;
@@ -22,6 +22,10 @@ pub struct History<'a> {
     damaged: BTreeMap<u64, String>,
     /// Long versions of which only the stub is left.
     given_up: BTreeSet<u64>,
+    /// The stubs of those whose rows could not be read.
+    rowless: BTreeMap<u64, (Lodger, Item)>,
+    /// What earlier rows have of them.
+    salvaged: BTreeMap<Lodger, Vec<u8>>,
 }
 
 impl<'a> History<'a> {
@@ -33,6 +37,8 @@ impl<'a> History<'a> {
             versions: BTreeMap::new(),
             damaged: BTreeMap::new(),
             given_up: BTreeSet::new(),
+            rowless: BTreeMap::new(),
+            salvaged: BTreeMap::new(),
         }
     }
 
@@ -93,6 +99,32 @@ impl<'a> History<'a> {
         Ok(failure)
     }
 
+    /// Takes the versions that are missing from these `items` of earlier volumes, and from earlier rows. Returns why it could
+    /// not look for those, if it could not.
+    pub async fn salvage(&mut self, catalog: &Catalog, items: Vec<Item>) -> Result<Option<Error>> {
+        self.add_those_kept(catalog, items).await?;
+        let (lodgers, stubs): (Vec<_>, _) = std::mem::take(&mut self.rowless).into_values().unzip();
+        if !lodgers.is_empty() {
+            match self.client.admin().long_remnants_at_hand(catalog, lodgers).await {
+                Ok(found) => self.salvaged = found,
+                Err(error) => return Ok(Some(error)),
+            }
+        }
+        self.add_those_kept(catalog, stubs).await.map(|()| None)
+    }
+
+    async fn add_those_kept(&mut self, catalog: &Catalog, items: Vec<Item>) -> Result<()> {
+        let mut items = BTreeMap::from_iter(items.into_iter().map(|item| (item.entry, item)));
+        for volume in catalog.archive().shelf(Shelf::Versions) {
+            for &kept in &volume.versions {
+                if let Some(item) = items.remove(&kept.entry) {
+                    self.add(catalog, volume, kept, &[item]).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn has(&self, entry: u64) -> bool {
         self.versions.contains_key(&entry) || self.damaged.contains_key(&entry) || self.given_up.contains(&entry)
     }
@@ -110,8 +142,8 @@ impl<'a> History<'a> {
         }
         let keyring = self.client.keyring();
         let unseal = |name: &_, seat: &[u8]| Opened::new(&keyring, self.client.limits(), name, seat).ok();
-        let version: Option<catalog::Version> =
-            items.iter().find(|item| item.entry == entry).and_then(|item| item.open(&keyring).ok());
+        let item = items.iter().find(|item| item.entry == entry);
+        let version: Option<catalog::Version> = item.and_then(|item| item.open(&keyring).ok());
         let opened = version.as_ref().and_then(|version| unseal(&version.name, &version.seat));
         let mut stored = Vec::new();
         if let Some(lodger) = opened.as_ref().and_then(Opened::lodger) {
@@ -121,7 +153,11 @@ impl<'a> History<'a> {
                     self.given_up.insert(entry);
                     return Ok(None);
                 }
-                Err(error) => return Ok(Some(error)),
+                Err(_) if let Some(found) = self.salvaged.get(&lodger) => stored = found.clone(),
+                Err(error) => {
+                    self.rowless.extend(item.map(|item| (entry, (lodger, item.clone()))));
+                    return Ok(Some(error));
+                }
             }
         }
         let open = |version: &catalog::Version| {

@@ -32,3 +32,12 @@ fn nothing_but_the_servers_own_files_is_discarded() {
     let left = shell.run("cd server-0; find . -path './data/*' -type f | sort; cd ..");
     assert_eq!(Vec::from_iter(left.lines()), ["./data/other/keys.toml", "./data/register"]);
 }
+
+/// Their scrubs have yet to notice, so the servers still call themselves whole.
+#[test]
+fn a_disk_is_kept_while_the_other_servers_folders_are_away() {
+    let mut shell = small_library(&[]);
+    shell.run("for node in server-*; do lanternfold node wait $node; done; stop server-0");
+    shell.run("for node in server-{1..8}; do mv $node/data $node/away; mkdir $node/data; done");
+    shell.refuses("node discard server-0", 4, "nothing was deleted");
+}

@@ -20,43 +20,46 @@ pub struct LostRow {
     /// What could still be read, here or in an earlier row.
     saved: Vec<(Lodger, Bytes)>,
     /// The names of the other documents, unless the row held only an earlier version.
-    names: Vec<Name>,
+    pub names: Vec<Name>,
 }
 
 impl LostRow {
-    /// The first few rows that have any of these roots. `None` unless the servers themselves show each to be lost or spoiled.
-    pub async fn establish(
-        members: &Members,
-        catalog: &Catalog,
-        past: &Past,
-        claimed: &BTreeSet<&Digest>,
-    ) -> Result<Option<Vec<Self>>, Refusal> {
-        let rows = catalog.wide().iter().filter(|(_, row)| row.roots.iter().any(|root| claimed.contains(root)));
+    /// The first few rows that have any of these roots, and whether there are more.
+    pub fn claimed(catalog: &Catalog, roots: &BTreeSet<&Digest>, has_room: bool) -> (Vec<Self>, bool) {
         let (mut lost, mut size) = (Vec::new(), 0);
-        for (id, row) in Vec::from_iter(rows) {
-            if !is_row_lost(members, row).await? && !is_row_spoiled(members, row).await? {
-                return Ok(None);
+        for (id, row) in catalog.wide().iter().filter(|(_, row)| row.roots.iter().any(|root| roots.contains(root))) {
+            if size >= SIZE_OF_A_COMMIT || !has_room {
+                return (lost, true);
             }
-            let saved = past.long_documents(members, &row.lodgers).await?;
-            let gone = row.lodgers.iter().filter(|lodger| row.kept_by.is_none() && !saved.contains_key(lodger));
-            let gone = Vec::from_iter(gone.map(|lodger| lodger.key));
-            let names = catalog
-                .iter()
-                .filter(|(name, entry)| entry.is_long() && gone.contains(&catalog.keyring().tag(name).short()));
-            let names = names.map(|(name, _)| name).collect();
-            let saved = saved.into_iter().map(|(lodger, stored)| (lodger, stored.into())).collect();
-            lost.push(Self { id, row: row.clone(), saved, names });
+            let keys = Vec::from_iter(row.lodgers.iter().filter(|_| row.kept_by.is_none()).map(|lodger| lodger.key));
+            let names = catalog.iter().filter(|(name, entry)| entry.is_long() && keys.contains(&key_of(catalog, name)));
+            lost.push(Self { id, row: row.clone(), saved: Vec::new(), names: names.map(|(name, _)| name).collect() });
             size += row.roots.len() + row.lodgers.len();
-            if size >= SIZE_OF_A_COMMIT {
-                break;
-            }
         }
-        Ok(Some(lost))
+        (lost, false)
     }
 
-    /// Returns the names that are left without their documents.
-    pub fn add_to(self, plan: &mut WidePlan) -> Vec<Name> {
-        plan.lose(self.id, &self.row, self.saved);
-        self.names
+    /// Saves what it can. Returns `false` unless the servers themselves show the row to be lost or spoiled.
+    pub async fn establish(&mut self, members: &Members, catalog: &Catalog, past: &Past) -> Result<bool, Refusal> {
+        if !is_row_lost(members, &self.row).await? && !is_row_spoiled(members, &self.row).await? {
+            return Ok(false);
+        }
+        let saved = past.long_documents(members, &self.row.lodgers).await?;
+        self.names.retain(|name| saved.keys().all(|lodger| lodger.key != key_of(catalog, name)));
+        self.saved = saved.into_iter().map(|(lodger, stored)| (lodger, stored.into())).collect();
+        Ok(true)
     }
+
+    /// The entry of the log whose version goes with it.
+    pub fn lost_version(&self) -> Option<u64> {
+        self.row.kept_by.filter(|_| self.saved.is_empty())
+    }
+
+    pub fn add_to(self, plan: &mut WidePlan) {
+        plan.lose(self.id, &self.row, self.saved);
+    }
+}
+
+fn key_of(catalog: &Catalog, name: &Name) -> u64 {
+    catalog.keyring().tag(name).short()
 }

@@ -135,6 +135,14 @@ impl<'a> WidePlan<'a> {
         }
     }
 
+    /// Has a salvaged document stay as long as the version of this entry does. It is `stored` anew unless a row has it.
+    pub fn keep(&mut self, lodger: Lodger, stored: Option<Bytes>, entry: u64) {
+        if let Some(stored) = stored.filter(|_| !self.has(lodger)) {
+            self.arrivals.insert(lodger, Supply::Enclosed(stored));
+        }
+        self.standings.insert(lodger, Standing::Kept(entry));
+    }
+
     pub fn has_lost(&self, id: RowId) -> bool {
         self.lost.contains(&id)
     }

@@ -1,5 +1,6 @@
 //! Getting from one snapshot to a later one. Every byte is checked against the later one's hash, so any source will do.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -8,7 +9,7 @@ use futures::{Stream, StreamExt};
 use lanternfold_protocol::catalog::{
     Ancestry, Blob, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId,
 };
-use lanternfold_protocol::messages::{GetAncestry, GetBlob, GetManifests, Page};
+use lanternfold_protocol::messages::{Catalogs, GetAncestry, GetBlob, GetManifests, Page};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::Malformed;
 use lanternfold_protocol::{Refusal, offload};
@@ -170,7 +171,7 @@ pub async fn ancestor(source: &dyn Source, mut newest: SnapshotId, number: u64) 
 }
 
 /// Lengthens a chain, newest first, until it ends just above `above`.
-async fn extend(source: &dyn Source, chain: &mut Vec<Arc<Manifest>>, above: u64) -> Result<(), Refusal> {
+pub(super) async fn extend(source: &dyn Source, chain: &mut Vec<Arc<Manifest>>, above: u64) -> Result<(), Refusal> {
     while let Some(newest) = chain.last().map(|oldest| oldest.parent_id()).filter(|parent| parent.number > above) {
         chain.extend(source.manifests(GetManifests { newest, above }).await?);
     }
@@ -191,6 +192,14 @@ pub fn page(
         page.push(manifest);
     }
     if page.is_empty() { Err(Refusal::Missing) } else { Ok(page) }
+}
+
+/// What a disk with these manifests replies to `GetCatalogs`.
+pub fn catalogs(manifests: &[Arc<Manifest>], has_checkpoint: impl Fn(CheckpointId) -> bool) -> Catalogs {
+    let continued = BTreeSet::from_iter(manifests.iter().map(|one| (one.parent_id(), one.checkpoint.number)));
+    let last = manifests.iter().filter(|one| !continued.contains(&(one.id(), one.checkpoint.number)));
+    let ids = BTreeSet::from_iter(last.filter(|one| has_checkpoint(one.checkpoint)).map(|one| one.id()));
+    Catalogs(ids.into_iter().take(Catalogs::MOST).collect())
 }
 
 /// The manifests of a page that a stranger sent, if it answers `wanted`.

@@ -23,12 +23,12 @@ mod wide;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
-pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, verify_pin};
+pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, newest_that_is_left, verify_pin};
 pub use held::newest_held;
 pub use keys::{fresh_offers, learn_keys};
 pub use loss::{is_lost, scarce_roots};
 pub use outage::{shortfall, until_enough_are_up};
-pub use past::{Doubt, Past, Salvaged};
+pub use past::{Doubt, Past, Salvaged, Sought};
 pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};

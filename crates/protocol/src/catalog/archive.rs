@@ -179,6 +179,11 @@ impl Archive {
         self.shelf(Shelf::Versions).iter().find(|volume| volume.has_version(entry))
     }
 
+    /// Every version that can be restored, oldest first.
+    pub fn versions(&self) -> impl DoubleEndedIterator<Item = KeptVersion> {
+        self.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions).copied()
+    }
+
     /// What counts against [`Keeping::bytes`].
     pub fn weight(&self) -> u64 {
         let weight = |one: &Arc<Volume>| u64::from(one.coded.bytes) + one.versions.len() as u64 * Self::VERSION_WEIGHT;

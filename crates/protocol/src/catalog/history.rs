@@ -107,6 +107,12 @@ impl History {
         proof.verify(earlier, later.id()).is_ok().then_some(proof)
     }
 
+    /// Whether this snapshot is in it. `None` if that takes a tile which is lacking.
+    pub fn holds(&self, id: SnapshotId, tiles: &[Tile]) -> Option<bool> {
+        let is_covered = (1..=self.snapshots()).contains(&id.number);
+        Some(is_covered && self.root_of(id.number - 1, id.number, tiles)? == leaf_of(id))
+    }
+
     /// Of the leaves `from..to`, which must be a subtree of some beginning of this history.
     fn root_of(&self, from: u64, to: u64, tiles: &[Tile]) -> Option<Digest> {
         if !(to - from).is_power_of_two() {

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use crate::Refusal;
-use crate::catalog::SnapshotId;
 use crate::catalog::checkpoint::{LEVEL, read_header, take, write_header};
 use crate::catalog::table::Table;
-use crate::keyring::{CollectionId, Keyring, NoKey, Unopened};
+use crate::catalog::{Manifest, SnapshotId};
+use crate::keyring::{CollectionId, Generation, Keyring, NoKey, Sealer, Unopened};
 use crate::offload::map_on_all_cores;
 use crate::trust::encoding::Malformed;
 
@@ -106,41 +106,49 @@ impl Run {
     }
 }
 
+impl Manifest {
+    /// The generation that sealed its names, if it has any.
+    pub fn generation(&self) -> Option<Generation> {
+        Generation::of(&Run::logged(self.id(), self.named.clone()).segments.first()?.listing.read().ok()?)
+    }
+}
+
 /// One collection's part of a manifest's run. Every server is sent all of it, so an import's is compressed. Two librarians
 /// come to the same bytes by that, as they do for the documents.
 pub(super) fn seal_logged(keyring: &Keyring, number: u64, table: &Table) -> Result<Vec<u8>, NoKey> {
-    seal(keyring, number, table.collection, &table.to_sections().concat(), table.len() >= FEWEST_COMPRESSED_ROWS)
+    Ok(seal(
+        &keyring.sealer(table.collection)?,
+        number,
+        table.collection,
+        &table.to_sections().concat(),
+        table.len() >= FEWEST_COMPRESSED_ROWS,
+    ))
 }
 
 /// A run for a checkpoint's listing and slots, and how many rows it has.
 pub(super) fn seal_run(
     keyring: &Keyring,
+    generation: Generation,
     id: SnapshotId,
     tables: impl Iterator<Item = Result<Table, Unopened>>,
 ) -> Result<([Bytes; 2], u64), Unopened> {
     let seal_both = |table: Result<Table, Unopened>| {
         let table = table?;
-        let seal = |plain: Vec<u8>| seal(keyring, id.number, table.collection, &plain, true);
+        let sealer = keyring.sealer_at(table.collection, generation)?;
+        let seal = |plain: Vec<u8>| seal(&sealer, id.number, table.collection, &plain, true);
         let [listing, slots] = table.to_sections().map(seal);
-        Ok::<_, Unopened>((listing?, slots?, table.len() as u64))
+        Ok::<_, Unopened>((listing, slots, table.len() as u64))
     };
     let (listing, slots, rows): (Vec<_>, Vec<_>, Vec<_>) = map_on_all_cores(tables, seal_both).try_collect()?;
     Ok(([listing, slots].map(|segments| with_header(id, false, segments).into()), rows.iter().sum()))
 }
 
-fn seal(
-    keyring: &Keyring,
-    number: u64,
-    collection: CollectionId,
-    plain: &[u8],
-    compresses: bool,
-) -> Result<Vec<u8>, NoKey> {
+fn seal(sealer: &Sealer, number: u64, collection: CollectionId, plain: &[u8], compresses: bool) -> Vec<u8> {
     let compressed = compresses.then(|| zstd::bulk::compress(plain, LEVEL).expect("compressing in memory succeeds"));
     let body = compressed.as_deref().unwrap_or(plain);
     let mut padded = [&((body.len() as u32) << 1 | u32::from(compresses)).to_le_bytes(), body].concat();
     padded.resize(padded.len().next_multiple_of(LEAST_PADDING.max((1 << padded.len().ilog2()) / 64)), 0);
-    let sealer = keyring.sealer(collection)?;
-    Ok(framed(collection, &sealer.seal_salted(PURPOSE, &[], &number.to_le_bytes(), &padded)))
+    framed(collection, &sealer.seal_salted(PURPOSE, &[], &number.to_le_bytes(), &padded))
 }
 
 fn framed(collection: CollectionId, sealed: &[u8]) -> Vec<u8> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::checkpoint::digests;
 use crate::catalog::run::seal_run;
 use crate::catalog::{Blob, Manifest, Part, SealedListing, SnapshotId, Table};
-use crate::keyring::{Keyring, Unopened};
+use crate::keyring::{Generation, Keyring, Unopened};
 use crate::trust::encoding::{at_most, encode};
 use crate::trust::{Digest, PublicKey, Statement};
 
@@ -71,19 +71,30 @@ impl Runs {
 impl NewRun {
     /// Merges all that is newer than the runs that are `kept`.
     pub fn merge(kept: Runs, newer: &SealedListing, keyring: &Keyring) -> Result<Self, Unopened> {
+        Self::merge_under(kept, newer, keyring, keyring.generation())
+    }
+
+    /// The same as it was done when this generation was the newest.
+    pub fn merge_under(
+        kept: Runs,
+        newer: &SealedListing,
+        keyring: &Keyring,
+        generation: Generation,
+    ) -> Result<Self, Unopened> {
         let keeps_deletions = !kept.starts.is_empty();
         let merged = |collection| newer.merged(keyring, collection, keeps_deletions);
-        Self::seal(kept, newer.id(), keyring, newer.collections().into_iter().flat_map(merged))
+        Self::seal(kept, newer.id(), keyring, generation, newer.collections().into_iter().flat_map(merged))
     }
 
     pub(super) fn seal(
         mut runs: Runs,
         id: SnapshotId,
         keyring: &Keyring,
+        generation: Generation,
         tables: impl Iterator<Item = Result<Table, Unopened>>,
     ) -> Result<Self, Unopened> {
         let tables = tables.filter(|table| !table.as_ref().is_ok_and(|it| it.len() == 0 && it.last_serial == 0));
-        let (sections, rows) = seal_run(keyring, id, tables)?;
+        let (sections, rows) = seal_run(keyring, generation, id, tables)?;
         runs.starts.push((rows, runs.listing.len(), runs.slots.len()));
         runs.listing.extend(digests(&sections[0]));
         runs.slots.extend(digests(&sections[1]));

@@ -12,9 +12,9 @@ use crate::catalog::run::{SEGMENT_BYTES, seal_logged};
 use crate::catalog::table::Row;
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, Index, Listed, Listing, Manifest, Move, Name,
-    NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe, Summary,
-    Table, TextIndex, WideRow, WideRows, WriteId,
+    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, History, Index, Listed, Listing, Manifest,
+    Move, Name, NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe,
+    Summary, Table, TextIndex, WideRow, WideRows, WriteId,
 };
 use crate::keyring::{CollectionId, Keyring, NoKey, Unopened};
 
@@ -163,6 +163,11 @@ impl Catalog {
         self.public.summary.archive()
     }
 
+    /// The hashes of its manifest and of all before it.
+    pub fn history(&self) -> &History {
+        self.public.summary.history()
+    }
+
     /// Where the long documents lie.
     pub fn wide(&self) -> &WideRows {
         self.public.summary.wide()
@@ -306,7 +311,7 @@ impl Catalog {
     /// The whole catalog as a checkpoint of one run, which is how a library begins.
     pub fn to_checkpoint(&self) -> Checkpoint {
         let tables = self.listings().flat_map(|(collection, it)| segments(collection, it.last_serial, it.rows("")));
-        let run = NewRun::seal(Runs::default(), self.id(), &self.keyring, tables.map(Ok));
+        let run = NewRun::seal(Runs::default(), self.id(), &self.keyring, self.keyring.generation(), tables.map(Ok));
         let run = run.expect("its keyring has every collection");
         self.public.to_checkpoint(run.runs.clone()).with(run)
     }

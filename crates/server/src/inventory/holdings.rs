@@ -58,10 +58,13 @@ impl Inventory {
         self.leftovers.end_holds_before(self.applied().unwrap_or_default().number);
     }
 
-    /// No piece is left here that only snapshots before this one need.
+    /// No piece or history is left here that only snapshots before this one need.
     pub fn erased_up_to(&self) -> u64 {
         // Its older checkpoints stay until it has the newest.
-        if self.lacks_checkpoint { 0 } else { self.leftovers.erased_up_to(|file| self.needs(file)) }
+        if self.lacks_checkpoint {
+            return 0;
+        }
+        self.leftovers.erased_up_to(|file| self.needs(file)).min(self.history_erased_up_to())
     }
 
     /// Our pieces of what a commit writes.
@@ -101,7 +104,7 @@ impl Inventory {
     /// Whether it is held or awaited.
     pub(super) fn needs(&self, file: File) -> bool {
         match file {
-            File::Manifest(id) => self.manifests.contains_key(&id),
+            File::Manifest(id) => self.any_manifest(id).is_some(),
             File::Piece(root) => self.local_pieces.contains_key(&root),
             File::Volume(root) => self.volumes.needs(&root),
             File::Head(_) | File::Blob(..) | File::Tile(_) | File::Keys(_) => true,

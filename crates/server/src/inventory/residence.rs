@@ -60,7 +60,7 @@ impl Inventory {
             && self.on_disk.as_ref().is_none_or(|on_disk| !on_disk.fresh.contains_key(root))
     }
 
-    /// That only copy cannot be read, so the piece is rebuilt like one that never came.
+    /// That only copy cannot be read, so the piece is sought like one that never came.
     pub fn lose(&mut self, root: &Digest) {
         if self.is_on_disk_alone(root) {
             self.local_pieces[root].length.store(0, Relaxed);
@@ -114,6 +114,12 @@ impl Inventory {
             on_disk.fresh.retain(|&root, (.., came)| came.elapsed() < CHORE_PAUSE || !self.is_saved(root));
             self.on_disk = Some(on_disk);
         }
+    }
+
+    /// The files of the pieces that are taken to be on disk.
+    pub fn saved_pieces(&self) -> Vec<File> {
+        let saved = self.local_pieces.values().filter(|piece| piece.has_come() && self.is_saved(piece.root));
+        saved.map(|piece| File::Piece(piece.root)).collect()
     }
 
     fn is_saved(&self, root: Digest) -> bool {

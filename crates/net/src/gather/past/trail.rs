@@ -1,0 +1,260 @@
+//! Following documents and volumes back through the catalogs. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{
+    Archive, Catalog, Coded, History, Lodger, Manifest, Name, NameKey, NameTag, RowId, Shelf, Stripe, Version, WideRow,
+};
+use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_scheme::Scheme;
+
+use super::Sought;
+use super::stretches::Stretch;
+
+pub struct Trail {
+    scheme: Scheme,
+    keyring: Arc<Keyring>,
+    /// The names that are sought, with their [serials](serial) in the newest snapshot.
+    serials: BTreeMap<Name, Option<u64>>,
+    /// The newest entry of the log under which that snapshot keeps a version of each name.
+    last_kept: BTreeMap<NameTag, u64>,
+    /// Those of them that have no document, and whose last version cannot be read. Their names are yet to be found.
+    unnamed: BTreeSet<NameTag>,
+    /// The ones that were found, with those entries.
+    pub deleted: BTreeMap<Name, u64>,
+    /// Where each name has lain, newest first.
+    pub places: BTreeMap<Name, Vec<Place>>,
+    pub rows: BTreeMap<RowId, Arc<WideRow>>,
+    /// The volumes that each took the place of, by its root.
+    pub taken_in: BTreeMap<Digest, Vec<Coded>>,
+    /// At the oldest snapshot that has been reached.
+    archive: Archive,
+    /// What is known to have been purged since then.
+    purged: BTreeSet<NameTag>,
+    /// Whether some of the commits since then are not known.
+    has_a_gap: bool,
+}
+
+/// Where a document once lay.
+pub struct Place {
+    /// Without its bytes.
+    pub version: Version,
+    pub key: NameKey,
+    pub stripe: Stripe,
+    pub seat: usize,
+    /// If it is long.
+    pub lodger: Option<Lodger>,
+    /// Where its text lay at that time.
+    pub text: Option<Box<Place>>,
+    serial: u64,
+    /// How many the log had at that time.
+    entries: u64,
+}
+
+impl Trail {
+    /// From the stretch that ends with the newest snapshot. Returns that one's history too.
+    pub fn begin(
+        scheme: Scheme,
+        keyring: Arc<Keyring>,
+        sought: Sought,
+        Stretch { start, manifests, .. }: Stretch,
+    ) -> Result<(Self, History), Refusal> {
+        let start = Catalog::open(start, keyring)?;
+        let mut newest = start.clone();
+        manifests.iter().try_for_each(|manifest| newest.apply(manifest))?;
+        let (mut trail, history) = (Self::new(scheme, &newest, sought), newest.history().clone());
+        drop(newest);
+        trail.follow(start, &manifests, false)?;
+        Ok((trail, history))
+    }
+
+    fn new(scheme: Scheme, newest: &Catalog, Sought { names, volumes }: Sought) -> Self {
+        let (archive, keyring) = (newest.archive().clone(), newest.keyring().clone());
+        let last_kept = BTreeMap::from_iter(archive.versions().map(|kept| (kept.tag, kept.entry)));
+        let unread = archive.shelf(Shelf::Versions).iter().filter(|volume| volumes.contains(&volume.coded.root));
+        let unread =
+            unread.flat_map(|volume| &volume.versions).filter(|kept| last_kept.get(&kept.tag) == Some(&kept.entry));
+        let mut unnamed = BTreeSet::from_iter(unread.map(|kept| kept.tag));
+        if !unnamed.is_empty() {
+            newest.iter().for_each(|(name, _)| _ = unnamed.remove(&NameTag::of(&keyring, &name, false)));
+        }
+        // A long document's row may have outlived the stripe of its stub.
+        let long = |name: &Name| Place::of(&scheme, newest, name).filter(|place| place.lodger.is_some());
+        Self {
+            scheme,
+            keyring,
+            places: names.iter().map(|name| (name.clone(), Vec::from_iter(long(name)))).collect(),
+            serials: names.iter().map(|name| (name.clone(), serial(newest, name))).collect(),
+            last_kept,
+            unnamed,
+            deleted: BTreeMap::new(),
+            rows: BTreeMap::new(),
+            taken_in: BTreeMap::new(),
+            archive,
+            purged: BTreeSet::new(),
+            has_a_gap: false,
+        }
+    }
+
+    /// Whether the name has had those bytes ever since.
+    pub fn is_current(&self, place: &Place) -> bool {
+        self.serials.get(&place.version.name) == Some(&Some(place.serial))
+    }
+
+    /// Takes in the stretch before the last.
+    pub fn go_back(&mut self, Stretch { start, manifests, gap }: Stretch) -> Result<(), Refusal> {
+        self.note_purges(gap.as_deref().unwrap_or_default());
+        let start = Catalog::open(start, self.keyring.clone()).map_err(Refusal::from);
+        let outcome = start.and_then(|start| self.follow(start, &manifests, gap.is_some()));
+        self.has_a_gap |= outcome.is_err();
+        outcome
+    }
+
+    /// Notes where each name lay before each commit that touched it or its stripe, and before a gap.
+    fn follow(
+        &mut self,
+        mut catalog: Catalog,
+        manifests: &[Arc<Manifest>],
+        ends_in_a_gap: bool,
+    ) -> Result<(), Refusal> {
+        let changed: Vec<_> = manifests.iter().map(|one| one.names(&self.keyring)).collect::<Result<_, _>>()?;
+        self.find_deleted(changed.iter().flatten().cloned().chain(catalog.iter().map(|(name, _)| name)));
+        self.follow_volumes(catalog.archive(), manifests);
+        let rows = catalog.wide().iter().chain(manifests.iter().flat_map(|manifest| manifest.new_rows()));
+        self.rows.extend(rows.map(|(id, row)| (id, row.clone())));
+
+        let (scheme, mut places) = (&self.scheme, Vec::new());
+        let mut by_stripe = BTreeMap::<usize, BTreeSet<&Name>>::new();
+        let mut moved = Vec::from_iter(self.serials.keys());
+        for (manifest, changed) in manifests.iter().zip(&changed) {
+            for name in moved {
+                if let Some(entry) = catalog.get(name) {
+                    by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().insert(name);
+                }
+            }
+            moved = changed.iter().filter(|name| self.serials.contains_key(name)).collect();
+            let beside = manifest.stripes.iter().filter_map(|(number, _)| by_stripe.get(&(*number as usize)));
+            let touched = BTreeSet::from_iter(beside.flatten().chain(&moved));
+            places.extend(touched.into_iter().filter_map(|name| Place::of(scheme, &catalog, name)));
+            catalog.apply(manifest)?;
+            if !manifest.archive.purged.is_empty() {
+                purge(&mut places, &manifest.archive.purged.iter().copied().collect());
+            }
+        }
+        if ends_in_a_gap {
+            places.extend(self.serials.keys().filter_map(|name| Place::of(scheme, &catalog, name)));
+        }
+        purge(&mut places, &self.purged);
+        self.note_purges(manifests);
+        self.has_a_gap |= ends_in_a_gap;
+        // An unknown commit may have purged what the name no longer has. That leaves no version, where replacing does.
+        let was_kept = |place: &Place| self.last_kept.get(&place.tag()).is_some_and(|&entry| entry > place.entries);
+        places.retain(|place| !self.has_a_gap || self.is_current(place) || was_kept(place));
+        for place in places.into_iter().rev() {
+            self.places.entry(place.version.name.clone()).or_default().push(place);
+        }
+        Ok(())
+    }
+
+    fn note_purges(&mut self, manifests: &[Arc<Manifest>]) {
+        self.purged.extend(manifests.iter().flat_map(|manifest| &manifest.archive.purged));
+    }
+
+    fn find_deleted(&mut self, mut names: impl Iterator<Item = Name>) {
+        while !self.unnamed.is_empty()
+            && let Some(name) = names.next()
+        {
+            if let Some(tag) = self.unnamed.take(&NameTag::of(&self.keyring, &name, false)) {
+                self.deleted.insert(name.clone(), self.last_kept[&tag]);
+                self.serials.insert(name, None);
+            }
+        }
+    }
+
+    fn follow_volumes(&mut self, start: &Archive, manifests: &[Arc<Manifest>]) {
+        let (mut archive, later) = (start.clone(), std::mem::replace(&mut self.archive, start.clone()));
+        for changes in manifests.iter().map(|manifest| &manifest.archive) {
+            archive.age_ms = changes.age_ms;
+            for splice in &changes.splices {
+                let gone = archive.splice(splice).iter().map(|volume| volume.coded.clone()).collect();
+                self.taken_in.extend(splice.with.as_ref().map(|new| (new.root, gone)));
+            }
+        }
+        // Beyond a gap, the volume that took another in has its versions, or is the first new one of the log that is as old.
+        let [before, after] = [&archive, &later].map(|it| BTreeSet::from_iter(it.volumes().map(|one| one.coded.root)));
+        for shelf in [Shelf::Log, Shelf::Versions] {
+            let new = Vec::from_iter(later.shelf(shelf).iter().filter(|volume| !before.contains(&volume.coded.root)));
+            for gone in archive.shelf(shelf).iter().filter(|volume| !after.contains(&volume.coded.root)) {
+                let heir = new.iter().find(|new| match shelf {
+                    Shelf::Log => new.first_ms <= gone.first_ms,
+                    Shelf::Versions => gone.versions.iter().any(|kept| new.has_version(kept.entry)),
+                });
+                heir.iter().for_each(|heir| self.taken_in.entry(heir.coded.root).or_default().push(gone.coded.clone()));
+            }
+        }
+    }
+}
+
+fn purge(places: &mut Vec<Place>, tags: &BTreeSet<NameTag>) {
+    places.retain(|place| !tags.contains(&place.tag()));
+    places.iter_mut().for_each(|place| _ = place.text.take_if(|text| tags.contains(&text.tag())));
+}
+
+/// It changes when the name's bytes do. A block has none of its own, and never changes.
+fn serial(catalog: &Catalog, name: &Name) -> Option<u64> {
+    catalog.get(name).map(|_| catalog.listed(name).map_or(0, |listed| listed.serial))
+}
+
+impl Place {
+    fn of(scheme: &Scheme, catalog: &Catalog, name: &Name) -> Option<Self> {
+        let (entry, serial) = (catalog.get(name)?, serial(catalog, name)?);
+        let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
+        let stripe = catalog.stripes().get(stripe)?.clone()?;
+        let details = catalog.listed(name).map(|listed| listed.details.owned()).unwrap_or_default();
+        let text = name.of_text().filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text));
+        let text = text.and_then(|text| Self::of(scheme, catalog, &text)).map(Box::new);
+        let key = catalog.keyring().tag(name);
+        let lodger = entry.is_long().then(|| catalog.wide().standing(key)).flatten();
+        let (name, length, is_text) = (name.clone(), entry.length, entry.is_text);
+        let version = Version { name, details, length, is_text, seat: Bytes::new(), text: None };
+        Some(Self { version, key, stripe, seat, lodger, text, serial, entries: catalog.archive().log.entries })
+    }
+
+    /// The tag that it is purged by.
+    fn tag(&self) -> NameTag {
+        NameTag::of_key(self.key, self.version.is_text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::catalog::{ArchiveChanges, Commit, Details, Entry, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn a_document_that_was_moved_beside_other_writes_is_as_it_was_and_one_that_was_put_is_not() {
+        let (scheme, [moved, put]) = (Scheme::default(), ["moved", "put"].map(|name| Name::new(name).unwrap()));
+        let at = |seat| Entry { slot: scheme.slot(0, seat), stored: 1, length: 1, slots: 1, is_text: false };
+        let documents = BTreeMap::from([&moved, &put].map(|name| (name.clone(), (at(0), Details::default()))));
+        let stripe = Stripe { width: 256, digest: Digest::default(), root: Digest::default() };
+        let start = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
+        let outcomes = [
+            (moved.clone(), Outcome::Kept(at(1), Details::default())),
+            (put.clone(), Outcome::Put(at(0), Details::default())),
+        ];
+        let archive = ArchiveChanges { page: Some((1, Digest::default())), ..ArchiveChanges::default() };
+        let commit = Commit { stripe_count: 1, archive, ..start.commit_of(&outcomes.into()).unwrap() };
+
+        let (manifests, mut newest) = (vec![Arc::new(Manifest::new(commit))], start.clone());
+        newest.apply(&manifests[0]).unwrap();
+        let mut trail = Trail::new(scheme, &newest, Sought { names: [moved, put].into(), ..Sought::default() });
+        trail.follow(start, &manifests, false).unwrap();
+        let places = trail.places.values().flatten();
+        assert_eq!(Vec::from_iter(places.map(|place| trail.is_current(place))), [true, false]);
+    }
+}
