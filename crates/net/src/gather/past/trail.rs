@@ -232,7 +232,7 @@ impl Place {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_protocol::catalog::{ArchiveChanges, Commit, Details, Entry, Outcome};
+    use lanternfold_protocol::catalog::{ArchiveChanges, Commit, Details, Entry, KeptVersion, Outcome, Splice};
 
     use super::*;
 
@@ -256,5 +256,30 @@ mod tests {
         trail.follow(start, &manifests, false).unwrap();
         let places = trail.places.values().flatten();
         assert_eq!(Vec::from_iter(places.map(|place| trail.is_current(place))), [true, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the purged version is found")]
+    fn known_bug_1310_a_version_that_was_purged_in_a_gap_stays_out_though_the_name_has_a_later_one() {
+        let (scheme, name) = (Scheme::default(), Name::new("sealed").unwrap());
+        let entry = Entry { slot: scheme.slot(0, 0), stored: 1, length: 1, slots: 1, is_text: false };
+        let documents = BTreeMap::from([(name.clone(), (entry, Details::default()))]);
+        let stripe = Stripe { width: 256, digest: Digest::default(), root: Digest::default() };
+        let copied = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
+        let (tag, with) =
+            (NameTag::of(copied.keyring(), &name, false), Some(Coded { bytes: 1, root: Digest::default() }));
+        let splice =
+            Splice { shelf: Shelf::Versions, at: 0, replaces: 0, with, added: vec![KeptVersion { entry: 3, tag }] };
+        let archive =
+            ArchiveChanges { age_ms: 0, page: Some((3, Digest::default())), purged: vec![tag], splices: vec![splice] };
+        let outcomes = [(name.clone(), Outcome::Overwritten(entry, Details::default()))];
+        let mut newest = copied.clone();
+        newest
+            .apply(&Manifest::new(Commit { stripe_count: 1, archive, ..copied.commit_of(&outcomes.into()).unwrap() }))
+            .unwrap();
+
+        let mut trail = Trail::new(scheme, &newest, Sought { names: [name.clone()].into(), ..Sought::default() });
+        trail.follow(copied, &[], true).unwrap();
+        assert!(trail.places[&name].is_empty(), "the purged version is found");
     }
 }
