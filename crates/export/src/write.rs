@@ -54,12 +54,13 @@ impl Writer {
         fs::remove_file(self.dir.join(&saved.file))
     }
 
-    /// Returns no handle if it is a link.
+    /// Returns no handle if it is a link. Only the owner may read it, since the export's folder may be open to all.
     fn create_file(&self, file: PathBuf, same: Option<&Path>) -> io::Result<(PathBuf, Option<File>)> {
         let path = self.dir.join(&file);
-        fs::create_dir_all(path.with_file_name(""))?;
+        lanternfold_disk::create_private_folder(&path.with_file_name(""))?;
         let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, &path).is_ok());
-        Ok((file, (!is_linked).then(|| File::create_new(path)).transpose()?))
+        let create = || lanternfold_disk::options_with_mode(0o600).write(true).create_new(true).open(path);
+        Ok((file, (!is_linked).then(create).transpose()?))
     }
 
     fn fill(&self, created: io::Result<(PathBuf, Option<File>)>, bytes: &[u8]) -> Result<Saved> {

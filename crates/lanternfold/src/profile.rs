@@ -4,7 +4,7 @@ use anyhow::Result;
 use lanternfold_node::require;
 use lanternfold_node::settings::{read_binary, read_secret_toml, read_toml, write, write_toml};
 use lanternfold_operations::tenant::Grant;
-use lanternfold_protocol::trust::{self, ProfileError, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{self, Epoch, ProfileError, Roster, Signed, SigningKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(clap::Subcommand)]
@@ -42,14 +42,23 @@ impl Profile {
             Self::Update { file, roster } => {
                 let (old, new): (_, Signed<Roster>) = (load_in_any_format(&file)?, read_binary(&roster)?);
                 // A roster from before a migration does not open, and is older than any that does.
-                let (had, charters) = match old.roster.open(&old.library) {
-                    Ok(Roster { version, charters, .. }) => (version, charters),
-                    Err(_) => (0, old.credential.open(&old.library)?.charters),
+                let (had, charters, epochs) = match old.roster.open(&old.library) {
+                    Ok(Roster { version, charters, epochs, .. }) => (version, charters, epochs),
+                    Err(_) => (0, old.credential.open(&old.library)?.charters, Vec::new()),
                 };
-                let is_newer = new
-                    .open(&old.library)
-                    .is_ok_and(|new| new.version >= had && !new.is_draft && new.charters.follow(&charters));
+                let is_newer = new.open(&old.library).is_ok_and(|new| {
+                    let is_later = new.version >= had || Epoch::follow_another_try(&new.epochs, &epochs);
+                    is_later && !new.is_draft && new.charters.follow(&charters)
+                });
                 require!(is_newer, "{} is older, a draft, or another library's", roster.display());
+                if had == 0 {
+                    let copy = file.with_added_extension("before-migration");
+                    write(&copy, &std::fs::read(&file)?)?;
+                    eprintln!(
+                        "The old program's profile is now {}. Delete it once the migration stands.",
+                        copy.display()
+                    );
+                }
                 write(&file, trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
             }
         }

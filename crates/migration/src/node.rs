@@ -43,12 +43,22 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
     let Some(role) = role else { return retire(settings, &new, &key).map(|()| None) };
     let (before, own) = (data.join(BEFORE), settings.load_roster().ok().map(|(_, own)| own));
-    let has_switched = own.is_some() && !has_old_files(data) && !data.join(WORK).exists();
-    let has_this_parcel = own.is_some_and(|own| is_from_parcel(settings, &own, &new, &genesis));
-    if has_switched && has_this_parcel && !before.join(UNFINISHED).exists() {
-        return Ok(Some(role));
+    let is_new = own.is_some() && !has_old_files(data);
+    // It may have been started after a run that was cut short, and have caught up by itself.
+    let has_begun = is_new && new_snapshots(data).next().is_some();
+    if has_begun && data.join(WORK).exists() {
+        rename(&data.join(WORK), &before)?;
     }
-    let shard = new.share_of(&key).map(|share| Founders::shard_for(&genesis, &genesis_file, share)).transpose()?;
+    let has_switched = is_new && !data.join(WORK).exists();
+    let has_this_parcel = own.is_some_and(|own| is_from_parcel(settings, &own, &new, &genesis));
+    if has_switched && has_this_parcel && (has_begun || !before.join(UNFINISHED).exists()) {
+        return finish(data).map(|()| Some(role));
+    }
+    let by_parcel = NodeSettings { roster: roster_file.clone(), ..settings.clone() };
+    let shard = match new.share_of(&key).map_or(Ok(None), |share| Founders::shard_for(&genesis, &genesis_file, share)) {
+        Err(_) if has_moved_on(&membership(&by_parcel, &keys)?.members()).await => None,
+        shard => shard?,
+    };
 
     let claimed = claim_stopped(settings)?;
     if has_switched {
@@ -62,7 +72,7 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
         check(settings, &new, &before.join("roster"), vec![before.clone()])?;
         write(&before.join(UNFINISHED), b"")?;
         operator::join(settings, &roster_file, None).await?;
-        make_room(data, &genesis, shard.flatten().as_deref())?;
+        make_room(data, &genesis, shard.as_deref())?;
     } else {
         switch(settings, &new, &roster_file).await?;
     }
@@ -73,9 +83,15 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
         operator::join(settings, &roster_file, Some(&genesis_file)).await?;
         begin_register(settings, genesis.head.id).await?;
     }
-    fs::remove_file(before.join(UNFINISHED))?;
-    sync_everything(data)?;
-    Ok(Some(role))
+    finish(data).map(|()| Some(role))
+}
+
+fn finish(data: &Path) -> Result<()> {
+    let unfinished = data.join(BEFORE).join(UNFINISHED);
+    if unfinished.exists() {
+        fs::remove_file(unfinished)?;
+    }
+    Ok(sync_everything(data)?)
 }
 
 /// Gives the node the new roster, and moves its old files into [`BEFORE`]. A node that has gone back may have left that
@@ -99,8 +115,12 @@ async fn switch(settings: &NodeSettings, new: &Roster, roster_file: &Path) -> Re
     write(&moving.join(UNFINISHED), b"")?;
     // From here on the earlier version does not start.
     operator::join(settings, roster_file, None).await?;
-    move_into(&moving, stored_files(data)?)?;
-    sync_everything(data)?;
+    // While an old head is here this version does not start either, and so takes no old piece for a leftover.
+    let (last, first) = stored_files(data)?.into_iter().partition(|file| heads(data).contains(file));
+    for files in [first, last] {
+        move_into(&moving, files)?;
+        sync_everything(data)?;
+    }
     rename(&moving, &before)
 }
 

@@ -7,26 +7,26 @@ use std::fs::{self, DirEntry};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Catalog, Commit, CommitAttempt, Head, Lodger, Manifest, Piece, Seated, Seats, Sizing, Stripe,
-    WideRow,
+    ArchiveChanges, Blob, Catalog, Commit, CommitAttempt, Contents, Head, Lodger, Manifest, Part, Piece, Seated, Seats,
+    Section, Sizing, Stripe, Summary, WideRow,
 };
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
 use lanternfold_scheme::Scheme;
-use lanternfold_server::store::{File, head_file, piece_file};
+use lanternfold_server::store::{File, head_file, parse_piece, piece_file};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::require;
 use crate::settings::NodeSettings;
+use crate::{bad_input, require};
 
 const PIECES_AT_ONCE: usize = 256;
 
@@ -68,6 +68,33 @@ impl Genesis {
     /// travels with each server's pieces instead.
     pub fn without_names(self) -> Self {
         if self.has_pieces { Self { blobs: Vec::new(), ..self } } else { self }
+    }
+
+    /// Fails with the first file of this share that `folder` lacks, or has damaged.
+    fn check_shard(&self, folder: &Path, share: usize) -> Result<(), File> {
+        let read = |file: File| fs::read(folder.join(file.to_string())).map_err(|_| file);
+        let blob = |digest| {
+            let file = File::Blob(0, digest);
+            Blob { digest, compressed: read(file)?.into() }.open().map_err(|_| file)
+        };
+        let unsound = File::Manifest(self.head.id);
+        let manifest = Manifest::parse(self.manifest.clone()).map_err(|_| unsound)?;
+        let (contents, mut summary) =
+            (Contents::parse(&blob(manifest.checkpoint.contents)?).map_err(|_| unsound)?, Vec::new());
+        for section in Section::ALL {
+            for &digest in contents.blobs(section) {
+                let plain = blob(digest)?;
+                if section == Section::Summary {
+                    summary.extend(plain);
+                }
+            }
+        }
+        let summary = Summary::parse(&[summary.into()]).map_err(|_| unsound)?;
+        let wide = summary.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
+        let mut volumes = summary.archive().volumes().map(|volume| volume.coded.root).chain(wide);
+        let check = |file: File, root| parse_piece(&read(file)?, &root, share).map(drop).ok_or(file);
+        summary.stripes().iter().flatten().try_for_each(|stripe| check(File::Piece(stripe.root), stripe.root))?;
+        volumes.try_for_each(|root| check(File::Volume(root), root))
     }
 
     /// What every server's disk begins with beside its pieces. The head comes last, as it marks a disk as not empty.
@@ -133,10 +160,17 @@ impl Founders {
     }
 
     /// The folder beside the file of the genesis with the pieces for this share, if the genesis holds anything.
+    /// It must be whole, since no server may have anything yet from which to rebuild the rest.
     pub fn shard_for(genesis: &Genesis, file: &Path, share: usize) -> Result<Option<PathBuf>> {
         let folder = shard(file, share);
         let why = "is missing. This library begins with documents, so ask the tenant for that folder too";
         require!(folder.is_dir() || !genesis.has_pieces, "{} {why}", folder.display());
+        if genesis.has_pieces
+            && let Err(file) = genesis.check_shard(&folder, share)
+        {
+            let file = folder.join(file.to_string());
+            bail!(bad_input!("{} is missing or damaged; copy that folder again", file.display()));
+        }
         Ok(genesis.has_pieces.then_some(folder))
     }
 

@@ -152,6 +152,8 @@ impl Marks {
 
     /// Fails unless the two are proved to lie in one history, or the tenant has given the mark up and a person has accepted that.
     async fn compare(&self, mark: Mark, head: Head, evidence: Evidence<'_>) -> Result<Standing, Objection> {
+        // A genesis holds nothing but what the old library had.
+        let is_undone = mark.is_abandoned() && mark.head.number() > 1;
         let (since, mark) = (|| evidence.roster.epochs_over(mark.roster), mark.dated());
         let lost = |epoch: &Epoch| match self.accepted.lock().contains(&mark.id) {
             true => Ok(Standing::Earlier),
@@ -162,7 +164,7 @@ impl Marks {
         }
         // The numbers began again, and the tenant vouches that everything up to the snapshot that was kept came along.
         if let Some(epoch) = since().find(|epoch| epoch.cause == EpochCause::Migration) {
-            return if epoch.drops(&mark) { lost(epoch) } else { Ok(Standing::Earlier) };
+            return if is_undone || epoch.drops(&mark) { lost(epoch) } else { Ok(Standing::Earlier) };
         }
         // Otherwise the proof comes first, since honest commits may have raced past what the tenant kept.
         if let Some(epoch) = since().find(|epoch| epoch.drops(&mark) && mark.number() > head.number()) {

@@ -192,6 +192,7 @@ fn a_new_library_takes_back_all_of_an_export_with_its_log_and_earlier_versions()
     user.write("backup/history/versions/4", "Altered.");
     let arguments = ["--from", "backup", "--long-documents", "--port", &port];
     user.run(&[&["up"], &arguments[..]].concat()).fails(2, &["versions/4 is not as it was exported"]);
+    user.run(&["up", "--port", &port]).fails(2, &["was cut short", "--from"]);
     user.write("backup/history/versions/4", "Deleted.");
     user.up(&arguments);
 

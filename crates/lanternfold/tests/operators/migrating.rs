@@ -246,6 +246,44 @@ fn a_node_that_went_back_in_any_way_loses_no_old_file_when_it_migrates_again() {
 }
 
 #[test]
+fn a_shard_that_is_not_whole_is_refused_and_a_node_that_ran_before_the_end_keeps_its_old_files_apart() {
+    let (mut shell, _) = operators();
+    shell.run(
+        "lanternfold migrate library server-*/data --register librarian/data/register -o moved; cp -a server-0 node",
+    );
+    for (harm, kind) in [("rm", "piece"), ("truncate -s -1", "volume"), ("rm", "checkpoint")] {
+        shell
+            .run(&format!("rm -rf sent; cp -r moved/tenant sent; {harm} $(ls sent/shards/share-0/{kind}-* | tail -1)"));
+        shell.refuses("migrate node node sent", 2, "is missing or damaged");
+    }
+    shell.run("diff -r node server-0; lanternfold migrate node node moved/tenant; cp -a node ran");
+    shell.run("mv ran/data/{before-migration,migrating}; touch ran/data/migrating/unfinished");
+    shell.run("lanternfold migrate node ran moved/tenant; diff -r node ran");
+}
+
+#[test]
+fn a_device_that_read_a_migration_which_was_gone_back_from_reads_the_next() {
+    let mut shell = shell_with("local");
+    // The library as it was before its last write.
+    shell.run(
+        r#"cp -a library first; cp library/reader.toml own.toml; register=$(ls first/data/*/register)
+        last=$(cut -d' ' -f2 $register); manifest=$(ls first/data/server-00 | grep ^manifest-$((last - 1))-)
+        value="lanternfold-register-3 $(echo $manifest | cut -d- -f2,3 | tr - ' ')"
+        echo "$value $(printf %s "$value" | sha256sum | cut -c-16)" >$register; rm first/data/*/head-*"#,
+    );
+    up(&mut shell, "first", "--port $PORT");
+    shell.run("lanternfold profile update own.toml first/nodes/relay-00/roster; cmp own.toml.before-migration library/reader.toml");
+    shell.refuses("--profile own.toml get last.txt", 3, "");
+    shell.run("echo Undone. >undone; lanternfold --profile clerk.toml put undone; kill $UP; wait $UP; rm up.out");
+
+    up(&mut shell, "library", "--port $PORT");
+    shell.run("lanternfold profile update own.toml library/nodes/relay-00/roster");
+    shell.refuses("--profile own.toml get last.txt", 5, "accept-loss");
+    shell.run("lanternfold --profile own.toml accept-loss");
+    shell.prints("lanternfold --profile own.toml get last.txt", "The last write.");
+}
+
+#[test]
 fn what_has_not_been_migrated_is_refused_untouched_with_the_way_to_move_it() {
     let mut shell = shell_with("operators");
     unpack("operators", &shell.path("../before"));

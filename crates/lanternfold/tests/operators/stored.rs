@@ -129,7 +129,8 @@ fn no_part_of_an_export_is_uploaded_for_those_who_may_not_see_it() {
 #[test]
 fn a_restore_keeps_the_revocations_and_the_time_for_versions_and_takes_no_changed_list() {
     let (_turn, mut shell) = running();
-    shell.run("as registrar export after; (cd after; sha256sum --check --quiet index.jsonl.sha256)");
+    assert_eq!(shell.run("umask 022; mkdir after; as registrar export after >/dev/null; find after/* -perm /077"), "");
+    shell.run("(cd after; sha256sum --check --quiet index.jsonl.sha256)");
     shell.run(
         r#"again() { LANTERNFOLD_TENANT=again lanternfold tenant "$@"; }; again init Again
         cp -r tenant/{cards,sign-in.toml,library.toml} again; sed -i 's/^restore_days = .*/restore_days = 30/' again/library.toml"#,

@@ -66,6 +66,12 @@ impl Epoch {
         self.drops_snapshot(head.id, head.roster)
     }
 
+    /// Whether `later` are the epochs of a library that was migrated again, after going back from a try with the `earlier`.
+    pub fn follow_another_try(later: &[Self], earlier: &[Self]) -> bool {
+        let kept = |epochs: &[Self]| Some(epochs.iter().find(|it| it.cause == EpochCause::Migration)?.kept.number);
+        kept(earlier).is_some() && kept(later) > kept(earlier)
+    }
+
     /// The same for a snapshot that was committed under this version of the roster.
     pub fn drops_snapshot(&self, id: SnapshotId, committed_under: u64) -> bool {
         committed_under < self.since && id.number >= self.kept.number && id != self.kept

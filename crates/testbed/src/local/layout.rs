@@ -24,6 +24,7 @@ use super::{DEFAULT_PORT, Plan, Process, WorkerPlan};
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
 /// Written first and removed after [`PLAN`], so a folder with it alone holds what an interrupted start left behind.
+/// It has the path of the export, if the library is made from one.
 const UNFINISHED: &str = "library.unfinished";
 const TENANT_KEYS: &str = "tenant.toml";
 /// What creating a library would destroy. A profile may hold the only copy of somebody's key.
@@ -144,6 +145,9 @@ fn address(plan: &Plan, position: usize) -> SocketAddr {
 }
 
 async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
+    let begun = fs::read_to_string(plan.dir.join(UNFINISHED)).unwrap_or_default();
+    let why = bad_input!("a restore into {} was cut short; repeat it with --from {begun}", plan.dir.display());
+    ensure!(begun.is_empty() || plan.from.is_some(), why);
     for own in OWN.map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
         let in_the_way = bad_input!("{} is in the way; choose another --dir", own.display());
         ensure!(plan.dir.join(UNFINISHED).exists(), in_the_way);
@@ -152,7 +156,8 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
         }
     }
     let export = plan.from.as_deref().map(Export::open).transpose()?;
-    write(&plan.dir.join(UNFINISHED), b"")?;
+    let from = plan.from.as_ref().map(std::path::absolute).transpose()?.unwrap_or_default();
+    write(&plan.dir.join(UNFINISHED), from.to_string_lossy().as_bytes())?;
     let tenant = SigningKey::generate();
     write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone() })?;
 
