@@ -251,8 +251,11 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     if let Some(more @ 1..) = found.iter().filter(|hit| hit.unconfirmed).count().checked_sub(MOST_WARNINGS) {
         remark!("Nor are {more} more confirmed. --json marks each.");
     }
+    for hit in page.documents.iter().filter(|hit| hit.outdated).take(MOST_WARNINGS) {
+        remark!("Outdated: {} has changed since it was indexed, and was found as it was then.", hit.name);
+    }
     if page.total == 0 {
-        remark!("Nothing matches.");
+        remark!("Nothing matches{}.", if page.cut_short { " among the documents that were looked at" } else { "" });
     } else if with_near_misses && !near.is_empty() {
         remark!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
         print(near.iter().map(|hit| &*hit.name))?;
@@ -261,10 +264,10 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     if page.next.is_some() && end < all {
         remark!("There are {all} in all. For the next ones, use --offset {end}.");
     } else if page.next.is_some() && page.cut_short {
-        remark!("For the next ones, use --offset {end}.");
+        remark!("More may match. For the next ones, add --json, and give its `next` to --after.");
     }
     if page.cut_short {
-        remark!("Cut short: so many documents have one of these words that not all were looked at. Rarer words help.");
+        remark!("Cut short: not every document that may match was looked at. Rarer words, or fewer, help.");
     }
     Ok(())
 }

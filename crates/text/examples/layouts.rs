@@ -134,7 +134,7 @@ fn main() {
             builder.add(&mut [], &document).unwrap();
         }
     }
-    let (layout, mut index) = (Layout { list_pages, ..builder.layout(&[], block_bytes) }, Index::default());
+    let (layout, mut index) = (Layout { list_pages, ..builder.layout(block_bytes) }, Index::default());
     let began = Instant::now();
     index.add_part(builder, layout, &Texts(|it: &Document| corpus.document(it.serial as usize).to_text()));
     let building = began.elapsed();

@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         pairs += extent.pairs;
         builder.add(&mut [], &Document { case, serial, extent: Some(extent), ..Document::default() })?;
     }
-    let usual = builder.layout(&[], BLOCK_BYTES);
+    let usual = builder.layout(BLOCK_BYTES);
     let layout = match &arguments[1..] {
         [score, pair] => Layout { score_bits: score.parse()?, bits_per_pair: pair.parse()?, ..usual },
         _ => usual,

@@ -12,6 +12,11 @@ impl Term {
         Self::of("", stem)
     }
 
+    /// The documents that have this number as that of a section.
+    pub fn section(number: &str) -> Self {
+        Self::of("§", number)
+    }
+
     /// The documents that hold this citation.
     pub fn citation(key: &str) -> Self {
         Self::of("#", key)
@@ -65,27 +70,35 @@ impl Term {
 
 const FNV_BASIS: u32 = 0x811c_9dc5;
 
-/// The stems of two uncommon words and of any common ones between them, while they are hashed.
-#[derive(Clone, Copy)]
-pub struct Pair(u32);
+/// Some words in a row, while they are hashed.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Run(u64);
 
-impl Default for Pair {
-    fn default() -> Self {
-        Self(FNV_BASIS)
+impl Run {
+    /// The index has every run of two words or more, up to so many.
+    pub const MOST_WORDS: usize = 4;
+
+    pub fn of(word: &str) -> Self {
+        Self(Term::stem(word).0)
     }
-}
 
-impl Pair {
-    /// Words with more common ones between them are no pair.
-    pub const MOST_BETWEEN: usize = 8;
+    /// A number, as that of a section.
+    pub fn section(number: &str) -> Self {
+        Self::of("§").and(Self::of(number))
+    }
 
-    pub fn and(self, stem: &str) -> Self {
-        Self(fnv(self.0, stem.bytes().chain(*b" ")))
+    pub fn and(self, next: Self) -> Self {
+        Self(self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) ^ next.0)
     }
 
     pub fn hash(self) -> u32 {
-        mix(self.0)
+        mix(self.0 as u32 ^ mix((self.0 >> 32) as u32))
     }
+}
+
+/// What the former format has in place of runs: the stems of two uncommon words, and of up to eight common ones between.
+pub fn former_pair(stems: &[String]) -> Option<u32> {
+    (stems.len() <= 10).then(|| hash(FNV_BASIS, stems.iter().flat_map(|stem| stem.bytes().chain(*b" "))))
 }
 
 pub fn print(bytes: &[u8]) -> u32 {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::FORMAT;
 use crate::hashes::Term;
+use crate::{FORMAT, FORMER_FORMAT};
 
 /// The collection that every reader may search.
 pub const EVERYBODY: u16 = 0;
@@ -42,6 +42,9 @@ pub struct Header {
     pub has_outdated: bool,
     /// The main part, and then those that bring it up to date.
     pub parts: Vec<Part>,
+    /// Whether it is of the format before this one, which knows less of phrases and of names.
+    #[serde(skip)]
+    pub is_former: bool,
 }
 
 /// Blocks that were built together.
@@ -71,6 +74,12 @@ pub struct Shelf {
     pub(crate) part: usize,
     #[serde(skip)]
     pub(crate) salt: u64,
+    /// See [`Header::is_former`].
+    #[serde(skip)]
+    pub is_former: bool,
+    /// Those of its documents, if it has records and its part is small. They are stored after the other fields.
+    #[serde(skip)]
+    pub(crate) serials: Vec<u64>,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -149,8 +158,9 @@ impl Header {
 
     /// Reads what [`Self::seal`] wrote.
     pub fn open(bytes: &[u8], keys: &dyn Keys) -> Result<Self, Unreadable> {
-        let sealed = bytes.strip_prefix(&[FORMAT]).ok_or(Unreadable::Format)?;
-        let header: Self = decode(&Sealed::Header.open(keys, EVERYBODY, sealed)?)?;
+        let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMER_FORMAT].contains(format);
+        let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
+        let header = Self { is_former: format != FORMAT, ..decode(&Sealed::Header.open(keys, EVERYBODY, sealed)?)? };
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 
@@ -161,8 +171,9 @@ impl Header {
             let directory = Sealed::Directory { salt }.open(keys, EVERYBODY, directory)?;
             let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
             for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
-                let shelf = decode(&Sealed::Shelf { salt }.open(keys, collection, sealed)?)?;
-                shelves.push(Shelf { collection, part, salt, ..shelf });
+                let (plain, is_former) = (Sealed::Shelf { salt }.open(keys, collection, sealed)?, self.is_former);
+                let (shelf, serials) = if is_former { (decode(&plain)?, Vec::new()) } else { decode(&plain)? };
+                shelves.push(Shelf { collection, part, salt, is_former, serials, ..shelf });
             }
         }
         Ok(shelves)
@@ -170,6 +181,12 @@ impl Header {
 }
 
 impl Shelf {
+    /// Where there are records, what stands for the document of a number, and for no other of its collection in any index.
+    /// It stays the same while the document does, unless a large part is made anew.
+    pub fn lasting(&self, number: u64) -> (Option<u64>, u64) {
+        self.serials.get(number as usize).map_or((Some(self.salt), number), |&serial| (None, serial))
+    }
+
     /// The pages of a term's list, the best documents first. It reads every step and branches on none, so it takes as
     /// long for any term.
     pub(crate) fn pages_of_term(&self, term: Term) -> RangeInclusive<u32> {

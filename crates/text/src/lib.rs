@@ -45,12 +45,14 @@ pub use folding::split_name;
 pub use header::{Court, Directory, EVERYBODY, Header, Keys, Part, Shelf, Unreadable};
 pub use phrase::find_phrase;
 pub use plan::{Address, SearchPlan};
-pub use question::Question;
+pub use question::{Label, Question};
 pub use rank::{Doubt, Found, Identity, Ranking};
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
+/// An index of this format is still searched, until an indexer has made it anew.
+const FORMER_FORMAT: u8 = 7;
 
 /// The stems of a document's words in order, which is what a reference ranking should be given.
 pub fn stems(text: &str) -> Vec<String> {

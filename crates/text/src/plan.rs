@@ -25,8 +25,12 @@ pub struct SearchPlan {
     pub blocks: Vec<Address>,
     /// The typed words for which no block was left, apart from common ones such as `the`.
     pub left_out: Vec<String>,
+    /// Whether anything that was asked for got no block, named there or not.
+    pub is_partial: bool,
     /// The citations whose reporter or form is not known.
     pub not_understood: Vec<String>,
+    /// The index cannot tell whether a document has a phrase.
+    pub(crate) doubts_phrase: bool,
     /// Each need that is met, and for each shelf the pages that meet it.
     pub(crate) needs: Vec<(Need, Vec<Vec<u32>>)>,
 }
@@ -34,6 +38,10 @@ pub struct SearchPlan {
 impl SearchPlan {
     /// With at most `room` blocks. All but a few microseconds of its work are the same for any question.
     pub fn new(shelves: Vec<Shelf>, question: &Question, room: usize) -> Self {
+        let is_former = shelves.iter().any(|shelf| shelf.is_former);
+        let doubts_phrase = is_former && question.needs.iter().any(|need| need.kind == Kind::FormerPair(None));
+        let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
+        let wanted = question.needs.iter().filter_map(in_format).collect_vec();
         let pages_of = |kind: Kind| {
             let pages = |shelf: &Shelf| {
                 let of_list = black_box(shelf.pages_of_term(kind.term().unwrap_or(Term(0))));
@@ -41,12 +49,13 @@ impl SearchPlan {
             };
             shelves.iter().map(pages).collect_vec()
         };
-        let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
+        let kinds = wanted.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
         let mut all_pages = black_box(kinds.take(MOST_NEEDS).map(pages_of).collect_vec()).into_iter();
 
         let (not_understood, mut unread) = (question.not_understood.clone(), Vec::new());
-        let mut plan = Self { shelves, blocks: Vec::new(), left_out: Vec::new(), not_understood, needs: Vec::new() };
-        for need in &question.needs {
+        let (blocks, left_out, is_partial, needs) = Default::default();
+        let mut plan = Self { shelves, blocks, left_out, is_partial, not_understood, doubts_phrase, needs };
+        for need in &wanted {
             let pages = all_pages.next();
             match pages.filter(|pages| plan.make_room(pages.iter().map(|it| *it.start()).enumerate(), room)) {
                 Some(mut pages) => {
@@ -58,6 +67,7 @@ impl SearchPlan {
                 None => plan.left_out.push(need.label.clone()),
             }
         }
+        plan.is_partial = plan.needs.len() < wanted.len();
 
         // The blocks that are left go to the long lists in turn, and to those of words such as `the` last.
         for is_common in [false, true] {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 
 use crate::citations::{Citation, Cited, find_typed_citations};
-use crate::hashes::{Pair, Term};
+use crate::hashes::{Run, Term, former_pair};
 use crate::readings::Readings;
 use crate::words;
 
@@ -33,6 +33,18 @@ pub(crate) struct Need {
     pub label: String,
     /// How often it was typed.
     pub weight: u32,
+    /// See [`Label::marks`].
+    pub marks: u32,
+}
+
+/// One of the keys by which [a device without a listing](crate::Source::labels) finds documents.
+pub struct Label {
+    /// As the documents were given it.
+    pub key: String,
+    /// Its documents come before all others.
+    pub identifies: bool,
+    /// Its documents get these bits in [`Found::marks`](crate::Found::marks).
+    pub marks: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,18 +57,36 @@ pub(crate) enum Kind {
     Quoted(Term),
     /// Documents that are in no other list are near misses.
     Perhaps(Term),
+    /// Likewise. It is the number of a section, wherever that stands.
+    Bare(Term),
     /// Its documents cite a page as a table's, so that being in that citation's list makes them only near misses.
     Table(Term),
     /// Documents without it are near misses.
     Pair(u32),
+    /// The same in an index of the former format. `None` stands for a part of a phrase of which that knows nothing.
+    FormerPair(Option<u32>),
 }
 
 impl Kind {
     /// That of its list.
     pub fn term(self) -> Option<Term> {
         match self {
-            Self::Case(it) | Self::Word(it) | Self::Quoted(it) | Self::Perhaps(it) | Self::Table(it) => Some(it),
-            Self::Pair(_) => None,
+            Self::Case(it)
+            | Self::Word(it)
+            | Self::Quoted(it)
+            | Self::Perhaps(it)
+            | Self::Bare(it)
+            | Self::Table(it) => Some(it),
+            Self::Pair(_) | Self::FormerPair(_) => None,
+        }
+    }
+
+    /// What it comes to in an index of the present format or of the former.
+    pub fn in_format(self, is_former: bool) -> Option<Self> {
+        match self {
+            Self::Pair(_) if is_former => None,
+            Self::FormerPair(pair) => pair.filter(|_| is_former).map(Self::Pair),
+            other => Some(other),
         }
     }
 }
@@ -106,12 +136,15 @@ impl Question {
         Self { not_understood, ..Self::of(needs) }
     }
 
-    /// The documents that have any of these [labels](crate::Source::labels), of which the first matter most. Those with
-    /// one that is `identifying` come before all others.
-    pub fn labelled(identifying: &[String], others: &[String]) -> Self {
-        let first = identifying.iter().map(|key| Kind::Case(Term::label(key)));
-        let kinds = first.chain(others.iter().map(|key| Kind::Word(Term::label(key))));
-        Self::of(kinds.map(|kind| (0, kind, String::new())).collect())
+    /// The documents that have any of these labels, of which the first matter most.
+    pub fn labelled(labels: &[Label]) -> Self {
+        let need = |Label { key, identifies, .. }: &Label| Need {
+            kind: if *identifies { Kind::Case } else { Kind::Word }(Term::label(key)),
+            label: String::new(),
+            weight: 1,
+            marks: labels.iter().filter(|other| other.key == *key).fold(0, |marks, other| marks | other.marks),
+        };
+        Self { needs: labels.iter().unique_by(|label| &label.key).map(need).collect(), not_understood: Vec::new() }
     }
 
     /// Within an order of importance the longer words come first, as they tend to be the rarer.
@@ -121,7 +154,7 @@ impl Question {
         for (_, kind, label) in all {
             match needs.iter_mut().find(|need| need.kind == kind) {
                 Some(need) => need.weight += 1,
-                None => needs.push(Need { kind, label, weight: 1 }),
+                None => needs.push(Need { kind, label, weight: 1, marks: 0 }),
             }
         }
         Self { needs, not_understood: Vec::new() }
@@ -151,22 +184,59 @@ fn add_run(needs: &mut Vec<(u8, Kind, String)>, run: &str, is_quoted: bool) {
     let is_cited = |at: usize| known.iter().any(|range| range.contains(&written[at].range.start));
     // A raised mark in a pasted passage is no word of it.
     let words = readings.likeliest().filter(|(at, _)| !written[*at].is_raised);
-    let words = words.map(|(at, reading)| (!is_cited(at)).then_some(reading.text)).collect_vec();
-    for run in words.split(Option::is_none) {
-        let run = run.iter().flatten().collect_vec();
-        let stems = run.iter().map(|word| words::stem(word)).collect_vec();
-        for (word, stem) in run.iter().zip(&stems) {
-            let order = match (words::is_common(word), is_quoted) {
-                (false, true) => 1,
-                (false, false) => 3,
-                (true, _) => 4,
-            };
-            needs.push((order, scored(Term::stem(stem)), word.to_string()));
+    let words = words.map(|(at, reading)| (!is_cited(at)).then_some((reading.text, written[at].before.contains('§'))));
+    for run in words.collect_vec().split(Option::is_none) {
+        let (run, are_sections): (Vec<&str>, Vec<bool>) = run.iter().flatten().map(|it| (&*it.0, it.1)).unzip();
+        // A phrase's runs tell more than its words, but they need one list to be asked about.
+        let leader = run.iter().position_max_by_key(|word| (!words::is_common(word), word.len()));
+        for (at, &word) in run.iter().enumerate() {
+            let stem = Term::stem(&words::stem(word));
+            if are_sections[at] && !is_quoted {
+                needs.push((3, Kind::Word(Term::section(word)), format!("§{word}")));
+                needs.push((4, Kind::Bare(stem), word.into()));
+            } else if is_quoted && leader == Some(at) {
+                needs.push((1, scored(stem), word.into()));
+            } else {
+                needs.push((if words::is_common(word) { 5 } else { 3 }, scored(stem), word.into()));
+            }
         }
-        let uncommon = run.iter().positions(|word| is_quoted && !words::is_common(word));
-        for (from, to) in uncommon.tuple_windows().filter(|(from, to)| to - from <= Pair::MOST_BETWEEN + 1) {
-            let pair = stems[from..=to].iter().fold(Pair::default(), |pair, stem| pair.and(stem));
-            needs.push((2, Kind::Pair(pair.hash()), format!("\"{}\"", run[from..=to].iter().join(" "))));
+        if is_quoted {
+            // Further on, the words before the number say what it is, with the sign or without.
+            if are_sections.first() == Some(&true) {
+                needs.push((2, Kind::Pair(Run::section(run[0]).hash()), format!("§{}", run[0])));
+                needs.push((2, Kind::FormerPair(None), String::new()));
+            }
+            if run.len() > 1 {
+                add_phrase(needs, &run);
+                add_former_phrase(needs, &run);
+            }
         }
     }
+}
+
+fn add_phrase(needs: &mut Vec<(u8, Kind, String)>, phrase: &[&str]) {
+    let kind = |run: &[&str]| Kind::Pair(run[1..].iter().map(|it| Run::of(it)).fold(Run::of(run[0]), Run::and).hash());
+    let length = phrase.len().min(Run::MOST_WORDS);
+    for (at, run) in phrase.windows(length).enumerate() {
+        // These have every join of the phrase. The others only make surer.
+        let is_needed = at % (length - 1) == 0 || at + length == phrase.len();
+        needs.push(if is_needed { (2, kind(run), quoted(run)) } else { (4, kind(run), String::new()) });
+    }
+    if phrase.len() == length && length > 2 {
+        needs.extend(phrase.windows(length - 1).map(|run| (6, kind(run), String::new())));
+    }
+}
+
+fn add_former_phrase(needs: &mut Vec<(u8, Kind, String)>, phrase: &[&str]) {
+    let stems = phrase.iter().map(|word| words::stem(word)).collect_vec();
+    for (from, to) in phrase.iter().positions(|word| !words::is_common(word)).tuple_windows() {
+        needs.push((2, Kind::FormerPair(former_pair(&stems[from..=to])), quoted(&phrase[from..=to])));
+    }
+    if words::is_common(phrase[0]) || words::is_common(phrase[phrase.len() - 1]) {
+        needs.push((2, Kind::FormerPair(None), String::new()));
+    }
+}
+
+fn quoted(words: &[&str]) -> String {
+    format!("\"{}\"", words.join(" "))
 }

@@ -11,7 +11,7 @@ use crate::header::{Keys, Shelf, Unreadable};
 use crate::lists::{self, List, Posting, Waiting};
 use crate::pairs;
 use crate::plan::SearchPlan;
-use crate::question::{Kind, Question};
+use crate::question::{Kind, Need, Question};
 
 /// So many neighbouring numbers are tallied at a time, which keeps the tallies in the processor's cache.
 const WINDOW: u64 = 4096;
@@ -22,6 +22,7 @@ pub struct Ranking {
     /// Shelf by shelf, and on each by number.
     pub found: Vec<Found>,
     /// Some list was not read to its end. The documents that it leaves out are those in which its word matters least.
+    /// Or so many have a part of a phrase that the index tells them from others less surely.
     pub is_cut_short: bool,
 }
 
@@ -38,6 +39,8 @@ pub struct Found {
     pub identity: Option<Identity>,
     /// Why it is only a near miss.
     pub doubt: Option<Doubt>,
+    /// Those of all the [labels](crate::Label) that it has.
+    pub marks: u32,
 }
 
 /// Why a document may not be what was asked for.
@@ -46,7 +49,7 @@ pub enum Doubt {
     /// What it cites fits this case, but may be another of that name and year, or on that page of a table.
     Namesake,
     /// It has the words of a phrase, but no reading of it has them in a row. A mark or a footnote may still be all that
-    /// parts them.
+    /// parts them. Or it has a section's number, but not as that of a section.
     Apart,
 }
 
@@ -66,7 +69,9 @@ struct Tally {
     required: u8,
     /// How many lists speak for it.
     listed: i8,
-    is_perhaps: bool,
+    /// What it is if no list speaks for it.
+    doubt: Option<Doubt>,
+    marks: u32,
     identity: Option<Identity>,
 }
 
@@ -101,7 +106,10 @@ impl SearchPlan {
         });
         let lists = lists.collect_vec();
 
-        let is_cut_short = lists.iter().flatten().any(|pieces| is_cut(pieces));
+        let of_pairs = self.needs.iter().filter(|(need, _)| matches!(need.kind, Kind::Pair(_)));
+        let mut of_pairs = of_pairs.flat_map(|(_, wanted)| wanted.iter().zip(&pages).map(|(page, all)| &all[&page[0]]));
+        let is_cut_short =
+            lists.iter().flatten().any(|pieces| is_cut(pieces)) || of_pairs.any(|page| pairs::is_crowded(page));
         let mut found = Vec::new();
         pages.iter().enumerate().for_each(|(at, pages)| self.rank_shelf(at, pages, &lists, &mut found));
         Ok(Ranking { found, is_cut_short })
@@ -119,21 +127,24 @@ impl SearchPlan {
             let rest = pieces.last().map_or(0.0, |last| f64::from(last.heading.score_of_rest) / 256.0);
             required += u8::from(is_required);
             rests += weight * rest;
-            let add = move |tally: &mut Tally, score| tally.add(need.kind, score, weight * (score - rest), is_required);
+            let add = move |tally: &mut Tally, score| tally.add(need, score, weight * (score - rest), is_required);
             readers.extend(pieces.iter().map(|piece| (piece.postings().peekable(), add)));
         }
 
         let (shelf, counts) = (&self.shelves[at], self.counts(at));
         let judge = |number, tally: Tally| {
-            let has_pair = |(pair, page): &(u32, &Vec<u8>)| pairs::may_hold(shelf.filter(page, number), *pair, number);
+            let has_pair = |(pair, page): &(u32, &Vec<u8>)| {
+                pairs::may_hold(shelf.filter(page, number), *pair, number, shelf.is_former)
+            };
             let doubt = if tally.identity.is_some() {
                 None
             } else if tally.listed > 0 && tally.required == required {
-                (!pairs.iter().all(has_pair)).then_some(Doubt::Apart)
+                (self.doubts_phrase || !pairs.iter().all(has_pair)).then_some(Doubt::Apart)
             } else {
-                Some(tally.is_perhaps.then_some(Doubt::Namesake)?)
+                Some(tally.doubt.filter(|_| tally.required == required)?)
             };
-            Some(Found { shelf: at as u8, number, score: tally.score + rests, identity: tally.identity, doubt })
+            let Tally { score, identity, marks, .. } = tally;
+            Some(Found { shelf: at as u8, number, score: score + rests, identity, doubt, marks })
                 .filter(|_| counts(&number))
         };
 
@@ -173,7 +184,7 @@ impl SearchPlan {
 
     /// A shelf's documents of these numbers, for a search without words.
     pub fn among(&self, at: usize, numbers: &[Range<u64>]) -> impl Iterator<Item = Found> {
-        let found = move |number| Found { shelf: at as u8, number, score: 0.0, identity: None, doubt: None };
+        let found = move |number| Found { shelf: at as u8, number, score: 0.0, identity: None, doubt: None, marks: 0 };
         numbers.iter().cloned().flatten().filter(self.counts(at)).map(found)
     }
 
@@ -199,13 +210,15 @@ fn is_cut(pieces: &[List]) -> bool {
 
 impl Tally {
     /// For being in a list with this `score`, which is worth `gain`.
-    fn add(&mut self, kind: Kind, score: f64, gain: f64, is_required: bool) {
-        match kind {
+    fn add(&mut self, need: &Need, score: f64, gain: f64, is_required: bool) {
+        self.marks |= need.marks;
+        match need.kind {
             Kind::Case(_) => {
                 self.identity = self.identity.max(Some(if score > 0.5 { Identity::Given } else { Identity::Inferred }));
             }
-            Kind::Perhaps(_) => self.is_perhaps = true,
-            Kind::Table(_) => (self.is_perhaps, self.listed) = (true, self.listed.saturating_sub(1)),
+            Kind::Perhaps(_) => self.doubt = Some(Doubt::Namesake),
+            Kind::Bare(_) => self.doubt = Some(Doubt::Apart),
+            Kind::Table(_) => (self.doubt, self.listed) = (Some(Doubt::Namesake), self.listed.saturating_sub(1)),
             _ => {
                 self.score += gain;
                 self.required += u8::from(is_required);

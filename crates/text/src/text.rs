@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::citations::Volume;
 use crate::decoding::decode;
 use crate::garbled::is_garbled;
-use crate::hashes::{self, Pair, Term};
+use crate::hashes::{self, Run, Term};
 use crate::mentions::{self, Mention};
 use crate::readings::{Reading, Readings};
-use crate::words;
+use crate::{statutes, words};
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
 const LEAST_WORDS_A_PAGE: usize = 30;
@@ -23,9 +23,9 @@ const LEAST_WORDS_A_PAGE: usize = 30;
 const LEAST_ROOM_FOR_WORDS: usize = 500_000;
 const LEAST_ROOM_FOR_STEMS: usize = 50_000;
 /// So many ways on from one word are tried. Only a text that was made for it has more.
-const MOST_STEPS: usize = 200;
+const MOST_STEPS: usize = 400;
 
-/// A document's stems, pairs of stems and citations.
+/// A document's stems, runs of words and citations.
 #[derive(Serialize, Deserialize)]
 pub struct Text {
     extent: Extent,
@@ -41,7 +41,7 @@ pub struct Text {
 pub struct Extent {
     /// Its length in words.
     pub words: u32,
-    /// How many different pairs of neighbouring stems it has.
+    /// How many different runs of two to four words it has.
     pub pairs: u32,
     /// It has no words, too few for its pages, a scanned or garbled page, or more than there is room for. Searches say so.
     pub lacks_text: bool,
@@ -137,7 +137,7 @@ struct Terms {
 /// A reading, as the index needs it.
 struct Stemmed {
     stem: Rc<str>,
-    is_common: bool,
+    word: Run,
     /// The places that may follow it.
     after: Vec<usize>,
 }
@@ -166,33 +166,35 @@ impl Terms {
             length += 1;
         }
         let mut stemmed = |Reading { text, last }| {
-            Some(Stemmed { stem: stem(&text)?, is_common: words::is_common(&text), after: readings.after(last) })
+            Some(Stemmed { stem: stem(&text)?, word: Run::of(&text), after: readings.after(last) })
         };
         let at = |at| if readings.may_begin(at) { readings.at(at) } else { Vec::new() };
         let graph =
             (0..words.len()).map(|place| at(place).into_iter().filter_map(&mut stemmed).collect_vec()).collect_vec();
         for first in graph.iter().flatten() {
             self.counts.entry(Term::stem(&first.stem)).or_default();
-            if !first.is_common {
-                self.add_pairs(&graph, first);
-            }
+            self.add_runs(&graph, first);
+        }
+        for at in statutes::sections(&words, |at| readings.after(at)).into_iter().filter(|&at| !graph[at].is_empty()) {
+            *self.counts.entry(Term::section(&words[at].text)).or_default() += 1;
+            self.pairs.insert(Run::section(&words[at].text).hash());
         }
         let (volume, mentions) = mentions::read(text, &words, readings.seams());
         (length, volume, mentions)
     }
 
     /// Those that begin with `first`, the shortest first.
-    fn add_pairs(&mut self, graph: &[Vec<Stemmed>], first: &Stemmed) {
-        let (mut paths, mut steps) = (VecDeque::from([(Pair::default().and(&first.stem), first, 0)]), 0);
-        while let Some((pair, last, between)) = paths.pop_front() {
+    fn add_runs(&mut self, graph: &[Vec<Stemmed>], first: &Stemmed) {
+        let (mut paths, mut steps) = (VecDeque::from([(first.word, first, 2)]), 0);
+        while let Some((run, last, length)) = paths.pop_front() {
             for next in last.after.iter().flat_map(|&at| &graph[at]) {
                 steps += 1;
-                if steps > MOST_STEPS || self.pairs.len() >= self.most_words {
+                if steps > MOST_STEPS || self.pairs.len() >= (Run::MOST_WORDS - 1) * self.most_words {
                     return self.is_cut |= steps <= MOST_STEPS;
-                } else if !next.is_common {
-                    self.pairs.insert(pair.and(&next.stem).hash());
-                } else if between < Pair::MOST_BETWEEN {
-                    paths.push_back((pair.and(&next.stem), next, between + 1));
+                }
+                self.pairs.insert(run.and(next.word).hash());
+                if length < Run::MOST_WORDS {
+                    paths.push_back((run.and(next.word), next, length + 1));
                 }
             }
         }

@@ -425,9 +425,64 @@ fn a_phrase_needs_its_words_in_order() {
     let shelf = opinions();
     let index = shelf.index(LAYOUT);
     assert_eq!(shelf.search(&index, "plea bargain"), ["lafler", "brief"]);
-    assert_eq!(shelf.search(&index, "\"plea bargains\""), ["lafler"]);
+    assert_eq!(shelf.search(&index, "\"plea bargain\""), ["lafler"]);
+    assert!(shelf.search(&index, "\"plea bargains\"").is_empty());
+    assert_eq!(shelf.ask_for(&index, &Question::typed("\"plea bargains\""), Some(Doubt::Apart)).0[0].0, "lafler");
     assert_eq!(shelf.search(&index, "\"right of counsel\""), ["strickland"]);
     assert!(shelf.search(&index, "\"bargain plea\"").is_empty());
+}
+
+fn near_misses<'a>(shelf: &'a Shelf, index: &Index, typed: &str) -> Vec<&'a str> {
+    shelf.ask_for(index, &Question::typed(typed), Some(Doubt::Apart)).0.into_iter().map(|hit| hit.0).collect()
+}
+
+#[test]
+fn a_match_has_all_of_a_phrase_and_a_document_with_only_its_pieces_is_a_near_miss() {
+    for (phrase, pieces) in [
+        ("with prejudice", "Dismissed with costs, and without prejudice."),
+        ("not guilty", "He is guilty, is he not?"),
+        ("at will", "At noon he will go, at willing pace."),
+        ("subject to", "The subject went to court."),
+        ("no probable cause", "No probable heir had probable cause."),
+        ("to be or not to be", "To be or not to go, or not to do, be it so."),
+        ("the court of appeals", "The court of claims is no court of appeals."),
+        ("§ 1983 claim", "His 1983 claim fails under § 7."),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put("whole", &format!("It says {phrase} here."));
+        shelf.put("pieces", pieces);
+        let (index, typed) = (shelf.index(LAYOUT), format!("\"{phrase}\""));
+        assert_eq!([shelf.search(&index, &typed), near_misses(&shelf, &index, &typed)], [["whole"], ["pieces"]]);
+    }
+}
+
+#[test]
+fn a_section_is_found_however_it_is_named_and_its_number_alone_is_a_near_miss() {
+    let sections = ["§1983", "Section 1983", "42 USC 1983", "§§ 1981(a), 1983 and 1985", "1 under §\n2 1983 it fails"];
+    let mut shelf = Shelf::default();
+    sections.iter().for_each(|text| shelf.put(text, text));
+    shelf.put("year", "Restatement §§ 4, 5 (1983). See § 6, 1983 edition.");
+    let index = shelf.index(LAYOUT);
+    for typed in ["§1983", "§ 1983", "\"§1983\""] {
+        assert_eq!((shelf.search(&index, typed).len(), near_misses(&shelf, &index, typed)), (5, vec!["year"]));
+    }
+}
+
+#[test]
+fn an_index_of_the_former_format_is_searched_and_vouches_for_no_phrase_that_it_cannot_tell() {
+    // As `28db192e` made it of the opinions, some others, and a recent part.
+    let stored: Value = serde_json::from_str(include_str!("former-index.json")).unwrap();
+    let bytes = |hex: &Value| hex::decode(hex.as_str().unwrap()).unwrap();
+    let parts = stored["parts"].as_array().unwrap().iter().map(|it| it.as_array().unwrap().iter().map(bytes).collect());
+    let header = Header::open(&bytes(&stored["header"]), &ALL_KEYS).unwrap();
+    let (shelf, index) = (opinions(), Index { header, parts: parts.collect(), contents: Vec::new() });
+    assert!(index.header.is_former);
+    assert_eq!(shelf.search(&index, "deportation"), ["brief"]);
+    assert_eq!(shelf.search(&index, "\"right of counsel\""), ["strickland"]);
+    assert_eq!(shelf.case_of(&index, "466 U.S. 668"), Some(("strickland", Identity::Given)));
+    for typed in ["\"no deported\"", "§1993"] {
+        assert_eq!([shelf.search(&index, typed), near_misses(&shelf, &index, typed)], [vec![], vec!["brief"]]);
+    }
 }
 
 #[test]

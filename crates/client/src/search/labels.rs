@@ -1,12 +1,15 @@
 //! A search by name without a listing. The indexer gives each document *labels*, and what was typed asks for some.
 //! They only choose which records are fetched: `matcher` judges those, as it does every document of a listing.
 
+use std::cmp::Reverse;
+use std::ops::Range;
+
 use itertools::Itertools;
-use lanternfold_text::Question;
+use lanternfold_text::{Found, Label, Question};
 
 use super::phrases::{ABBREVIATIONS, LONGEST_RUN};
 use super::texts::Texts;
-use super::typed::{Typed, is_initial, is_optional};
+use super::typed::{MAX_TERMS, Typed, is_initial, is_optional};
 use super::words::{is_number, marker};
 use crate::Listed;
 
@@ -14,8 +17,6 @@ use crate::Listed;
 const BEGINNING: usize = 4;
 /// Each two of a field's first words are a pair, whose list is short even if both are common.
 const PAIRED_WORDS: usize = 5;
-/// Bounds what one document adds to the index.
-const MOST_WORDS: usize = 40;
 
 /// A document's labels, and its score for them, which is the higher the shorter its title is.
 pub fn of_document(listed: Listed) -> (Vec<String>, u8) {
@@ -25,52 +26,92 @@ pub fn of_document(listed: Listed) -> (Vec<String>, u8) {
     // The text of a long PDF is offered with that PDF.
     for field in words.split(|&word| word == marker::END).filter(|_| !listed.is_text) {
         labels.extend(references(field));
-        if !field.iter().any(|word| word.starts_with(marker::END) && *word != marker::DOCKET) {
-            let field = &field[..field.len().min(MOST_WORDS)];
-            let units = units(field);
-            let singles = field.iter().flat_map(|&word| self::units(&[word])).chain(units.iter().cloned());
-            labels.extend(singles.flat_map(|unit| of_beginning(&unit).into_iter().chain([unit])));
-            let paired = units.iter().filter(|unit| !is_number(unit)).take(PAIRED_WORDS);
-            labels.extend(paired.tuple_combinations().map(of_pair));
+        for run in field.split(|word| word.starts_with(marker::END)) {
+            let units = units(run).into_iter().map(|(_, unit)| unit).collect_vec();
+            for unit in run.iter().map(|word| unit(word)).chain(units.iter().cloned()) {
+                labels.extend(of_beginning(&unit).filter(|_| !is_optional(&unit)).into_iter().chain([unit]));
+            }
+            // `walmart` for Wal-Mart.
+            labels.extend(run.windows(2).filter_map(joined));
+            let paired = units.iter().filter(|unit| is_paired(unit)).take(PAIRED_WORDS);
+            labels.extend(paired.tuple_combinations().map(|(one, other)| of_pair(one, other)));
         }
     }
     (labels, u8::MAX - 4 * title_words.min(16) as u8)
 }
 
-/// What to ask the index for `text`, which `typed` was made of.
+/// What to ask the index for `text`, which `typed` was made of. A label's marks have a bit for each term that its documents
+/// may satisfy, and above those a bit for each that they have as a whole word.
 pub fn question(text: &str, typed: &Typed) -> Question {
-    let (mut identifying, mut others) = (Vec::new(), Vec::new());
+    let mut labels = Vec::new();
     for reference in typed.references.iter().filter(|reference| reference.kinds != [marker::YEAR]) {
         // Many courts have a case of one docket number.
-        let is_unique = reference.identifies && reference.kinds != [marker::DOCKET];
+        let identifies = reference.identifies && reference.kinds != [marker::DOCKET];
+        let marks = if reference.identifies { u32::MAX } else { 0 };
         for spelling in &reference.spellings {
             let words = spelling.words.iter().map(String::as_str).filter(|&word| word != marker::END).collect_vec();
-            let label = references(&words).last().or_else(|| Some(words.last()?.to_string()));
-            if is_unique { &mut identifying } else { &mut others }.extend(label);
+            let key = references(&words).last().or_else(|| Some(words.last()?.to_string()));
+            labels.extend(key.map(|key| Label { key, identifies, marks }));
         }
     }
-    identifying.push(of_name(text.trim()));
+    labels.push(Label { key: of_name(text.trim()), identifies: true, marks: u32::MAX });
+    labels.sort_by_key(|label| !label.identifies);
 
-    let units = units(&typed.terms.iter().map(|term| &*term.text).collect_vec());
-    others.extend(units.iter().filter(|unit| !is_number(unit)).tuple_windows().take(2).map(of_pair));
-    let longest_first = units.iter().sorted_by_key(|unit| std::cmp::Reverse(unit.len())).collect_vec();
-    others.extend(longest_first.iter().copied().cloned());
-    others.extend(longest_first.iter().filter_map(|unit| of_beginning(unit)));
-    Question::labelled(&identifying, &others.into_iter().unique().collect_vec())
+    let mut add = |key, marks| labels.push(Label { key, identifies: false, marks });
+    let begun = |terms: &Range<usize>| terms.clone().map(|at| 1 << at).sum::<u32>();
+    let whole = |terms: &Range<usize>| begun(terms) | begun(terms) << MAX_TERMS;
+    let words = typed.terms.iter().map(|term| &*term.text).collect_vec();
+    let mut units = units(&words);
+    units.retain(|(terms, unit)| !is_optional(unit) || begun(terms) & required(typed) != 0);
+    for (one, other) in units.iter().filter(|(_, unit)| is_paired(unit)).tuple_windows().take(2) {
+        add(of_pair(&one.1, &other.1), whole(&one.0) | whole(&other.0));
+    }
+    units.sort_by_key(|(_, unit)| Reverse(unit.len()));
+    units.iter().for_each(|(terms, unit)| add(unit.clone(), whole(terms)));
+    // `de shaney` for DeShaney, and `van der berg` for Vanderberg.
+    let runs = |length| words.windows(length).zip(0..).map(move |(run, at)| (joined(run), whole(&(at..at + length))));
+    let beginnings = units.iter().map(|(terms, unit)| (of_beginning(unit), begun(terms)));
+    for (key, marks) in runs(2).chain(beginnings).chain(runs(3)) {
+        key.into_iter().for_each(|key| add(key, marks));
+    }
+    Question::labelled(&labels)
 }
 
-/// The telling words, with initials in a row as one, and one form for all that an abbreviation stands for.
-fn units(mut words: &[&str]) -> Vec<String> {
-    let mut units = Vec::new();
-    while !words.is_empty() {
+/// By its labels, how many of the required terms a document cannot satisfy, and how many it lacks as whole words.
+pub fn lacking(typed: &Typed) -> impl Fn(&Found) -> [u32; 2] + use<> {
+    let required = required(typed);
+    move |found| [found.marks, found.marks >> MAX_TERMS].map(|marks| (required & !marks).count_ones())
+}
+
+fn required(typed: &Typed) -> u32 {
+    typed.terms.iter().positions(|term| !term.is_optional).map(|at| 1 << at).sum()
+}
+
+/// The words and where they are, with initials in a row as one, and one form for all that an abbreviation stands for.
+fn units(all: &[&str]) -> Vec<(Range<usize>, String)> {
+    let (mut units, mut at) = (Vec::new(), 0);
+    while at < all.len() {
+        let words = &all[at..];
         let least = words.iter().take_while(|word| is_initial(word)).count().max(1);
-        let short = |length| Some((length, ABBREVIATIONS.get(&words[..length].concat())?[0].replace(' ', "")));
-        let found = (least..=words.len().min(LONGEST_RUN)).rev().find_map(short);
-        let (length, unit) = found.unwrap_or_else(|| (least, words[..least].concat()));
-        units.extend((!is_optional(&unit)).then_some(unit));
-        words = &words[length..];
+        let is_short = |&length: &usize| ABBREVIATIONS.contains_key(&words[..length].concat());
+        let length = (least..=words.len().min(LONGEST_RUN)).rev().find(is_short).unwrap_or(least);
+        units.push((at..at + length, unit(&words[..length].concat())));
+        at += length;
     }
     units
+}
+
+fn unit(word: &str) -> String {
+    ABBREVIATIONS.get(word).map_or(word, |forms| forms[0]).replace(' ', "")
+}
+
+/// The one word that some may be written as.
+fn joined(words: &[&str]) -> Option<String> {
+    words.iter().all(|&word| word != "v" && !is_number(word)).then(|| unit(&words.concat()))
+}
+
+fn is_paired(unit: &str) -> bool {
+    !is_number(unit) && !is_optional(unit)
 }
 
 /// The runs of two words, and then those of three, that may be or end a citation or a docket number.
@@ -91,6 +132,6 @@ fn of_beginning(word: &str) -> Option<String> {
     word.get(..BEGINNING).filter(|_| !is_number(word)).map(|beginning| format!("{beginning}*"))
 }
 
-fn of_pair((one, other): (&String, &String)) -> String {
+fn of_pair(one: &str, other: &str) -> String {
     format!("{}+{}", one.min(other), one.max(other))
 }

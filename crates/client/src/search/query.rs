@@ -49,7 +49,7 @@ pub struct Page {
     /// Citations that were looked for, but whose reporter or form is not known. Their other spellings are not found.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub not_understood: Vec<String>,
-    /// A list of the index was not read to its end, so more documents may match than are counted.
+    /// More documents may match than are counted, or than the pages reach.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cut_short: bool,
 }
@@ -79,7 +79,8 @@ pub struct Hit {
     /// Which of those were only guessed from the document, and may be wrong.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub guessed: Vec<&'static str>,
-    /// In a large library: its details have changed since it was indexed, so none are given.
+    /// In a large library: its details or its bytes have changed since it was indexed, so no details are given. In a
+    /// search of the text it is then only a near miss.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub outdated: bool,
     /// Its length.

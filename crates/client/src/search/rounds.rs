@@ -17,8 +17,8 @@ use lanternfold_text::{Address, Directory, Found, Header, Keys, Question, Search
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::records::{RECORDS, Record, Shortlist, question_by_name};
-use super::{Page, SearchRequest, TextPage, page_of};
+use super::shortlist::{RECORDS, Shortlist, question_by_name};
+use super::{Page, Record, SearchRequest, TextPage, page_of};
 use crate::{Blocks, Error, Hint, Outage};
 
 /// Without a listing there are more parts, and longer lists (journal/decisions/search-without-a-listing.md).
@@ -302,7 +302,8 @@ impl TextSearch {
         let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect_vec();
         page.documents.iter_mut().zip(&places).for_each(|(hit, &at)| hit.hint = hints.get(at).cloned());
         let is_cited_gone = each.next().is_some_and(|hint| !hint.exists());
-        Ok((self.text_page(Page { snapshot, ..page }, 0, is_cited_gone), places))
+        let changed = self.records.iter().filter(|(.., record)| record.is_outdated && !self.is_by_name()).count();
+        Ok((self.text_page(Page { snapshot, ..page }, changed, is_cited_gone), places))
     }
 
     /// Fails if any step has. Call it only when no round is left.

@@ -31,7 +31,7 @@ pub struct TextPage {
     /// `is:scan` lists them.
     pub without_text: u32,
     /// So many documents were not searched, since they were written after the index was last updated or the indexer has
-    /// yet to read them. In a large library only the latter are counted.
+    /// yet to read them. In a large library only the latter are counted, and those of this page that have changed.
     pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,
@@ -51,7 +51,7 @@ impl TextPage {
 /// A page of those documents that the listings have, and how many they have that are newer than the index.
 pub(super) fn page_of(
     plan: &SearchPlan,
-    Ranking { mut found, is_cut_short: cut_short }: Ranking,
+    Ranking { mut found, is_cut_short }: Ranking,
     listings: &[Arc<Listing>],
     is_wanted: impl Fn(CollectionId, &Listed) -> bool,
     query: &SearchRequest,
@@ -109,6 +109,7 @@ pub(super) fn page_of(
     let end = query.offset.saturating_add(hits.len());
     found.iter().take(end).for_each(|found| marks += &mark(found));
     let next = (!hits.is_empty() && end < found.len()).then_some(Cursor { rank: 0, name: marks });
+    let cut_short = is_cut_short || total > MOST_RESULTS && next.is_none();
     let (snapshot, not_understood) = (listings[0].snapshot(), Vec::new());
     (Page { snapshot, total, found: matches, next, documents: hits, not_understood, cut_short }, unsearched)
 }

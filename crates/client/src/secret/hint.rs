@@ -28,7 +28,7 @@ impl Hint {
         self.located.1[0].exists()
     }
 
-    /// Whether the document's details had been changed since that snapshot of a large library.
+    /// Whether the name had been given other bytes or details since that snapshot of a large library.
     pub fn is_redescribed_since(&self, snapshot: u64) -> bool {
         let (now, [own, _]) = self.located;
         own.is_redescribed_since(snapshot, now.number)

@@ -223,7 +223,7 @@ impl Maker {
     /// Builds a draft, and stores its blocks as a new generation.
     pub async fn store(self: &Arc<Self>, draft: Draft, id: GenerationId) -> Result<Stored, Error> {
         let Draft { order: Order { catalog, mut earlier, .. }, builder, .. } = draft;
-        let layout = builder.layout(&earlier, self.client.members().roster.scheme.block_bytes());
+        let layout = builder.layout(self.client.members().roster.scheme.block_bytes());
         if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
             return Err(Error::SmallSlots);
         }

@@ -318,7 +318,10 @@ impl Indexer {
         let unread = std::mem::take(&mut draft.unread);
         let will_do = |header: Header| {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
-            header.contents == draft.builder.hash(&[]) && is_exact && matches!(goal, Goal::Following | Goal::Exact)
+            !header.is_former
+                && header.contents == draft.builder.hash(&[])
+                && is_exact
+                && matches!(goal, Goal::Following | Goal::Exact)
         };
         if may_skip && !draft.has_text
             || Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).is_ok_and(will_do)
@@ -396,7 +399,7 @@ impl Indexer {
         let &Stored { snapshot, hash: contents, .. } = new.parts().last().expect("it has a main part");
         let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
         let parts = new.parts().map(|stored| stored.part.clone()).collect();
-        let header = Header { snapshot, contents, has_records, has_outdated, parts };
+        let header = Header { snapshot, contents, has_records, has_outdated, parts, is_former: false };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
         // A generation that is listed, with no blocks as yet, stays open for storing.

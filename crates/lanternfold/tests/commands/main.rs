@@ -21,6 +21,7 @@ mod text;
 mod undoing;
 mod unplanted;
 mod version;
+mod whole_answers;
 mod workers;
 
 use std::fs;

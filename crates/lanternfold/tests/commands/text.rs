@@ -134,14 +134,18 @@ impl Small {
         Self::start_with(None).await
     }
 
-    pub async fn start_with(large_from: Option<u64>) -> Self {
+    pub async fn empty(large_from: Option<u64>) -> Self {
         let user = User::new();
         let scheme = Shape { slot_bytes: 8192, ..Shape::default() }.try_into().unwrap();
         let plan = Plan { scheme, ..Plan::new(user.path("library"), 0) }.on_free_ports().unwrap();
         let plan = Plan { large_from, ..plan };
         let library = Library::start(plan, PROGRAM.as_ref()).await.unwrap();
         let writer = Client::open(&library.writer().unwrap(), Options::forgetful()).unwrap();
-        let small = Self { library, writer, user };
+        Self { library, writer, user }
+    }
+
+    pub async fn start_with(large_from: Option<u64>) -> Self {
+        let small = Self::empty(large_from).await;
         let texts: Vec<String> =
             (0..50).map(|case| (0..1000).map(|word| format!("c{case}w{word} ")).collect()).collect();
         futures::future::join_all(texts.iter().enumerate().map(|(case, text)| small.put(format!("case {case}"), text)))

@@ -122,7 +122,7 @@ pub struct Move {
     pub from: Option<Slot>,
     /// Where it lies afterwards, unless it is deleted.
     pub to: Option<Slot>,
-    /// Whether it had other details before. That tells a search of a large library not to show the index's.
+    /// Whether a large library gives the name other bytes or details. That tells a search not to trust the index about it.
     pub is_redescribed: bool,
 }
 

@@ -288,7 +288,9 @@ impl Catalog {
                 };
                 table.push(new.unwrap_or(Row::deletion(name)));
                 let [from, to] = [old, new].map(|row| row.map(|row| row.entry.slot));
-                let is_redescribed = old.zip(new).is_some_and(|(old, new)| old.details != new.details);
+                // A new name counts, since a deleted document may have had it. Only documents have serials.
+                let is_other = |new: Row| old.is_none_or(|old| (old.serial, old.details) != (new.serial, new.details));
+                let is_redescribed = self.is_large() && new.is_some_and(|new| new.serial != 0 && is_other(new));
                 commit.moves.push(Move { key: self.keyring.tag(name).short(), from, to, is_redescribed });
                 commit.documents = commit.documents + u64::from(to.is_some()) - u64::from(from.is_some());
             }

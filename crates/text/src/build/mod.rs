@@ -26,6 +26,8 @@ use crate::text::{Extent, Text};
 
 /// Documents that are worked on together.
 const BATCH: usize = 4096;
+/// A part with more documents is seldom made anew, and its serials would be too much for every device to download.
+const MOST_SERIALS: u64 = 1 << 15;
 
 /// One that the listing names, with a text or without.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,7 +73,7 @@ pub struct Layout {
     pub block_bytes: usize,
     /// From 4 to 8.
     pub score_bits: u8,
-    /// With 5, a tenth of the documents that have a phrase's two words apart are taken to have the phrase. With 12, 1%.
+    /// With 16, one in 2,000 of the documents that have a run's words apart is taken to have the run.
     pub bits_per_pair: u64,
     /// The most pages that one list takes.
     pub list_pages: usize,
@@ -195,12 +197,11 @@ impl Builder {
         self.sum(earlier, |totals| totals.versions).to_le_bytes()
     }
 
-    /// The usual layout for what it has taken. Every search scans the whole index, so a large one is kept tight.
-    pub fn layout(&self, earlier: &[Contents], block_bytes: usize) -> Layout {
-        let bits_per_pair = if self.sum(earlier, |totals| totals.words) > 100_000_000 { 5 } else { 12 };
+    /// The usual layout for what it has taken.
+    pub fn layout(&self, block_bytes: usize) -> Layout {
         // Each switch sends every open device the header, and an index with records is switched every few seconds.
         let (list_pages, directory_bytes) = if self.has_records { (12, 1 << 10) } else { (1, 30 << 10) };
-        Layout { block_bytes, score_bits: 8, bits_per_pair, list_pages, directory_bytes }
+        Layout { block_bytes, score_bits: 8, bits_per_pair: 16, list_pages, directory_bytes }
     }
 
     /// What it has taken, without building it.
@@ -251,7 +252,14 @@ impl Builder {
         let mut binder = Binder::new(scratch.file()?, layout.block_bytes, keys, salt)?;
         for collection in contents.collections.keys().copied().collect_vec() {
             let Collection { totals, ref outdated } = contents.collections[&collection];
+            let told = if has_records && own.values().map(|it| it.documents).sum::<u64>() <= MOST_SERIALS {
+                usize::MAX
+            } else {
+                0
+            };
+            let serials = numbered(&mut ordered, collection, has_records).take(told).map_ok(|(_, it)| it.serial);
             let shelf = Shelf {
+                serials: serials.try_collect()?,
                 collection,
                 with_words: totals.with_words as u32,
                 without_text: totals.without_text as u32,

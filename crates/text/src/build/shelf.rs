@@ -26,9 +26,11 @@ const INFERRED: u8 = 0;
 
 /// About what a text takes in memory while it is worked on, for each of its pairs.
 const BYTES_A_PAIR: usize = 16;
-/// Every device downloads a shelf's courts. They get this much, and a byte for every so many documents.
+/// Every device downloads a shelf's courts. They get this much, and more for each document, up to a limit for everybody's and
+/// one for a collection's.
 const LEAST_ROOM_FOR_COURTS: u64 = 16 << 10;
-const DOCUMENTS_A_BYTE: u64 = 32;
+const ROOM_A_DOCUMENT: u64 = 128;
+const MOST_ROOM_FOR_COURTS: [u64; 2] = [2 << 20, 512 << 10];
 
 pub struct ShelfBuilder<'a, 'k> {
     shelf: Shelf,
@@ -71,6 +73,7 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         binder: &'a mut Binder<'k>,
         authorities: Authorities<'a>,
     ) -> Self {
+        let most_room = MOST_ROOM_FOR_COURTS[usize::from(shelf.collection != EVERYBODY)];
         Self {
             shelf,
             layout,
@@ -81,7 +84,7 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
             filters: Filters::new(scratch, own.pairs, layout, binder.page_bytes),
             binder,
             records: Vec::new(),
-            room_for_courts: (LEAST_ROOM_FOR_COURTS + own.documents / DOCUMENTS_A_BYTE) as usize,
+            room_for_courts: (LEAST_ROOM_FOR_COURTS + own.documents * ROOM_A_DOCUMENT).min(most_room) as usize,
         }
     }
 

@@ -88,7 +88,7 @@ export function pageOf(page: SearchPage, listing: Listing, chosen: Collection = 
 
 /** Sentences to follow a summary, on what a search may have missed. */
 export function gapsOf({ notUnderstood = [], unsearched = 0, cutShort }: Partial<Page> & { unsearched?: number }) {
-  const cut = cutShort ? " Cut short: so many documents have one of these words that not all were looked at." : "";
+  const cut = cutShort ? " Cut short: not every document that may match was looked at." : "";
   const unknown = notUnderstood.map((citation) => ` Not a known form of citation, so it may be missed: ${citation}.`);
   const newer = unsearched === 1 ? "1 new document" : `${unsearched.toLocaleString("en")} new documents`;
   return unknown.join("") + cut + (unsearched > 0 ? ` Not searched until the index is updated: ${newer}.` : "");

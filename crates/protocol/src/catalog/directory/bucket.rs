@@ -107,7 +107,7 @@ impl Whereabouts {
         Self { slot, row: berth >> 8, seat: lower & 0xff, redescribed, is_forged: false }
     }
 
-    /// Whether a large library has changed the name's details after `snapshot`, if it was looked up at `now`.
+    /// Whether a large library has changed the name's bytes or details after `snapshot`, if it was looked up at `now`.
     pub fn is_redescribed_since(&self, snapshot: u64, now: u64) -> bool {
         let age = Fact::redescribed(now.wrapping_sub(self.redescribed.into())).value();
         u64::from(age) < now.saturating_sub(snapshot)
