@@ -79,7 +79,7 @@ paths:
                           type: array
                           items: { enum: [title, citations, docket, court, date] }
                           description: Which of those were only guessed from the document, if any were. They may be wrong.
-                        outdated: { const: true, description: "In a large library: its details have changed since it was indexed, so none are given." }
+                        outdated: { const: true, description: "In a large library: its details or bytes have changed since it was indexed, so no details are given." }
                         fingerprint: { type: string, description: "In a large library: how the SHA-256 of the version that was indexed begins" }
                         text_fingerprint: { type: string, description: Likewise for its `text` }
                         bytes: { type: integer }

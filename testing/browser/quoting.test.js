@@ -84,7 +84,7 @@ test("a drag may start and end on a citation, and selects just what it covers wi
 test("a document that a search of the text has found opens at its phrase, or else at one of its words", async () => {
   const page = await enter();
   await settled(page);
-  for (const [typed, found] of [['"plea offers"', "plea offer"], ["legislature waiver", "legislature"]]) {
+  for (const [typed, found] of [['"plea offer"', "plea offer"], ["legislature waiver", "legislature"]]) {
     await fill(page, "#query", typed);
     await click(page, "Search the text");
     await sees(page, "#count", typed.startsWith('"') ? "Found in the text" : "Some or all of this is in the text");

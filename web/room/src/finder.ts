@@ -61,7 +61,7 @@ function textSummary(query: string, { hasIndex, total, found, leftOut, withoutTe
     ? `Some or all of this is in the text of ${counted(found, "document")}, best first.`
     : `Found in the text of ${counted(found, "document")}.`;
   const sure = found === 0 ? "No document’s text matches." : where;
-  const near = total > found && `The words stand apart in ${counted(total - found, "document")}.`;
+  const near = total > found && `The words stand apart in ${counted(total - found, "document")}, or in other forms.`;
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
   const scans =
     withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
