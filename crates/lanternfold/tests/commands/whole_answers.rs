@@ -32,7 +32,7 @@ fn rulings() -> Vec<Ruling> {
         },
         citation: if at == 5 { "PLR 201913756".into() } else { format!("12 F.3d {}", 100 + at) },
         // Together they are more than the least room that an index has for courts.
-        court: format!("Court {at} {}", "of Oyer and Terminer ".repeat(6).trim_end()),
+        court: format!("Court {at} {}", "of Oyer and Terminer ".repeat(5).trim_end()),
         year: 2000 + at % 9,
         text: match at % 10 {
             0 => "Dismissed with prejudice. See 12 F.3d 101.",
