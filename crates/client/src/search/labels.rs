@@ -24,6 +24,7 @@ pub fn of_document(listed: Listed) -> (Vec<String>, u8) {
     let title_words = texts.push_document(listed, None);
     let words = texts.iter().flatten().map(|&word| texts.vocabulary.word(word)).collect_vec();
     // The text of a long PDF is offered with that PDF.
+    labels.extend(listed.details.date().filter(|_| !listed.is_text).map(|date| date.year().to_string()));
     for field in words.split(|&word| word == marker::END).filter(|_| !listed.is_text) {
         labels.extend(references(field));
         for run in field.split(|word| word.starts_with(marker::END)) {
