@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import tomllib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -25,7 +26,7 @@ CORES = [
     (r" mistakes::no_slip", 6),
     # These put a library under a steady load, and then allow no refusal.
     (r" space::| upgrade::every_operator| changes::machines_are_replaced| disasters::what_a_thief", 4),
-    (r"trial::processes |^(chromium|firefox) ", 3),
+    (r"trial::processes |^(chromium|firefox|bug) ", 3),
     (r"", 2),
 ]
 
@@ -116,6 +117,7 @@ class Suites:
             npm --prefix testing/browser ci --include=dev --no-audit --no-fund --loglevel=error
             scripts/page build
             web/reader/run-tests --no-run
+            npm --prefix web run build --workspace reader
         """
         return self._machine.run(Job("build", shell(rust)), Job("build of the page", shell(page)))
 
@@ -179,9 +181,18 @@ class Suites:
             self._test(test)
 
     def _with_the_wheel(self) -> None:
-        test = Job("python", ["python/tests/run", "--built"], cores=2)
-        if self._wants(test.name) and self._machine.run(Job("build of the wheel", ["python/tests/run", "--no-run"])):
-            self._test(test)
+        tests = [Job("python", ["python/tests/run", "--built"], cores=2), *self._of_bugs()]
+        build = Job("build of the wheel and the earlier program", ["testing/bugs/prepare"])
+        if any(self._wants(test.name) for test in tests) and self._machine.run(build):
+            self._test(*tests)
+
+    def _of_bugs(self) -> Sequence[Job]:
+        by_hand = tomllib.loads(Path("testing/bugs/open.toml").read_text())["by_hand"]
+        return [
+            Job(name := f"bug {case.stem}", ["testing/bugs/run", f"^{case.name}$"], cores=cores_for(name))
+            for case in Path("testing/bugs/cases").iterdir()
+            if case.stem not in by_hand
+        ]
 
     def _with_the_release_build(self) -> None:
         # The compiler can add branches, so the instructions of decoding are also counted in the code that ships.

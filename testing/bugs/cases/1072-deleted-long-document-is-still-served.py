@@ -1,0 +1,51 @@
+"""A reader begins a long retrieval, and is suspended when it has fetched little. The document is deleted. The reader
+resumes 15 s after the acknowledgment, and the servers send it all the rest. docs/undoing.md: "After 8 s no query can
+reach it." With `control` the document is purged instead."""
+
+import os
+import signal
+import subprocess
+import time
+
+from harness.local import Up
+from harness.programs import must, spawn
+from harness.scene import CONTROL, NEW, no_scene, read, verdict, write
+
+library = Up("--long-documents")
+record = os.urandom(60 << 20)
+must(library.writer("put", write("record.bin", record)))
+reader = spawn(
+    [NEW, "--profile", "library/reader.toml", "--state", "state", "get", "--long=256", "record.bin", "-o", "copy"],
+    "get.log",
+)
+
+
+def received():
+    lines = subprocess.check_output(["ss", "-HtinpO"], text=True).splitlines()
+    return sum(
+        int(word.split(":")[1])
+        for line in lines
+        if f"pid={reader.pid}," in line
+        for word in line.split()
+        if word.startswith("bytes_received:")
+    )
+
+
+while received() < 500_000:
+    if reader.poll() is not None:
+        no_scene(read("get.log"))
+reader.send_signal(signal.SIGSTOP)
+began = time.time()
+must(library.admin("purge", "record.bin") if CONTROL else library.writer("rm", "record.bin"))
+time.sleep(max(0, began + 16 - time.time()))
+had = received()
+if had > len(record) * 3 // 4:
+    no_scene(f"the reader already had {had} bytes")
+reader.send_signal(signal.SIGCONT)
+code = reader.wait(120)
+is_whole = code == 0 and read("copy") == record
+verdict(
+    not is_whole,
+    "no bytes from 8 s after the deletion",
+    f"{had >> 20} MB had come by 15 s after it, and then exit {code} with {'all 60 MB' if is_whole else read('get.log')}",
+)

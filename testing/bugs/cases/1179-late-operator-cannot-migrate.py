@@ -1,0 +1,41 @@
+"""One server is down during the migration. The library runs, takes a write, and the tenant deletes `shards`, as step
+6 of docs/migrating.md says. The late operator's `migrate node` then demands that folder, though it would not read
+it. control: the tenant keeps `shards`."""
+
+import shutil
+import time
+
+from harness.programs import must, run
+from harness.rehearsal import Rehearsal
+from harness.scene import CONTROL, NEW, OLD, verdict
+
+library = Rehearsal(40, program=OLD)
+library.put("ruling", "Judgment for the tenant.")
+time.sleep(1)
+library.stop(*library.all)
+must(
+    run(
+        "migrate",
+        "library",
+        *(node + "/data" for node in library.servers[1:]),
+        "--register",
+        "librarian/data/register",
+        "-o",
+        "moved",
+    )
+)
+for node in library.all[1:]:
+    must(run("migrate", "node", node, "moved/tenant"))
+library.switch_to(NEW)
+library.start(*library.all[1:])
+library.wait(*library.all[1:])
+must(run("profile", "update", "clerk.toml", "moved/tenant/roster"))
+library.put("note", "A note.")
+if not CONTROL:
+    shutil.rmtree("moved/tenant/shards")
+
+switched = run("migrate", "node", "server-0", "moved/tenant")
+if switched.code == 0:
+    library.start("server-0")
+    switched = run("node", "wait", "server-0", "--for", "60s")
+verdict(switched.code == 0, "the late server switches, and copies its shard from the others", switched)
