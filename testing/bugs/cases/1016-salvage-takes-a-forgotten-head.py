@@ -1,6 +1,6 @@
 """The librarian and one server share a site, 100 ms from the rest. That site goes dark in the middle of a commit,
-and the register is lost. `recover-register` goes on from the other 39, and the next upload is acknowledged under the
-number of the forgotten commit. `salvage` from all 40 folders must have that upload. With `control` the dark site's
+and the register is lost. `recover-register` goes on from the other 9, and the next upload is acknowledged under the
+number of the forgotten commit. `salvage` from all 10 folders must have that upload. With `control` the dark site's
 folder is left out."""
 
 import os
@@ -14,7 +14,7 @@ from harness.rehearsal import RECOVERY, Rehearsal
 from harness.scene import CONTROL, NEW, PORT, missed_the_moment, no_scene, read, verdict, write
 
 resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-lone, lines = "server-39", [Line(PORT + share) for share in range(39)]
+lone, lines = "server-9", [Line(PORT + share) for share in range(9)]
 
 
 def set_lines(delay, is_dark):
@@ -22,7 +22,7 @@ def set_lines(delay, is_dark):
         line.delay_up, line.is_dark = delay, is_dark
 
 
-library = Rehearsal(behind=[f"server-{share}" for share in range(39)])
+library = Rehearsal(10, behind=[f"server-{share}" for share in range(9)])
 library.put("order.txt", "in force")
 time.sleep(2)
 
@@ -46,7 +46,7 @@ end(unlucky, signal.SIGKILL)
 time.sleep(0.5)
 set_lines(0, False)
 time.sleep(1)
-if any(heads(node) != before[node] for node in library.servers[:39]):
+if any(heads(node) != before[node] for node in library.servers[:9]):
     missed_the_moment("the site went dark too late")
 
 os.remove("librarian/data/register")

@@ -20,8 +20,14 @@ old.close()
 path = "backup/history/cover.jsonl"
 cover = json.loads(read(path))
 print("the cover:", cover)
+earlier = hashlib.sha256(read(path)).hexdigest().encode()
 write(path, json.dumps({**cover, "age_ms": cover["age_ms"] + 40 * 86_400_000}) + "\n")
 write(path + ".sha256", hashlib.sha256(read(path)).hexdigest() + "  cover.jsonl\n")
+# The index's hash file covers every list.
+write(
+    "backup/index.jsonl.sha256",
+    read("backup/index.jsonl.sha256").replace(earlier, hashlib.sha256(read(path)).hexdigest().encode()),
+)
 
 new = Up("--from", "backup", *(["--restore-days", 365] if CONTROL else []), may_fail=True, home="new")
 print("up said:", new.said.strip())

@@ -23,7 +23,7 @@ api, stale = room(library.writer.on("reader-with-a-room")), 0
 
 
 def seen():
-    return max(map(os.path.basename, glob.glob("state-a/*/marks/*")), default="")
+    return max(map(os.path.basename, glob.glob("library.writer/*/marks/*")), default="")
 
 
 for number in range(ROUNDS):

@@ -3,7 +3,6 @@ writer has written, and all go back. Later it is migrated again. Every command e
 ready, since etcd still has the first try's register. A refusal by `migrate node` passes. With `control` the first
 try leaves out `index`."""
 
-import os
 import shutil
 import time
 
@@ -36,17 +35,7 @@ admin = migrate("first")
 library.wait(*library.all)
 if not CONTROL:
     must(admin("index"))
-library.stop(*library.all)
-for node in library.all:
-    data, before = f"{node}/data", f"{node}/before"
-    os.rename(f"{data}/before-migration", before)
-    shutil.rmtree(data)
-    shutil.copy(f"{before}/roster", f"{node}/roster.given")
-    os.rename(f"{before}/roster", f"{node}/roster")
-    os.rename(before, data)
-library.switch_to(OLD)
-library.start(*library.all)
-library.wait(*library.all)
+library.go_back_from_a_migration()
 
 admin = migrate("second")
 got = until(lambda: admin("get", "ruling.txt"), 30)

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from .programs import do, end, must, run, spawn
-from .scene import PORT, WORK, need, no_scene, text_of, wait_for, write
+from .scene import PORT, REPO, WORK, need, no_scene, text_of, wait_for, write
 
 
 class Web:
@@ -67,3 +67,29 @@ class Web:
         nginx = shutil.which("nginx") or "/usr/sbin/nginx"
         self._nginx = spawn([nginx, "-e", "stderr", "-c", write(f"{here}/nginx.conf", settings)], "nginx.log")
         need(wait_for(Path("nginx.pid").exists, 30, 0.1), text_of("nginx.log"))
+
+
+def in_page(address, source):
+    """Runs JavaScript that has the loaded `page`, always on the same device. Returns its last line as JSON.
+
+    `add(paths)` adds files, and `outcomes(count)` waits for the newest rows.
+    """
+    program = f"""
+        import {{ setTimeout as sleep }} from "node:timers/promises";
+        import {{ launch, visit, sees, texts, fill, click, until, settled }} from "{REPO}/testing/browser/support/browser.js";
+        const browser = await launch("{WORK}/device");
+        const page = await visit(browser, {json.dumps(address.strip())}, {{ catchesUp: true }});
+        const add = async (paths) => (await page.$("#files")).uploadFile(...paths);
+        const outcomes = async (count, all = count) => {{
+          const rows = () => texts(page, "#writes .outcome");
+          const areDone = (rows) => rows.length >= all && !rows.some((row) => /^(Waiting|Sending)/.test(row));
+          await until(async () => areDone(await rows()));
+          return (await rows()).slice(0, count);
+        }};
+        await settled(page);
+        try {{\n{source}\n}} finally {{ await browser.close(); }}"""
+    done = must(
+        run(write("page.mjs", program), program="node", patience=250, env=os.environ | {"PATIENCE_MS": "90000"})
+    )
+    print(done.out)
+    return json.loads(done.out.splitlines()[-1])

@@ -93,13 +93,13 @@ def compare(measure, one, other, rounds):
     return sum(a > b for a, b in zip(*values.values(), strict=True)), *map(statistics.median, values.values())
 
 
-def _shell(script):
+def shell(script):
     subprocess.run(["sh", "-ec", script], check=True)
 
 
 def slow_sending(megabits):
     """Limits all that the processes of SLOW_GROUP send."""
-    _shell(f"""ip link set lo mtu 9000
+    shell(f"""ip link set lo mtu 9000
         tc qdisc add dev lo root handle 1: htb
         tc class add dev lo parent 1: classid 1:1 htb rate {megabits}mbit burst 128k quantum 60000
         tc qdisc add dev lo parent 1:1 bfifo limit {megabits * 50000}
@@ -108,16 +108,16 @@ def slow_sending(megabits):
         nft add rule inet slow out meta skgid {SLOW_GROUP} meta priority set 1:1""")
 
 
-def slow_calls(kilobits):
-    """Limits the calls that SLOW_GROUP makes to nodes, each way, with a real line's packets and a queue of 64 KB."""
-    _shell(f"""ip link set lo mtu 1500 gso_max_segs 1
+def slow_calls(kilobits, queue_bytes=64_000):
+    """Limits the calls that SLOW_GROUP makes to nodes, each way, with a real line's packets and queue."""
+    shell(f"""ip link set lo mtu 1500 gso_max_segs 1
         tc qdisc add dev lo root handle 1: htb
         nft add table ip line
         nft add chain ip line out '{{ type filter hook output priority 10; }}'
         nft add rule ip line out meta skgid {SLOW_GROUP} tcp dport {PORT}-{PORT + 99} ct mark set 1""")
     for way, direction in enumerate(["original", "reply"], 1):
-        _shell(f"""tc class add dev lo parent 1: classid 1:{way} htb rate {kilobits}kbit
-            tc qdisc add dev lo parent 1:{way} bfifo limit 64000
+        shell(f"""tc class add dev lo parent 1: classid 1:{way} htb rate {kilobits}kbit
+            tc qdisc add dev lo parent 1:{way} bfifo limit {queue_bytes}
             nft add rule ip line out ct mark 1 ct direction {direction} meta priority set 1:{way}""")
 
 

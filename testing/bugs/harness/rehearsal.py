@@ -8,7 +8,7 @@ import time
 
 from .nodes import Nodes
 from .programs import Person, end, must, run, spawn, tenant, until
-from .scene import NEW, PORT, WORK, edit, need, text_of, wait_for, write
+from .scene import NEW, OLD, PORT, WORK, edit, need, text_of, wait_for, write
 
 RECOVERY = ("tenant-recovery/1.toml", "tenant-recovery/2.toml")
 LONG_DOCUMENTS = [("long_documents = false", "long_documents = true")]
@@ -73,6 +73,9 @@ class Rehearsal(Nodes):
             must(self.do("node", "join", node, "tenant/roster", "--genesis", "tenant/genesis"))
         self.start(*self.all)
         self.wait(*self.all)
+        self.issue_staff()
+
+    def issue_staff(self):
         self.writer, self.admin = self.issue("clerk", "writer"), self.issue("registrar", "admin")
 
     def issue(self, name, role="reader"):
@@ -132,6 +135,19 @@ class Rehearsal(Nodes):
         must(until(lambda: self.do("recover-register", "librarian")))
         self.wait(*self.all)
         self.writer = self.writer.on("clerk-after-the-loss")
+
+    def go_back_from_a_migration(self):
+        self.stop(*self.all)
+        for node in self.all:
+            data, before = f"{node}/data", f"{node}/before"
+            os.rename(f"{data}/before-migration", before)
+            shutil.rmtree(data)
+            shutil.copy(f"{before}/roster", f"{node}/roster.given")
+            os.rename(f"{before}/roster", f"{node}/roster")
+            os.rename(before, data)
+        self.switch_to(OLD)
+        self.start(*self.all)
+        self.wait(*self.all)
 
     def fates(self):
         """What `give-up` says of each name, once it names any."""
