@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use lanternfold_client::{Catalog, Client, Error, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::NameTag;
 use lanternfold_protocol::timing::RETENTION;
 use tokio::time::{Instant, sleep};
 
@@ -38,9 +37,7 @@ impl Purge {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         online(async {
             let name = client.scoped(name).await?;
-            // Only for the message: a purge must not wait on anything that can fail.
-            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name.clone()));
-            let receipt = receipt?;
+            let receipt = client.admin().purge(name.clone()).await?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
             let why = "its words may still be in the index of the text; purge again when this is mended";
             // An indexer may be building from a catalog that had the document.
@@ -54,15 +51,20 @@ impl Purge {
             report_on_servers(&client, erased).await?;
             report_on_relays(&client, erased).await?;
 
-            let tags = NameTag::purged_with(&client.keyring(), &name);
-            let was_never_there = before.is_ok_and(|(snapshot, archive)| {
-                let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
-                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| tags.contains(&version.tag))
-            });
-            let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
-            if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
+            if receipt.existed { Ok(()) } else { check_it_was_ever_there(&client, &name).await }
         })?
     }
+}
+
+/// A misspelling must not pass for a purge. The log tells it from a deleted document, and from a purge that is repeated.
+async fn check_it_was_ever_there(client: &Client, name: &Name) -> Result<()> {
+    let mut was_there = false;
+    let read = client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await;
+    read.context("no document has that name now, and the log must tell whether one ever had; purge again")?;
+    let why = "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
+    anyhow::ensure!(was_there, Failure(Code::NotFound, why.into()));
+    eprintln!("The document had been deleted or purged before.");
+    Ok(())
 }
 
 /// Returns a snapshot that needs nothing of what was purged at snapshot `purged`.

@@ -386,3 +386,15 @@ fn a_large_library_is_listed_and_exported_from_its_runs_and_its_log() {
     assert_eq!(fs::read_dir(user.path("all/documents")).unwrap().count(), 30);
     assert_eq!(user.read("all/documents/doc-000010b"), b"added");
 }
+
+#[test]
+fn a_purge_succeeds_when_it_is_repeated_and_a_misspelled_one_never_does() {
+    let user = User::with_library(0);
+    user.write("sealed", "Under seal.");
+    user.run(&["put", "sealed"]).succeeds();
+    let purge = |name| user.admin(&["purge", name, "--state", &format!("state-{name}")]);
+    for _ in 0..2 {
+        purge("sealed").succeeds();
+    }
+    purge("seeled").fails(3, &["spelling"]);
+}
