@@ -225,7 +225,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Denied(why) => Self::NotAuthorised(Denial::Reported(why)),
-            Refusal::Invalid(_) => Self::Input(Mistake::Reported(refusal)),
+            Refusal::Invalid(_) | Refusal::Purged => Self::Input(Mistake::Reported(refusal)),
             Refusal::Undecided(_) => Self::UnknownOutcome(Doubt::LastTry(refusal)),
             Refusal::Malformed | Refusal::Fork(_) => Self::Verification(Mismatch::Message(refusal)),
             Refusal::Busy => Self::Refused(Cause::Overload),

@@ -4,7 +4,9 @@ mod pages;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Loss, Name, NameTag, Person};
+use lanternfold_protocol::catalog::{
+    Action, Archive, Item, LogEnd, LogEntry, LogPage, Loss, Name, NameTag, Person, Shelf,
+};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
@@ -107,7 +109,7 @@ impl Log {
         pages: impl Iterator<Item = Item> + Clone,
         mut each: impl FnMut(Logged),
     ) -> Result<Self, Mismatch> {
-        let versions = archive.volumes().flat_map(|volume| &volume.versions);
+        let versions = archive.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
         let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
         let pages = pages.filter(|item| item.entry != Item::AFTER_A_MOVE).enumerate();

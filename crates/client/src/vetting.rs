@@ -151,8 +151,11 @@ pub fn is_litter(path: &str) -> bool {
         (".trash-", ""),
         ("", ":zone.identifier"),
     ];
+    // What `get` leaves if it is ended while it saves, on a system that has no nameless files.
+    let is_a_draft = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     path.to_lowercase().split('/').any(|part| {
-        NAMES.split('|').any(|name| name == part)
+        part.strip_prefix(".draft-").is_some_and(is_a_draft)
+            || NAMES.split('|').any(|name| name == part)
             || SHAPES.iter().any(|(start, end)| part.starts_with(start) && part.ends_with(end))
     })
 }

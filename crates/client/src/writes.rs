@@ -20,6 +20,9 @@ pub struct Stored {
     pub receipt: Receipt,
     /// If it is a long PDF and was sent without its text, why.
     pub lacks_text: Option<Caution>,
+    /// The name has these bytes for as long as it is listed with no higher [serial](crate::Listed::serial) than this. It is
+    /// 0 if that is not known, as when the commit changed no name.
+    pub last_serial: u64,
 }
 
 impl std::ops::Deref for Stored {
@@ -63,7 +66,14 @@ impl Client {
                 lacks_text = is_pdf.then_some(Caution::TextUnread);
             }
         }
-        Ok(Stored { receipt: self.store(WriteId::random(), name, upload).await?, lacks_text })
+        let receipt = self.store(WriteId::random(), name.clone(), upload).await?;
+        // A write needs no keys, so a new device has none to open its commit with.
+        if earlier != earlier.for_one() && self.network.has_outdated_keys() {
+            _ = self.ask(|network| async move { network.keep_keys_current().await }).await;
+        }
+        let collection = self.scope.apply(&self.keyring(), &name).collection();
+        let last_serial = self.network.proofs.last_serial(receipt.snapshot, &self.keyring(), collection);
+        Ok(Stored { receipt, lacks_text, last_serial })
     }
 
     /// Deletes a document, and with a long PDF its text.

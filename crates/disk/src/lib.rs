@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod document;
 mod folder;
 mod system;
 
@@ -11,6 +12,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+pub use document::save_document;
 pub use folder::Folder;
 use system::give_to_owner;
 pub use system::{create_private_folder, options_with_mode, sync_folder};
@@ -50,17 +52,12 @@ pub trait Disk: Send + Sync {
 
 /// Durably creates or replaces a file that only its owner may read. It appears whole or not at all.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    replace_with(path, &[bytes], 0o600)
+    Draft::new(folder_of(path), &[bytes], 0o600)?.finish_durably(path)
 }
 
 /// As [`replace`], for what can be had again: a crash may lose or damage it.
 pub fn replace_unsynced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     Draft::new(folder_of(path), &[bytes], 0o600)?.finish(path)
-}
-
-/// As [`replace`], from several parts and with the permissions `mode`, less the umask.
-pub fn replace_with(path: &Path, parts: &[&[u8]], mode: u32) -> io::Result<()> {
-    Draft::new(folder_of(path), parts, mode)?.finish_durably(path)
 }
 
 /// As [`replace`], for a node's file. If root writes it, it is for the folder's owner, as whom the node runs.

@@ -16,6 +16,9 @@
 
 #![warn(missing_docs)]
 
+#[macro_use(eprintln)]
+extern crate lanternfold_node;
+
 mod collections;
 mod found;
 mod heritage;

@@ -16,13 +16,6 @@ use crate::terminal::with_catalog_bar;
 
 const MOST_WARNINGS: usize = 5;
 
-/// As `eprintln!`, but standard error may go to a pipe that is no longer read.
-macro_rules! remark {
-    ($($words:tt)*) => {{
-        let _ = writeln!(std::io::stderr(), $($words)*);
-    }};
-}
-
 #[derive(clap::Args)]
 pub struct Ls {
     /// Only names that start with this
@@ -109,7 +102,7 @@ impl Search {
             None => match online(client.steps().fetch_text(About::Names, query.clone()))?? {
                 delivery if delivery.has_index() => return show(&client, delivery, about, showing),
                 _ => {
-                    remark!(
+                    eprintln!(
                         "This large library's names have not been indexed yet, so the whole list of them is fetched."
                     );
                     online(with_catalog_bar(&client, client.refresh_listing()))?
@@ -130,7 +123,7 @@ impl Search {
 
 fn warn_of_unknown_citations(page: &Page) {
     for citation in &page.not_understood {
-        remark!("Not recognised: {citation} is not a known form of citation, so this search may miss it.");
+        eprintln!("Not recognised: {citation} is not a known form of citation, so this search may miss it.");
     }
 }
 
@@ -151,7 +144,7 @@ impl Showing {
         }
         print_names(page, self.offset, self.near || page.found == 0)?;
         if page.found == 0 {
-            remark!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+            eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
         }
         Ok(())
     }
@@ -198,7 +191,7 @@ fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing)
 
 fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
     if found.indexed.is_none() {
-        remark!(
+        eprintln!(
             "This library's text has not been indexed yet. Where an indexer runs, as it does under `up`, try again in a minute. Otherwise its tenant must run `lanternfold index`."
         );
         return Ok(());
@@ -206,26 +199,26 @@ fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
     print_names(&found.page, offset, near)?;
     if !near && found.page.total > found.page.found {
         let doubtful = found.page.total - found.page.found;
-        remark!(
+        eprintln!(
             "Near misses, with a phrase's words apart or citing what may be another case: {doubtful}. --near lists them."
         );
     }
     for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
-        remark!(
+        eprintln!(
             "Inferred: {} has the parties, year and court that other documents give this citation. Check it.",
             hit.name
         );
     }
     if !found.left_out.is_empty() {
-        remark!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
+        eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
     if found.unsearched > 0 {
         let what = if found.unsearched == 1 { "document that was" } else { "documents that were" };
-        remark!("Not searched: {} {what} written since the index was last updated.", found.unsearched);
+        eprintln!("Not searched: {} {what} written since the index was last updated.", found.unsearched);
     }
     if found.without_text > 0 {
         let what = if found.without_text == 1 { "scan or other file" } else { "scans or other files" };
-        remark!(
+        eprintln!(
             "Not searched in full: {} {what} whose text could not all be read. `search --text is:scan` lists them.",
             found.without_text
         );
@@ -239,35 +232,35 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     print(found.iter().map(|hit| &*hit.name))?;
     let own = HashSet::<&str>::from_iter(page.documents.iter().filter(|hit| hit.in_collection).map(|hit| &*hit.name));
     for hit in page.documents.iter().filter(|hit| !hit.in_collection && own.contains(&*hit.name)).take(MOST_WARNINGS) {
-        remark!("Two are called {}: the collection's, and everybody's. --json says which is which.", hit.name);
+        eprintln!("Two are called {}: the collection's, and everybody's. --json says which is which.", hit.name);
     }
     for hit in found.iter().filter(|hit| hit.unconfirmed).take(MOST_WARNINGS) {
         let year = hit.details.date.map_or(String::new(), |date| format!(" ({})", date.year()));
-        remark!(
+        eprintln!(
             "Not confirmed: {}{year} may be another case. The library does not know it by what you cited.",
             hit.name
         );
     }
     if let Some(more @ 1..) = found.iter().filter(|hit| hit.unconfirmed).count().checked_sub(MOST_WARNINGS) {
-        remark!("Nor are {more} more confirmed. --json marks each.");
+        eprintln!("Nor are {more} more confirmed. --json marks each.");
     }
     for hit in page.documents.iter().filter(|hit| hit.outdated).take(MOST_WARNINGS) {
-        remark!("Outdated: {} has changed since it was indexed, and was found as it was then.", hit.name);
+        eprintln!("Outdated: {} has changed since it was indexed, and was found as it was then.", hit.name);
     }
     if page.total == 0 {
-        remark!("Nothing matches{}.", if page.cut_short { " among the documents that were looked at" } else { "" });
+        eprintln!("Nothing matches{}.", if page.cut_short { " among the documents that were looked at" } else { "" });
     } else if with_near_misses && !near.is_empty() {
-        remark!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
+        eprintln!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
         print(near.iter().map(|hit| &*hit.name))?;
     }
     let (all, end) = (if with_near_misses { page.total } else { page.found }, offset + page.documents.len());
     if page.next.is_some() && end < all {
-        remark!("There are {all} in all. For the next ones, use --offset {end}.");
+        eprintln!("There are {all} in all. For the next ones, use --offset {end}.");
     } else if page.next.is_some() && page.cut_short {
-        remark!("More may match. For the next ones, add --json, and give its `next` to --after.");
+        eprintln!("More may match. For the next ones, add --json, and give its `next` to --after.");
     }
     if page.cut_short {
-        remark!("Cut short: not every document that may match was looked at. Rarer words, or fewer, help.");
+        eprintln!("Cut short: not every document that may match was looked at. Rarer words, or fewer, help.");
     }
     Ok(())
 }

@@ -58,7 +58,8 @@ impl Failure {
 pub struct Outage(pub String);
 
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
-    match outcome {
+    let lost = lanternfold_node::printing::lost_output();
+    match outcome.and(lost.map_or(Ok(()), |why| Err(anyhow::anyhow!("it is done, but its output was lost: {why}")))) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading our output has seen enough.
         Err(error)

@@ -1,5 +1,5 @@
 use std::io::{self, Write};
-#[cfg(unix)]
+#[cfg(any(target_os = "linux", test))]
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use indicatif::HumanBytes;
 use lanternfold_client::{Cause, Class, Client, Delivery, Error, FixedDelay, Name, Retrieved, Wanted};
+use lanternfold_disk::save_document;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::Refusal;
 
@@ -209,7 +210,7 @@ pub fn save(path: &Path, bytes: &[u8], is_from_name: bool) -> Result<()> {
         if let Some(folder) = path.parent().filter(|_| is_from_name) {
             std::fs::create_dir_all(folder)?;
         }
-        if is_from_name && path.is_symlink() { replace(path, bytes) } else { write_through(path, bytes) }
+        if is_from_name && path.is_symlink() { save_document(path, bytes) } else { write_through(path, bytes) }
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -227,7 +228,7 @@ fn write_through(path: &Path, bytes: &[u8]) -> io::Result<()> {
                 Err(io::Error::other("it stands for an open file; name that, or leave out -o"))
             }
             Ok(target) => write_through(&path.with_file_name(target), bytes),
-            Err(_) => replace(path, bytes),
+            Err(_) => save_document(path, bytes),
         },
     }
 }
@@ -237,14 +238,6 @@ fn write_through(path: &Path, bytes: &[u8]) -> io::Result<()> {
 fn is_in_proc(link: &Path) -> bool {
     let device = |path: &Path| path.symlink_metadata().ok().map(|found| found.dev());
     device(link) == device(Path::new("/proc/self"))
-}
-
-/// The new file has no permissions that the old one lacked.
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    cfg_select! {
-        unix => lanternfold_disk::replace_with(path, &[bytes], path.metadata().map_or(0o666, |old| old.mode() & 0o666)),
-        _ => lanternfold_disk::replace(path, bytes),
-    }
 }
 
 #[cfg(test)]

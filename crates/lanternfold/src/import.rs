@@ -27,14 +27,16 @@ use self::notes::{Done, Notes};
 use self::source::{Document, Found};
 use crate::exit::{self, Code};
 use crate::open::pdf_command;
-use crate::put::PDFS_AT_ONCE;
 use crate::put::outage::{Prospects, Stored, settle_last};
 use crate::put::window::Window;
+use crate::put::{PDFS_AT_ONCE, is_left_out_as_purged};
 use crate::session::Session;
-use crate::terminal::{bar, showing, with_catalog_bar};
+use crate::terminal::{bar, showing, shown, with_catalog_bar};
 
 /// Without a terminal, a line of progress is written for every so many documents.
 const TOLD_EVERY: u64 = 10_000;
+const UNENDED: &str =
+    "no line break ends this last row, so the file may be cut short. It is stored as it stands; see that it is whole";
 
 #[derive(Clone, clap::Args)]
 pub struct Import {
@@ -121,19 +123,17 @@ impl Import {
             Ok(file) if file.is_file() => bar("Importing", "{msg}", file.len()),
             _ => bar("", "", 0).with_style(ProgressStyle::with_template("Importing: {msg}")?),
         };
-        let found = source::read(self, done, progress.clone())?;
+        let found = source::read(self, done, progress.clone()).await?;
         let (receipts, to_settle) = watch::channel(Stored::default());
         let complain = |place: &str, error: anyhow::Error| {
             progress.suspend(|| eprintln!("lanternfold: {place}: {error:#}"));
             tally.borrow_mut().failures.push(exit::code(&error));
         };
         let send = async |found: Result<Found>| {
-            if let Ok(Found::Changed(document)) = &found {
-                notes.withdraw(document.note)?;
-            }
             match found? {
-                Found::Document(document) | Found::Changed(document) => match sender.send(&document).await {
+                Found::Document(mut document) => match sender.send(&mut document).await {
                     Ok(sent) => return Ok(Some((document, sent))),
+                    Err(error) if progress.suspend(|| is_left_out_as_purged(&document.title(), &error)) => {}
                     // The rest would meet the same.
                     Err(error) if sender.prospects.check().is_err() || exit::code(&error) == Code::NotAuthorised => {
                         return Err(error);
@@ -145,17 +145,22 @@ impl Import {
             }
             Ok(None)
         };
+        let mut fresh = Vec::new();
         let send_all = async {
             let mut outcomes = std::pin::pin!(found.map(send).buffer_unordered(sender.window.writes));
             while let Some(outcome) = outcomes.next().await {
-                let Some((document, (snapshot, cautions))) = outcome? else { continue };
+                let Some((document, (stored, cautions))) = outcome? else { continue };
                 for caution in cautions {
                     progress.suspend(|| eprintln!("lanternfold: {}: {caution}", document.place));
                 }
-                notes.add(document.note)?;
-                Stored::note(&receipts, snapshot);
+                if document.may_be_cut_short {
+                    progress.suspend(|| eprintln!("lanternfold: {}: {UNENDED}", document.title()));
+                }
+                document.note.map_or(Ok(()), |note| notes.add(note, stored.last_serial))?;
+                Stored::note(&receipts, stored.snapshot);
                 let mut tally = tally.borrow_mut();
                 (tally.stored, tally.bytes) = (tally.stored + 1, tally.bytes + document.bytes);
+                fresh.extend(document.into_fresh_file());
             }
             drop(receipts);
             anyhow::Ok(())
@@ -172,22 +177,27 @@ impl Import {
         };
         let outcome = showing(show, async { tokio::try_join!(biased; send_all, settle) }).await;
         progress.finish_and_clear();
+        for (path, look) in fresh {
+            if let Err(error) = look.check_it_was_finished(&path) {
+                complain(&shown(&path), error);
+                tally.borrow_mut().stored -= 1;
+            }
+        }
         outcome.map(drop)
     }
 }
 
 impl Sender {
-    /// Returns the snapshot that has it.
-    async fn send(&self, document: &Document) -> Result<(u64, Vec<Caution>)> {
+    async fn send(&self, document: &mut Document) -> Result<(lanternfold_client::Stored, Vec<Caution>)> {
         let Self { client, pdfs, window, prospects } = self;
-        let Document { name, details, .. } = document;
         let _room = window.room_for(document.bytes, client.limits()).await?;
-        let bytes = document.read(client.limits())?;
+        let bytes = document.read(client.limits()).await?;
+        let Document { name, details, .. } = &*document;
         let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
         let (earlier, text) = (EarlierDetails::LeaveIfSame, || pdfs.text(bytes.clone()));
         let put = || client.put_with(name.clone(), bytes.clone(), details.clone(), heading.clone(), earlier, text());
         let stored = prospects.in_turn(put).await?;
-        Ok((stored.snapshot, caution.into_iter().chain(stored.lacks_text).collect()))
+        Ok((stored, caution.into_iter().chain(stored.lacks_text).collect()))
     }
 }
 

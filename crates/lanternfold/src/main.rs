@@ -1,5 +1,8 @@
 //! The `lanternfold` command.
 
+#[macro_use(eprint, eprintln, print, println)]
+extern crate lanternfold_node;
+
 mod accept_loss;
 mod browse;
 mod collections;

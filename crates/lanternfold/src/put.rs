@@ -1,29 +1,32 @@
+mod exclusions;
+pub(crate) mod file;
+pub(crate) mod folder;
 mod ledger;
 pub(crate) mod outage;
-mod remarks;
+pub(crate) mod remarks;
 mod sending;
 pub(crate) mod sync;
 pub(crate) mod window;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::io::Read;
-use std::path::{MAIN_SEPARATOR, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use globset::GlobSet;
-use lanternfold_client::vetting::{Caution, Vetted, is_litter};
-use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Listing, Name};
-use lanternfold_export::Guard;
+use lanternfold_client::vetting::{Caution, Vetted};
+use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Listing, Mistake, Name};
 use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Limits, Packed};
 use lanternfold_protocol::trust::Digest;
-use walkdir::WalkDir;
 
+use self::exclusions::Pattern;
+use self::file::{Look, read_checked};
+use self::folder::{Met, Walk, own_name};
 use self::ledger::Ledger;
 use self::outage::Prospects;
 use self::remarks::Remarks;
@@ -31,7 +34,7 @@ use self::sending::{Outcome, listing, send_all};
 use self::window::Window;
 use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
-use crate::terminal::with_catalog_bar;
+use crate::terminal::{shown, with_catalog_bar};
 
 pub const PDFS_AT_ONCE: usize = 8;
 /// What to do with an exported text that cannot go with its document.
@@ -60,7 +63,7 @@ pub struct Put {
     #[arg(skip)]
     prefix: String,
     #[arg(skip)]
-    excluded: GlobSet,
+    excluded: Vec<Pattern>,
 }
 
 #[derive(clap::Args)]
@@ -72,7 +75,7 @@ struct Upload<'a> {
     path: PathBuf,
     name: Name,
     bytes: u64,
-    /// See [`ledger::stamp`].
+    /// See [`Look::stamp`].
     stamp: Option<Digest>,
     /// What the list says of it, if it is in the list.
     row: Option<&'a Row>,
@@ -84,6 +87,10 @@ struct Upload<'a> {
 /// What became of a file that was stored.
 struct Sent {
     snapshot: u64,
+    /// See [`lanternfold_client::Stored::last_serial`].
+    last_serial: u64,
+    /// The file as it was read.
+    look: Look,
     /// See [`ledger::content`].
     content: Digest,
     /// Whether a text went with it.
@@ -99,7 +106,10 @@ impl Put {
         require!(self.name.is_none() || is_one_file, "--name takes a single file");
         // One wait for all to settle, in place of one for each.
         let client = session.reader(false)?.provisional();
-        let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
+        let read = |path: &Path| {
+            let list = online(file::at_rest(path, || Ok(List::read(path).map_err(|why| bad_input!("{why}"))?)))?;
+            list.map(|(list, _)| list).with_context(|| shown(path))
+        };
         let details = self.details.as_deref().map(read).transpose()?;
         let mut remarks = Remarks::default();
         let (mut uploads, mut codes) = self.list(session, details.as_ref(), &mut remarks);
@@ -108,11 +118,11 @@ impl Put {
             remarks::on_list(list, &unlisted, uploads.len());
         }
         let mut known = self.ledger(session, &client, uploads.len())?;
-        let files = uploads.len();
-        uploads.retain(|upload| !known.as_mut().is_some_and(|(ledger, listing)| ledger.is_unchanged(upload, listing)));
-        let unchanged = files - uploads.len();
+        let unchanged =
+            known.as_mut().map_or(Ok(0), |(ledger, listing)| ledger.sift(&client, &mut uploads, listing))?;
+        let relied_on = known.as_ref().filter(|_| unchanged > 0).map(|(_, listing)| listing.snapshot());
 
-        let Outcome { stored, codes: failed } = send_all(session, &client, &mut uploads, remarks)?;
+        let Outcome { stored, codes: failed } = send_all(session, &client, &mut uploads, relied_on, remarks)?;
         // After a failure the library may be out of reach, and the ledger is not worth waiting for.
         if let Some((ledger, before)) = known.filter(|_| failed.is_empty()) {
             _ = listing(&client).and_then(|after| ledger.save(&stored, &before, &after));
@@ -149,28 +159,24 @@ impl Put {
     ) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
-            let guard = Guard::new(root, session.collection.as_deref());
-            let is_wanted = |path: &Path| {
-                !leaves_out_as_privileged(&guard, path)
-                    && !sync::is_excluded(&self.excluded, path.strip_prefix(root).unwrap_or(path))
-            };
-            let walk = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
-            for found in walk.filter_entry(|entry| is_wanted(entry.path())) {
-                let path =
-                    found.as_ref().map_or_else(|error| error.path().unwrap_or(root), |entry| entry.path()).to_owned();
-                let upload = match found {
-                    Err(_) if !is_wanted(&path) => continue,
-                    Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
-                        continue;
-                    }
-                    // A file that is asked for, by the command or by the list, is wanted.
-                    _ if is_unlisted_litter(root, &path, details) => {
+            for (path, met) in Walk::sorted(root, session.collection.as_deref(), &self.excluded) {
+                // A file that is asked for, by the command or by the list, is wanted.
+                let is_listed =
+                    || details.is_some_and(|list| list.find(&path, own_name(root, &path).as_deref()).is_some());
+                let met = match met {
+                    Met::Litter(otherwise) if is_listed() => *otherwise,
+                    met => met,
+                };
+                let upload = match met {
+                    Met::File => self.describe(root, &path, details),
+                    Met::Unreadable(error) => Err(error),
+                    Met::Litter(_) => {
                         remarks.note_litter(&path);
                         continue;
                     }
-                    Ok(_) => self.describe(root, &path, details),
-                    Err(error) => {
-                        Err(bad_input!("{}", error.io_error().map_or(error.to_string(), ToString::to_string)).into())
+                    Met::LeftOut(why) => {
+                        remarks.left_out.push((path, why));
+                        continue;
                     }
                 };
                 match upload {
@@ -200,9 +206,7 @@ impl Put {
     }
 
     fn describe<'a>(&self, root: &Path, path: &Path, details: Option<&'a List>) -> Result<Upload<'a>> {
-        let own =
-            if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
-        let own = own.to_str().map(|own| own.replace(MAIN_SEPARATOR, "/"));
+        let own = own_name(root, path);
         let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.as_deref())));
         let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.as_deref());
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
@@ -221,23 +225,15 @@ impl Put {
         let earlier = match (self.keep_details, self.clear_details) {
             (true, _) => EarlierDetails::Keep,
             (_, true) => EarlierDetails::Clear,
-            // Whoever puts one file by itself vouches for it, and the log should say so.
-            _ if self.paths == [path] => EarlierDetails::KeepIfSame,
-            _ => EarlierDetails::LeaveIfSame,
+            _ => EarlierDetails::KeepIfSame,
         };
-        let (name, file) = (Name::new(&format!("{}{name}", self.prefix))?, path.metadata()?);
-        Ok(Upload { path: path.into(), name, bytes: file.len(), stamp: ledger::stamp(path, &file), row, text, earlier })
+        // Exactly as they were exported: a detail that somebody had removed is not guessed again.
+        let earlier = if row.is_some_and(|row| row.guessed.is_some()) { EarlierDetails::Clear } else { earlier };
+        // Whoever puts one file by itself vouches for it, and the log should say so.
+        let earlier = if self.paths == [path] { earlier } else { earlier.for_many() };
+        let (name, look) = (Name::new(&format!("{}{name}", self.prefix))?, Look::of(&path.metadata()?));
+        Ok(Upload { path: path.into(), name, bytes: look.bytes, stamp: look.stamp(), row, text, earlier })
     }
-}
-
-/// Whether this is a part of an export that the upload's readers may not see. If so, it says that.
-pub fn leaves_out_as_privileged(guard: &Guard, path: &Path) -> bool {
-    guard.objection(path).inspect(|why| eprintln!("Left out {}: {why}.", path.display())).is_some()
-}
-
-fn is_unlisted_litter(root: &Path, path: &Path, details: Option<&List>) -> bool {
-    let own = path.strip_prefix(root).unwrap_or(path).to_string_lossy();
-    is_litter(&own) && details.is_none_or(|list| list.find(path, Some(&own)).is_none())
 }
 
 impl Upload<'_> {
@@ -245,14 +241,14 @@ impl Upload<'_> {
         let limits = client.limits();
         let _room = window.room_for(self.bytes, limits).await?;
         prospects.check()?;
-        let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), limits)?);
+        let (document, look) = read_checked(&self.path, self.row.and_then(|row| row.sha256), limits).await?;
+        let document = Bytes::from(document);
         let details = Details::new(&self.row.map(|row| row.fields.clone()).unwrap_or_default())?;
-        let (details, Vetted { heading, caution }, earlier) = match self.row.and_then(|row| row.guessed.as_ref()) {
-            // Exactly as they were exported: a detail that somebody had removed is not guessed again.
-            Some(guessed) => (details.with_guessed(guessed), Vetted::default(), EarlierDetails::Clear),
-            None => (details, details::vet(&self.name, &document, pdfs).await.map_err(Error::Unread)?, self.earlier),
+        let (details, Vetted { heading, caution }) = match self.row.and_then(|row| row.guessed.as_ref()) {
+            Some(guessed) => (details.with_guessed(guessed), Vetted::default()),
+            None => (details, details::vet(&self.name, &document, pdfs).await.map_err(Error::Unread)?),
         };
-        let (exported, is_long, has_text) = (self.exported_text(client.limits()), Cell::new(false), Cell::new(false));
+        let (exported, is_long, has_text) = (self.exported_text(limits).await, Cell::new(false), Cell::new(false));
         // If it has none, that may be because it was purged.
         let is_settled = self.row.is_some_and(|row| row.is_text_settled) && matches!(exported, Ok(None));
         let text = async || {
@@ -267,8 +263,9 @@ impl Upload<'_> {
         };
         // Again, since it may have waited for its turn to be parsed.
         prospects.check()?;
-        let put =
-            || client.put_with(self.name.clone(), document.clone(), details.clone(), heading.clone(), earlier, text());
+        let put = || {
+            client.put_with(self.name.clone(), document.clone(), details.clone(), heading.clone(), self.earlier, text())
+        };
         let outcome = prospects.in_turn(put).await;
         let exported_text = exported.and_then(|text| {
             require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
@@ -278,6 +275,8 @@ impl Upload<'_> {
         let cautions = caution.into_iter().chain(stored.lacks_text.filter(|_| !is_settled)).collect();
         Ok(Sent {
             snapshot: stored.snapshot,
+            last_serial: stored.last_serial,
+            look,
             content: ledger::content(&self.name, &document),
             has_text: has_text.get(),
             exported_text,
@@ -286,10 +285,10 @@ impl Upload<'_> {
     }
 
     /// It may be one that cannot be made anew, such as what its writer read from a scan.
-    fn exported_text(&self, limits: Limits) -> Result<Option<String>> {
+    async fn exported_text(&self, limits: Limits) -> Result<Option<String>> {
         let Some((path, row)) = &self.text else { return Ok(None) };
         let sha256 = row.sha256.ok_or_else(|| bad_input!("the export's index has no SHA-256 of it"))?;
-        let text = read_checked(path, Some(sha256), limits)?;
+        let (text, _) = read_checked(path, Some(sha256), limits).await?;
         require!(fits(limits, &text), "it is too long for a text in this library; {ALONE}");
         Ok(Some(String::from_utf8(text).map_err(|_| bad_input!("it is not Unicode; {ALONE}"))?))
     }
@@ -300,23 +299,19 @@ fn fits(limits: Limits, text: &[u8]) -> bool {
     Packed::new(limits, Bytes::copy_from_slice(text)).is_ok_and(|packed| !packed.is_long())
 }
 
-/// Reads a file, up to a byte more than the library takes.
-pub fn read_checked(path: &Path, sha256: Option<Digest>, limits: Limits) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    // A pipe has no size to check beforehand.
-    let read = std::fs::File::open(path).and_then(|file| {
-        let most = limits.document_bytes() as u64 + 1;
-        bytes.reserve_exact(file.metadata()?.len().min(most) as usize);
-        file.take(most).read_to_end(&mut bytes)
-    });
-    read.map_err(|why| bad_input!("{why}")).context("cannot read it")?;
-    let is_sound = sha256.is_none_or(|sha256| sha256 == Digest::of(&bytes));
-    require!(is_sound, "it is damaged or was changed: its SHA-256 is not the one in the list");
-    Ok(bytes)
+/// Whether a document of many was refused since its name was purged. That is no failure, and this says so.
+pub fn is_left_out_as_purged(place: &str, error: &anyhow::Error) -> bool {
+    let is_purged = matches!(error.downcast_ref(), Some(Error::Input(Mistake::Reported(Refusal::Purged))));
+    if is_purged {
+        eprintln!(
+            "lanternfold: {place}: left out, as {error}. To store it all the same, `put` that one file by itself"
+        );
+    }
+    is_purged
 }
 
 fn complain(path: &Path, error: &anyhow::Error) -> Code {
-    eprintln!("lanternfold: {}: {error:#}", path.display());
+    eprintln!("lanternfold: {}: {error:#}", shown(path));
     exit::code(error)
 }
 

@@ -1,9 +1,16 @@
-//! Progress bars, which show only on a terminal.
+//! Progress bars, which show only on a terminal, and words that are safe to print there.
 
+use std::path::Path;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lanternfold_client::Client;
+
+/// A path for a message. A terminal would obey the control characters that a file's name may have.
+pub fn shown(path: &Path) -> String {
+    let escaped = |c: char| if c.is_control() { c.escape_debug().to_string() } else { c.into() };
+    path.to_string_lossy().chars().map(escaped).collect()
+}
 
 /// A bar that clears itself when dropped. `counts` is a template for what follows it.
 pub fn bar(doing: &str, counts: &str, length: u64) -> ProgressBar {

@@ -1,6 +1,7 @@
 //! A commit's part in the archive: logging its writes, keeping what they displace, and erasing what is purged or expired.
 
 mod deeds;
+mod purges;
 mod shelving;
 mod written;
 
@@ -12,8 +13,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
-    Shelf, Splice, Volume,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, Piece, Shelf,
+    Splice, Volume,
 };
 use lanternfold_protocol::keyring::{Keyring, Sealer};
 use lanternfold_protocol::messages::Choices;
@@ -159,14 +160,14 @@ impl Archivist {
         deeds: Deeds,
         sources: &Sources,
     ) -> Archived {
-        let Deeds { first_entry, entries, displaced, purged, remains, .. } = deeds;
+        let Deeds { first_entry, entries, displaced, purged, purges, remains, .. } = deeds;
         let count = entries.len() as u32;
         let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds, entries };
         let page = (count > 0).then(|| Item::seal(staff, first_entry, &page));
         let hashed = page.as_ref().map(|page| (count, Digest::of(&page.bytes)));
         let changes = ArchiveChanges { age_ms, page: hashed, purged, splices: Vec::new() };
 
-        let tags = displaced.iter().map(|(entry, put)| (*entry, put.tag())).collect();
+        let tags: BTreeMap<_, _> = displaced.iter().map(|(entry, put)| (*entry, put.tag())).collect();
         let version = |(entry, put): (u64, Put)| {
             let version = put.to_version(|occupant| sources.document_of(occupant));
             Item::seal(staff, entry, &version)
@@ -190,8 +191,12 @@ impl Archivist {
         }
         let loss = Loss { end: catalog.archive().log, snapshot: catalog.snapshot() };
         let mark = || Item::seal(staff, Item::AFTER_A_LOSS, &loss);
-        draft.append(Shelf::Log, has_lost_pages.then(mark).into_iter().chain(page).collect(), &BTreeMap::new()).await;
-        draft.append(Shelf::Versions, versions, &tags).await;
+        // Those of a volume that was just given up are among them.
+        let mut marks = purges.lacking_in(&draft.archive);
+        let pages = has_lost_pages.then(mark).into_iter().chain(page).collect();
+        draft.append(Shelf::Log, pages, |_| std::mem::take(&mut marks)).await;
+        let kept = |item: &Item| KeptVersion { entry: item.entry, tag: tags[&item.entry] };
+        draft.append(Shelf::Versions, versions, |run| run.iter().map(kept).collect()).await;
         if housekeeping || !(draft.archived.changes.purged.is_empty() || is_cautious) {
             draft.erase_purged().await;
         }
@@ -271,14 +276,13 @@ impl Draft<'_> {
         shelf == Shelf::Log && !is_all
     }
 
-    /// Puts new items at the end of a shelf. Those that are versions have `tags`, by their entries.
-    async fn append(&mut self, shelf: Shelf, items: Vec<Item>, tags: &BTreeMap<u64, NameTag>) {
+    /// Puts new items at the end of a shelf. `listed` gives what the archive lists of each run of them.
+    async fn append(&mut self, shelf: Shelf, items: Vec<Item>, mut listed: impl FnMut(&[Item]) -> Vec<KeptVersion>) {
         for run in self.shelving.cut(items) {
             let (volumes, bytes) = (self.archive.shelf(shelf), run.iter().map(|item| item.bytes.len()).sum());
             let absorbed = if self.is_cautious { 0 } else { self.shelving.absorbed(volumes, bytes) };
             let (start, end) = (volumes.len() - absorbed, volumes.len());
-            let kept = |item: &Item| Some(KeptVersion { entry: item.entry, tag: *tags.get(&item.entry)? });
-            let added = run.iter().filter_map(kept).collect();
+            let added = listed(&run);
             // Volumes that cannot be read stay as they are, and do not stop the commit.
             let (replaced, earlier) = match self.read(shelf, start..end).await {
                 Ok(earlier) => (start..end, earlier),

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Commit, Details, EarlierDetails, Entry, Limits, Lodger, Manifest, Name, NameKey, Outcome, Packed,
-    RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
+    Bulk, Catalog, Commit, Details, EarlierDetails, Entry, Limits, Lodger, Manifest, Name, NameKey, NameTag, Outcome,
+    Packed, RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
 };
 use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_protocol::trust::Digest;
@@ -23,6 +23,7 @@ use lanternfold_scheme::{Scheme, Slot};
 
 use self::roll::Roll;
 use self::space::{Sketch, Space};
+pub use self::versions::content_mark;
 use crate::wide::{Long, Supply, WidePlan};
 
 /// A catalog that can also be asked who is in a slot.
@@ -81,6 +82,10 @@ pub struct Put {
     details: Details,
     /// Whether they are laid over those that the name has, or might be: see [`SeatingPlan::rival_of`].
     earlier: EarlierDetails,
+    /// See [`EarlierDetails::for_many`].
+    is_one_of_many: bool,
+    /// If it is, the [mark](content_mark) that a purge of the same bytes would have left.
+    content: Option<NameTag>,
     /// Whether the archive keeps it as a document of its own, even if it is a text.
     is_alone: bool,
     /// Whether it only gives a long document a new key.
@@ -142,6 +147,9 @@ impl Put {
             chunks.map(|(chunks, stub)| chunks.roots(scheme, name, stub).ok_or_else(inconsistent)).transpose()?;
         let (document, long) = seal(name.clone(), upload.document, false)?;
         let text = name.of_text().zip(upload.text).map(|(name, text)| seal(name, text, true)).transpose()?;
+        let is_one_of_many = upload.earlier != upload.earlier.for_one();
+        let seated = document.document.as_ref().filter(|_| is_one_of_many);
+        let content = seated.and_then(|seated| content_mark(scheme, keyring, name, &seated.bytes));
         let supply = |stored| roots.map_or(Supply::Enclosed(stored), Supply::Shelved);
         Ok(Self {
             document: document.with_lodger(long.as_ref().map(|(lodger, _)| *lodger)),
@@ -150,7 +158,9 @@ impl Put {
             }),
             text: text.map(|(text, _)| text),
             details: upload.details,
-            earlier: upload.earlier,
+            earlier: upload.earlier.for_one(),
+            is_one_of_many,
+            content,
             is_alone: false,
             is_reseal: false,
         })

@@ -7,6 +7,7 @@ pub mod genesis;
 mod input;
 mod last_resort;
 pub mod monitor;
+pub mod printing;
 pub mod scan;
 pub mod settings;
 pub mod workers;

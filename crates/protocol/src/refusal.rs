@@ -84,6 +84,9 @@ pub enum Refusal {
     /// Enough servers are up, but so many lack pieces that only queries of [one axis](crate::queries::Axes) would decode.
     #[error("too many servers are rebuilding what they missed while others are down; try again shortly")]
     FewWhole,
+    /// The put is [one of many](crate::catalog::EarlierDetails::for_many), and its name or its bytes have been purged. No try of it is applied.
+    #[error("a document with this name or these bytes was purged")]
+    Purged,
 }
 
 impl Refusal {

@@ -3,6 +3,9 @@
 
 #![warn(missing_docs)]
 
+#[macro_use(eprintln)]
+extern crate lanternfold_node;
+
 pub mod generated;
 pub mod local;
 mod profiles;

@@ -36,7 +36,7 @@ impl NetworkHalf {
         Ok(())
     }
 
-    pub(super) fn has_outdated_keys(&self) -> bool {
+    pub(crate) fn has_outdated_keys(&self) -> bool {
         self.keys.ring().edition() < self.members().roster.keys.edition
     }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use lanternfold_client::{Date, DateError, DateHabits, Details, DetailsError, Fields};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::split_citations;
+use regex::Regex;
 use serde_json::Value;
 use unicode_normalization::UnicodeNormalization;
 
@@ -62,6 +64,8 @@ pub enum EntryError {
     OpenQuote,
     #[error("{0:?} has a backslash as an escape; put double quotes around the value, and write those within it twice")]
     Backslash(String),
+    #[error("`{}` has an object in it whose meaning is not known; give it as plain text", .0.escape_debug())]
+    Nested(String),
     #[error("`sha256` takes 64 hexadecimal digits")]
     Hash,
     #[error(transparent)]
@@ -107,13 +111,20 @@ impl Row {
 
 /// The details that an entry gives.
 pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
+    let is_a_detail = |heading| Column::headed(heading).is_some_and(|(column, _)| !column.tells_the_document());
+    let nested = entry.iter().find(|(heading, value)| is_nested(value) && is_a_detail(heading));
+    // An export has whatever the library had.
+    if let Some((heading, _)) = nested.filter(|_| !entry.contains_key("stripes")) {
+        return Err(EntryError::Nested(heading.clone()));
+    }
     let cells = cells(entry);
     let text = |wanted| text_in(&cells, wanted);
     let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
     let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
         // A citation that a library holds may have commas and semicolons in it.
         let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());
-        as_they_are.unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
+        let listed = || listed_in(value.as_str()?);
+        as_they_are.or_else(listed).unwrap_or_else(|| split_citations(&text_of(value).unwrap_or_default()))
     });
     Ok(Fields {
         title: text(Column::Title),
@@ -125,8 +136,29 @@ pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
     })
 }
 
+/// Whether it has objects that [`text_of`] cannot read, or is a cell into which a program has printed some.
+fn is_nested(value: &Value) -> bool {
+    static PRINTED: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"^\[?\s*\{\s*['"]\w+['"]\s*:"#).expect("it is valid"));
+    match value {
+        Value::Object(fields) => !fields.is_empty() && text_of(value).is_none(),
+        Value::Array(values) => values.iter().any(is_nested),
+        Value::String(cell) => PRINTED.is_match(cell),
+        _ => false,
+    }
+}
+
+/// The texts of a list that a program has printed into a cell, as Python, JSON or PostgreSQL write one. `[2019] UKSC 5` is none.
+fn listed_in(cell: &str) -> Option<Vec<String>> {
+    static ITEM: LazyLock<Regex> = LazyLock::new(|| Regex::new(r#"'[^']*'|"[^"]*""#).expect("it is valid"));
+    let inside = cell.trim().strip_prefix(['[', '{', '('])?.strip_suffix([']', '}', ')'])?;
+    let has_only_items = ITEM.split(inside).all(|between| between.trim_matches([' ', ',']).is_empty());
+    let text = |item: &str| serde_json::from_str(item).unwrap_or_else(|_| item[1..item.len() - 1].to_owned());
+    has_only_items.then(|| ITEM.find_iter(inside).map(|item| text(item.as_str())).collect())
+}
+
 /// `Matter` for the heading `Custom: Matter`, and nothing for a plain `Custom`, whose cells have their own labels.
-fn custom_label(heading: &str) -> Option<&str> {
+pub fn custom_label(heading: &str) -> Option<&str> {
     let (word, label) = heading.split_once(':').unwrap_or((heading, ""));
     word.trim().eq_ignore_ascii_case("custom").then_some(label.trim())
 }
@@ -220,6 +252,10 @@ pub fn text_of(value: &Value) -> Option<String> {
         Value::String(text) => Some(text.clone()),
         Value::Number(number) => Some(number.to_string()),
         Value::Array(values) => Some(values.iter().filter_map(text_of).collect::<Vec<_>>().join("; ")),
-        Value::Null | Value::Bool(_) | Value::Object(_) => None,
+        // As the Caselaw Access Project gives a citation or a court.
+        Value::Object(fields) => {
+            ["cite", "citation", "name", "full_name"].iter().find_map(|key| fields.get(*key)?.as_str()).map(Into::into)
+        }
+        Value::Null | Value::Bool(_) => None,
     }
 }

@@ -13,7 +13,7 @@ pub const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A title, notes and empty rows may stand above the heading.
 pub const HEADING_WITHIN_ROWS: usize = 50;
 /// What people and programs put in a cell that has no value.
-const NOTHING: [&str; 12] = ["-", "--", "–", "—", "?", "n/a", "#n/a", "na", "nan", "null", "none", "unknown"];
+const NOTHING: [&str; 13] = ["\\n", "-", "--", "–", "—", "?", "n/a", "#n/a", "na", "nan", "null", "none", "unknown"];
 /// A last row that no list has. It is missed if an open quote has swallowed it.
 const END: &str = "\0";
 
@@ -69,7 +69,7 @@ impl Column {
         KNOWN.get(&*heading.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "")).copied()
     }
 
-    fn tells_the_document(self) -> bool {
+    pub fn tells_the_document(self) -> bool {
         matches!(self, Self::Name | Self::File | Self::Path | Self::Filename)
     }
 }
@@ -148,6 +148,10 @@ fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)> 
     })
 }
 
+pub fn stands_for_nothing(cell: &str) -> bool {
+    NOTHING.iter().any(|word| word.eq_ignore_ascii_case(cell.trim()))
+}
+
 pub fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
     static RETYPED: LazyLock<Regex> = LazyLock::new(|| {
         let month = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
@@ -171,7 +175,7 @@ pub fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryErro
             Some(column) if column.tells_the_document() => cell.into(),
             Some(Column::Docket) if RETYPED.is_match(cell) => return Err(EntryError::DocketAsDate(cell.into())),
             Some(_) if cell.contains("\\\"") || cell.ends_with('\\') => return Err(EntryError::Backslash(cell.into())),
-            _ if NOTHING.contains(&&*cell.to_lowercase()) => String::new(),
+            _ if stands_for_nothing(cell) => String::new(),
             _ => cell.into(),
         };
         // A heading may stand twice, as over two citations.

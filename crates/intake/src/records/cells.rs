@@ -18,10 +18,16 @@ pub enum Quoting {
 
 #[derive(PartialEq)]
 pub struct Cells {
-    pub values: Vec<Vec<u8>>,
-    pub has_quotes: bool,
+    pub values: Vec<Cell>,
     /// Of the row as it was written, without its line break.
     pub bytes: usize,
+}
+
+#[derive(PartialEq)]
+pub struct Cell {
+    /// All that stands between its quotes, or else between its separators.
+    pub bytes: Vec<u8>,
+    pub is_quoted: bool,
 }
 
 /// What the rows so far have shown of a table's quoting.
@@ -61,25 +67,29 @@ impl Tally {
 impl Cells {
     /// The row at the start of `input`, which `is_all` that there is or else goes on.
     pub fn read(input: &[u8], is_all: bool, separator: u8, quoting: Quoting) -> Result<Self, Fault> {
-        let (mut values, mut has_quotes, mut rest) = (Vec::new(), false, input);
+        let (mut values, mut rest) = (Vec::new(), input);
         loop {
             if let Some(inside) = without_spaces(rest).strip_prefix(b"\"") {
                 let (value, after) = quoted(inside, is_all, quoting)?;
-                values.push(value);
-                (has_quotes, rest) = (true, without_spaces(after));
+                values.push(Cell { bytes: value, is_quoted: true });
+                rest = without_spaces(after);
             } else {
                 let (value, after) = rest.split_at(memchr3(separator, b'\n', b'\r', rest).unwrap_or(rest.len()));
-                values.push(value.trim_ascii().into());
+                values.push(Cell { bytes: value.into(), is_quoted: false });
                 rest = after;
             }
             match rest.first() {
                 None if !is_all => return Err(Fault::Incomplete),
-                None | Some(b'\n' | b'\r') => return Ok(Self { values, has_quotes, bytes: input.len() - rest.len() }),
+                None | Some(b'\n' | b'\r') => return Ok(Self { values, bytes: input.len() - rest.len() }),
                 Some(_) if values.len() > Self::MOST => return Err(RecordError::TooLong.into()),
                 Some(&byte) if byte == separator => rest = &rest[1..],
                 Some(_) => return Err(RecordError::StrayQuote.into()),
             }
         }
+    }
+
+    pub fn has_quotes(&self) -> bool {
+        self.values.iter().any(|cell| cell.is_quoted)
     }
 
     /// As many columns as a spreadsheet can have.

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use memchr::{memchr2, memchr2_iter};
+use memchr::{memchr2, memchr2_iter, memrchr2};
 
 use super::{Fault, RecordError};
 
@@ -19,17 +19,24 @@ pub struct Input<R> {
     last: u8,
     /// Of the next byte, counted from 1.
     pub line: u64,
+    /// The bytes before it in that line.
+    pub column: usize,
 }
 
 impl<R: Read> Input<R> {
     pub fn new(reader: R) -> io::Result<Self> {
-        let mut input = Self { reader, buffer: Vec::new(), at: 0, is_all: false, last: 0, line: 1 };
+        let mut input = Self { reader, buffer: Vec::new(), at: 0, is_all: false, last: 0, line: 1, column: 0 };
         input.read_more().map(|()| input)
     }
 
     /// What has been read and not yet passed.
     pub fn ahead(&self) -> &[u8] {
         &self.buffer[self.at..]
+    }
+
+    /// Sees to it that so many bytes lie ahead, or all that there are.
+    pub fn look_ahead(&mut self, bytes: usize) -> io::Result<()> {
+        if self.ahead().len() < bytes && !self.is_all { self.read_more() } else { Ok(()) }
     }
 
     /// Gives `parse` ever more of what lies ahead, and tells it whether that is all, until it has enough.
@@ -55,6 +62,7 @@ impl<R: Read> Input<R> {
         let before = |at: usize| at.checked_sub(1).map_or(self.last, |before| passed[before]);
         let breaks = memchr2_iter(b'\n', b'\r', passed).filter(|&at| (before(at), passed[at]) != (b'\r', b'\n'));
         self.line += breaks.count() as u64;
+        self.column = memrchr2(b'\n', b'\r', passed).map_or(self.column + count, |at| count - at - 1);
         self.last = before(count);
         self.at += count;
     }

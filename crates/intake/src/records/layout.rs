@@ -1,9 +1,11 @@
 //! Which fields of a record have its name and its text, and where a table says so.
 
+use std::collections::BTreeMap;
+
 use lanternfold_client::{DateHabits, Details};
 use serde_json::Value;
 
-use super::cells::Cells;
+use super::cells::{Cell, Cells};
 use super::{Quoting, Record, RecordError, StreamError};
 use crate::details::table::{self, Column, Entry, HEADING_WITHIN_ROWS, SEPARATORS};
 use crate::details::{EntryError, row};
@@ -20,13 +22,28 @@ pub struct Layout {
 }
 
 /// The first row of a table.
+#[derive(Clone)]
 pub struct Heading {
     pub separator: u8,
-    columns: Vec<(String, Use)>,
+    /// Up to the last that has a title.
+    columns: Vec<Title>,
+    /// With the empty cells after those.
+    cells: usize,
+    /// As many as most of its rows have, if that is known. Some programs end each with a separator.
+    usual_cells: Option<usize>,
 }
 
+#[derive(Clone, PartialEq)]
+struct Title {
+    words: String,
+    used: Use,
+    /// The spaces before it and after it. A table that is typed so has them around its texts too.
+    padding: [usize; 2],
+}
+
+/// What a field is taken for.
 #[derive(Clone, Copy, PartialEq)]
-enum Use {
+pub enum Use {
     Name,
     Text,
     Detail,
@@ -64,64 +81,142 @@ impl Layout {
         Err(StreamError::NoHeading(self.names.join(", "), self.texts.join(", ")))
     }
 
-    fn heading(&self, line: &[u8], separator: u8) -> Option<Heading> {
-        let column = |cell: &Vec<u8>| {
-            let title = String::from_utf8_lossy(cell).trim().to_owned();
-            let is_among = |fields: &[String]| fields.iter().any(|field| is_same(field, &title));
-            let used = match () {
-                _ if is_among(&self.texts) => Use::Text,
-                _ if is_among(&self.names) => Use::Name,
-                _ => Column::headed(&title).map_or(Use::None, |_| Use::Detail),
-            };
-            (title, used)
-        };
-        let cells = Cells::read(line, true, separator, Quoting::Doubled).ok()?;
-        let columns = Vec::from_iter(cells.values.iter().map(column));
-        let has = |wanted| columns.iter().any(|&(_, used)| used == wanted);
-        (has(Use::Name) && has(Use::Text)).then_some(Heading { separator, columns })
+    /// The heading of another table, or the same again, at the start of `ahead`, and its length. Files may have been joined.
+    pub(super) fn heading_after(&self, last: &Heading, ahead: &[u8]) -> Option<(Heading, usize)> {
+        let line = ahead[..ahead.len().min(Heading::MOST_BYTES)].split(|byte| b"\r\n".contains(byte)).next()?;
+        // Most rows end here.
+        let mut words = line.split(|byte| SEPARATORS.contains(byte)).filter_map(|word| str::from_utf8(word).ok());
+        words
+            .find(|word| self.names.iter().any(|name| is_same(name, word)))
+            .filter(|_| line.len() < Heading::MOST_BYTES)?;
+        let next = SEPARATORS.into_iter().find_map(|separator| self.heading(line, separator))?;
+        if (next.separator, &next.columns) == (last.separator, &last.columns) {
+            return Some((last.clone(), line.len()));
+        }
+        // A row may have the values `file` and `text` too, but hardly as its name or as its whole text.
+        let is_a_title = |new: &Title| new.used != Use::None || last.columns.iter().any(|old| old.words == new.words);
+        let mut pairs = last.columns.iter().zip(&next.columns).filter(|(_, new)| !new.words.is_empty());
+        let is_no_row = next.separator != last.separator && !line.contains(&last.separator)
+            || pairs.any(|(old, new)| matches!(old.used, Use::Name | Use::Text) && is_a_title(new))
+            || next.separator == last.separator && !last.fits(next.cells);
+        is_no_row.then_some((Heading { usual_cells: Some(next.cells), ..next }, line.len()))
     }
 
-    pub(super) fn record(&self, entry: Entry, habits: DateHabits) -> Result<Record, RecordError> {
+    fn heading(&self, line: &[u8], separator: u8) -> Option<Heading> {
+        let title = |Cell { bytes, is_quoted }: &Cell| {
+            let words = String::from_utf8_lossy(bytes).trim().to_owned();
+            let is_padding = |byte: &&u8| **byte == b' ' && !is_quoted;
+            let padding =
+                [bytes.iter().take_while(is_padding).count(), bytes.iter().rev().take_while(is_padding).count()];
+            Title { used: self.use_of(&words), words, padding }
+        };
+        let cells = Cells::read(line, true, separator, Quoting::Doubled).ok()?.values;
+        let mut columns = Vec::from_iter(cells.iter().map(title));
+        columns.truncate(1 + columns.iter().rposition(|title| !title.words.is_empty())?);
+        let has = |wanted| columns.iter().any(|title| title.used == wanted);
+        (has(Use::Name) && has(Use::Text)).then_some(Heading {
+            separator,
+            columns,
+            cells: cells.len(),
+            usual_cells: None,
+        })
+    }
+
+    pub(super) fn use_of(&self, title: &str) -> Use {
+        let is_among = |fields: &[String]| fields.iter().any(|field| is_same(field, title));
+        match () {
+            _ if is_among(&self.texts) => Use::Text,
+            _ if is_among(&self.names) => Use::Name,
+            _ if Column::headed(title).is_some() || row::custom_label(title).is_some() => Use::Detail,
+            _ => Use::None,
+        }
+    }
+
+    pub(super) fn record(
+        &self,
+        entry: Entry,
+        habits: DateHabits,
+        may_be_cut_short: bool,
+    ) -> Result<Record, RecordError> {
         let first_of = |fields: &[String]| {
             let values = fields.iter().flat_map(|field| entry.iter().filter(|(key, _)| is_same(field, key)));
-            let mut texts = values.filter(|(_, value)| !value.is_array()).filter_map(|(_, value)| row::text_of(value));
+            let mut texts = values.filter_map(|(_, value)| value.as_str());
             texts.find(|text| !text.trim().is_empty()).ok_or_else(|| fields.join(", "))
         };
         Ok(Record {
             name: first_of(&self.names).map_err(RecordError::Unnamed)?.trim().into(),
-            text: first_of(&self.texts).map_err(RecordError::Empty)?,
+            text: first_of(&self.texts).map_err(RecordError::Empty)?.into(),
             details: Details::new(&row::fields(&entry, habits)?).map_err(EntryError::from)?,
+            may_be_cut_short,
         })
     }
 }
 
 impl Heading {
-    pub fn width(&self) -> usize {
-        self.columns.len()
+    /// No longer line is taken for one in the midst of a table.
+    pub const MOST_BYTES: usize = 4 << 10;
+
+    /// The same for a table whose first rows have had each number of cells so many times.
+    pub fn over_rows_of(self, widths: &BTreeMap<usize, usize>) -> Self {
+        let rows: usize = widths.values().sum();
+        let usual = widths.iter().find(|&(_, &count)| count > 1 && 4 * count > 3 * rows);
+        Self { usual_cells: Some(usual.map_or(self.cells, |(&cells, _)| cells)), ..self }
     }
 
-    /// `None` for an empty row, a rule, or the heading again.
-    pub fn entry(&self, cells: Vec<Vec<u8>>) -> Result<Option<Entry>, RecordError> {
-        let is_heading = cells.iter().map(|cell| cell.trim_ascii()).eq(self.columns.iter().map(|it| it.0.as_bytes()));
-        if is_heading || cells.iter().flatten().all(|byte| b"-=: ".contains(byte)) {
+    pub fn most_cells(&self) -> usize {
+        self.cells.max(self.usual_cells.unwrap_or(self.cells + 1))
+    }
+
+    /// Whether a row may have so many cells. One more, even if it is empty, comes of a separator within a value.
+    pub fn fits(&self, cells: usize) -> bool {
+        (self.columns.len()..=self.most_cells()).contains(&cells)
+    }
+
+    pub fn is_padded(&self) -> bool {
+        self.columns.iter().any(|title| title.padding[0] > 0)
+    }
+
+    /// `None` for an empty row or a rule.
+    pub fn entry(&self, cells: Vec<Cell>) -> Result<Option<Entry>, RecordError> {
+        if cells.iter().flat_map(|cell| &cell.bytes).all(|byte| b"-=: \t".contains(byte)) {
             return Ok(None);
         }
-        if let Some(extra) = cells.iter().skip(self.width()).rfind(|cell| !cell.is_empty()) {
+        let mut extra = cells.iter().skip(self.columns.len()).map(|cell| cell.bytes.trim_ascii());
+        if let Some(extra) = extra.rfind(|cell| !cell.is_empty()) {
             return Err(EntryError::ExtraCell(String::from_utf8_lossy(extra).chars().take(MOST_SHOWN).collect()).into());
         }
+        if !self.fits(cells.len()) {
+            return Err(RecordError::Width(cells.len(), self.columns.len()));
+        }
         let (mut texts, mut titles, mut others) = (Entry::new(), Vec::new(), Vec::new());
-        for ((title, used), cell) in self.columns.iter().zip(cells) {
-            match used {
-                Use::Text if !cell.is_empty() => _ = texts.entry(title).or_insert(Value::String(text(cell)?)),
-                Use::Name | Use::Detail => {
-                    titles.push(title.clone());
-                    others.push(text(cell)?.trim().into());
+        for (title, cell) in self.columns.iter().zip(cells) {
+            match (title.used, cell.bytes.trim_ascii()) {
+                (Use::None, _) | (Use::Text, b"") => {}
+                // A database's dump has these for no value, and puts quotes around a value that reads the same.
+                (_, b"NULL" | b"\\N") if !cell.is_quoted => {}
+                (Use::Text, _) => _ = texts.entry(&title.words).or_insert(Value::String(text(title.unpadded(cell))?)),
+                (Use::Name | Use::Detail, _) => {
+                    titles.push(title.words.clone());
+                    others.push(text(cell.bytes)?.trim().into());
                 }
-                _ => {}
             }
+        }
+        // `None` or `n/a` may be a note, but not while another column has the text.
+        let is_nothing = |text: &Value| text.as_str().is_some_and(table::stands_for_nothing);
+        if !texts.values().all(is_nothing) {
+            texts.retain(|_, text| !is_nothing(text));
         }
         texts.extend(table::entry(&titles, others)?);
         Ok(Some(texts))
+    }
+}
+
+impl Title {
+    fn unpadded(&self, Cell { mut bytes, is_quoted }: Cell) -> Vec<u8> {
+        let [before, after] = if is_quoted { [0; 2] } else { self.padding };
+        bytes.truncate(bytes.len() - bytes.iter().rev().take(after).take_while(|&&byte| byte == b' ').count());
+        bytes.drain(..bytes.iter().take(before).take_while(|&&byte| byte == b' ').count());
+        bytes
     }
 }
 

@@ -2,8 +2,11 @@
 //! fields. A record that cannot be read is reported, and the rest go on.
 
 mod cells;
+mod entries;
 mod input;
 mod layout;
+mod object;
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +18,9 @@ use lanternfold_client::{DateHabits, Details};
 
 pub use self::cells::Quoting;
 use self::cells::Tally;
+use self::entries::Entries;
 use self::input::Input;
-use self::layout::Heading;
 pub use self::layout::Layout;
-use crate::details::table::Entry;
 use crate::details::{EntryError, row};
 
 /// The records of a stream. It holds a few MB of that at a time, or one record if that is longer.
@@ -37,6 +39,8 @@ pub struct Record {
     pub text: String,
     /// Those that the stream gives.
     pub details: Details,
+    /// Whether it is a file's last row, and lacks a line break. A spreadsheet may leave that out, and so does a cut.
+    pub may_be_cut_short: bool,
 }
 
 /// The first and the last line of a record, or of what was passed over with a bad one.
@@ -81,7 +85,14 @@ pub enum RecordError {
     TooLong,
     #[error("some of its letters come out garbled, since its encoding is not known; save it as UTF-8")]
     Garbled,
-    #[error("it is not a JSON object: {0}")]
+    #[error(
+        "it has {0} cells and the heading has {1}, so its text may not be in its place; give each column a cell, even an empty \
+         one, and put double quotes around a value that has the separator in it"
+    )]
+    Width(usize, usize),
+    #[error("the input ends before its array is closed, so records may be missing")]
+    OpenArray,
+    #[error("it is not a sound JSON object: {0}")]
     Json(serde_json::Error),
     #[error(transparent)]
     Entry(#[from] EntryError),
@@ -99,15 +110,6 @@ impl From<RecordError> for Fault {
     }
 }
 
-/// A stream that is cut into records, whose fields have no meaning yet.
-struct Entries<R> {
-    input: Input<R>,
-    /// JSON has none.
-    heading: Option<Heading>,
-    tally: Tally,
-    is_piped: bool,
-}
-
 type Found<T> = (Lines, Result<T, RecordError>);
 
 impl<R: Read> Records<R> {
@@ -119,14 +121,15 @@ impl<R: Read> Records<R> {
             heading
         });
         let tally = quoting.map(Tally::given).unwrap_or_default();
-        let mut start = Entries { input: Input::new(input.ahead())?, heading, tally, is_piped: false };
+        let mut start = Entries::new(Input::new(input.ahead())?, heading.clone(), tally);
         let mut dated = Vec::new();
-        while let Some((_, entry)) = start.next()? {
+        while let Some((_, entry)) = start.next(&layout)? {
             dated.extend(entry.iter().flat_map(row::dates).map(str::to_owned));
         }
         let habits = DateHabits::shown_by(dated.iter().map(String::as_str));
-        let Entries { heading, tally, .. } = start;
-        Ok(Self { entries: Entries { input, heading, tally, is_piped: false }, layout, habits })
+        let Entries { widths, tally, .. } = start;
+        let heading = heading.map(|heading| heading.over_rows_of(&widths));
+        Ok(Self { entries: Entries::new(input, heading, tally), layout, habits })
     }
 
     /// A spreadsheet may leave out a file's last line break. In a pipe, that is the only sign that its feeder has failed.
@@ -140,69 +143,9 @@ impl<R: Read> Iterator for Records<R> {
     type Item = io::Result<Found<Record>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let found = self.entries.next().transpose()?;
-        Some(found.map(|(lines, entry)| (lines, entry.and_then(|entry| self.layout.record(entry, self.habits)))))
-    }
-}
-
-impl<R: Read> Entries<R> {
-    fn next(&mut self) -> io::Result<Option<Found<Entry>>> {
-        while self.pass_gap()? {
-            let first = self.input.line;
-            let Some(entry) = self.read()? else { continue };
-            let entry = match entry {
-                Ok(entry) => return Ok(Some((Lines(first, self.input.line), entry))),
-                Err(why) => Err(why),
-            };
-            // Where it ends is not known, so its lines go until one begins a record.
-            loop {
-                self.input.pass_line()?;
-                let last = self.input.line;
-                if !self.pass_gap()? || self.is_at_a_record()? {
-                    return Ok(Some((Lines(first, last), entry)));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Passes what lies between two records, which for JSON may be an array's marks. Returns whether anything follows.
-    fn pass_gap(&mut self) -> io::Result<bool> {
-        self.input.pass_any(if self.heading.is_some() { b"\r\n\x1a" } else { b"\r\n\x1a\t [,]" })
-    }
-
-    /// `None` for a row that stands for nothing. After the outer error nothing has been passed.
-    fn read(&mut self) -> io::Result<Option<Result<Result<Entry, RecordError>, RecordError>>> {
-        let read = match &self.heading {
-            None => self.input.parse(|ahead, _| object(ahead))?.map(|(entry, bytes)| (Some(Ok(entry)), bytes)),
-            Some(heading) => {
-                let cells = self.input.parse(|ahead, is_all| self.tally.read(ahead, is_all, heading.separator))?;
-                let ahead = self.input.ahead();
-                cells.map(|cells| {
-                    let is_unended = self.is_piped && cells.bytes == ahead.len();
-                    let entry = heading.entry(cells.values).transpose();
-                    (entry.map(|entry| if is_unended { Err(RecordError::Unended) } else { entry }), cells.bytes)
-                })
-            }
-        };
-        Ok(read.inspect(|&(_, bytes)| self.input.pass(bytes)).map(|(entry, _)| entry).transpose())
-    }
-
-    /// A line of prose may have as many commas as a row. It hardly has a quoted value between two of them too.
-    fn is_at_a_record(&mut self) -> io::Result<bool> {
-        let Some(heading) = &self.heading else { return Ok(self.input.ahead().starts_with(b"{")) };
-        let cells = self.input.parse(|ahead, is_all| self.tally.clone().read(ahead, is_all, heading.separator))?;
-        Ok(cells.is_ok_and(|cells| cells.has_quotes && cells.values.len() == heading.width()))
-    }
-}
-
-/// The object at the start of `input`, and its length.
-fn object(input: &[u8]) -> Result<(Entry, usize), Fault> {
-    let mut values = serde_json::Deserializer::from_slice(input).into_iter();
-    match values.next() {
-        Some(Ok(entry)) => Ok((entry, values.byte_offset())),
-        Some(Err(why)) if !why.is_eof() => Err(RecordError::Json(why).into()),
-        _ => Err(Fault::Incomplete),
+        let found = self.entries.next(&self.layout).transpose()?;
+        let record = |entry| self.layout.record(entry, self.habits, self.entries.was_unended);
+        Some(found.map(|(lines, entry)| (lines, entry.and_then(record))))
     }
 }
 

@@ -63,7 +63,8 @@ fn a_stream_is_read_as_people_save_it() {
         "date": "March 21, 2012"}, {"name": "b", "text": "Lost.", "title": null, "date": "2012-04-05"} ]"#;
     let utf16 = format!("\u{feff}{typed}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let windows = typed.chars().map(|c| c as u8).collect();
-    let all = |input: &[u8]| Vec::from_iter(records(input, None).unwrap().into_iter().map(|it| it.1.unwrap()));
+    let whole = |found: Found<Record>| Record { may_be_cut_short: false, ..found.1.unwrap() };
+    let all = |input: &[u8]| Vec::from_iter(records(input, None).unwrap().into_iter().map(whole));
     let expected = all(clean.as_bytes());
     assert_eq!(expected[0].details.view().title(), Some("Muñoz v. Ash"));
     for input in [Vec::from(typed), format!("\u{feff}{array}").into(), utf16, windows] {
@@ -94,4 +95,96 @@ fn wherever_a_pipe_breaks_off_no_text_comes_out_cut_short() {
         assert!(all.starts_with(&texts(end, true)), "{:?}", &whole[..end]);
     }
     assert_eq!(texts(whole.len() - 1, false), all);
+}
+
+#[test]
+fn a_text_is_exactly_its_cell() {
+    let texts = ["        SO ORDERED.", "\t1200\t", "Signed:   ", "None", "1.10"];
+    let rows = String::from_iter(texts.iter().enumerate().map(|(id, text)| format!(" {id} ,{text}\r\n")));
+    assert_eq!(read(format!("id,text\r\n{rows}")), numbered(&texts));
+    assert_eq!(read("id, text\n0, Won.\n1,   Lost. \n"), numbered(&["Won.", "  Lost. "]));
+    let dump = "id,plain_text,html\n0,NULL,a\n1,\\N,b\n2,NaN,c\n3,\"NULL\",\n4,NULL,\\N\nNULL,d,\n";
+    assert_eq!(read(dump), ["0=a", "1=b", "2=c", "3=NULL", "line 6", "line 7"]);
+    let lines = [r#""text":1.10"#, r#""text":["a","b"],"body":"c""#, r#""text":"a","text":"b""#];
+    assert_eq!(read(lines.map(|it| format!("{{\"id\":0,{it}}}\n")).concat()), ["0=1.10", "line 2", "line 3"]);
+}
+
+#[test]
+fn a_row_whose_cells_may_have_shifted_is_refused() {
+    assert_eq!(read("name,title,text,date\na,Won.,2021\nb,B,Lost.,\nc,C,Los"), ["line 2", "b=Lost.", "line 4"]);
+    assert_eq!(read("name,text,court\na,Granted, in part,\nb,Lost.,\n"), ["line 2", "b=Lost."]);
+    assert_eq!(read("name,text,\na,Granted, in part\nb,Lost.,\n"), ["line 2", "b=Lost."]);
+    assert_eq!(read("name,text\na,Won.,,\nb,Lost.,,\n"), ["a=Won.", "b=Lost."]);
+}
+
+#[test]
+fn files_that_were_joined_are_each_read_by_their_own_heading() {
+    for second in
+        ["name,title,text\nb,B,y", "Name,Text,Title\nb,y,B", "\"ID\";\"Body\"\nb;y", "no,x,y,id,text\n1,,,b,y"]
+    {
+        for mark in ["", "\u{feff}"] {
+            assert_eq!(read(format!("{mark}name,title,text\na,A,x\n{mark}{second}\n")), ["a=x", "b=y"], "{second}");
+        }
+    }
+    assert_eq!(read("id,kind,format,body\n0,file,text,x\n1,,,a;id;text\n"), ["0=x", "1=a;id;text"]);
+    assert_eq!(read("\u{feff}{\"id\":0,\"text\":\"x\"}\n".repeat(2)), ["0=x", "0=x"]);
+}
+
+#[test]
+fn wherever_bad_rows_stand_among_unquoted_ones_each_costs_only_itself() {
+    let bad = ["\"Not guilty\" was the plea", "\"He said \"no\", twice\"", "\"never closed"];
+    for (one, other, gap) in
+        bad.iter().flat_map(|one| bad.iter().flat_map(move |it| [1, 2, 20].map(|gap| (one, it, gap))))
+    {
+        let (mut rows, mut expected): (Vec<_>, Vec<_>) =
+            (0..30).map(|id| (format!("{id},Note {id}\n"), format!("{id}=Note {id}"))).unzip();
+        for (id, text) in [(3, one), (3 + gap, other)] {
+            (rows[id], expected[id]) = (format!("{id},{text}\n"), format!("line {}", id + 2));
+        }
+        assert_eq!(read(format!("id,text\n{}", rows.concat())), expected, "{one} {other} {gap}");
+    }
+}
+
+#[test]
+fn the_lines_of_a_bad_rows_text_do_not_become_documents() {
+    let text = "He said \"no\" and\npaid $1,000 to\nAsh, J.\n\n<p>a,b</p>\nand\nleft,quickly";
+    assert_eq!(read(format!("id,text\n0,\"{text}\"\n1,Won.\n")), ["lines 2 to 8", "1=Won."]);
+    assert_eq!(read("id,text\n\"0\",\"a\"\n\"1\",\"open\nx,y\n\"2\",\"b\"\n"), ["0=a", "lines 3 to 4", "2=b"]);
+    let spread =
+        "[\n {\n  \"id\": 0 \"parts\": [\n   {\"id\": 1, \"text\": \"x\"}\n  ]\n },\n {\"id\": 2, \"text\": \"y\"}\n]";
+    assert_eq!(read(spread), ["lines 2 to 6", "2=y"]);
+}
+
+#[test]
+fn a_cut_is_told_and_a_bad_record_in_an_array_of_one_line_costs_only_itself() {
+    let cut = |input: &str| records(input.as_bytes(), None).unwrap().pop().unwrap().1.unwrap().may_be_cut_short;
+    assert_eq!(["id,text\n0,Granted", "id,text\n0,Granted\n"].map(cut), [true, false]);
+    assert_eq!(read(r#"[{"id":0,"text":"x"},"#), ["0=x", "line 1"]);
+    assert_eq!(read(r#"[{"id":0,"text":"\ud800"},null,{"id":1,"text":"x"}]"#), ["line 1", "line 1", "1=x"]);
+}
+
+#[test]
+fn details_that_come_as_lists_or_objects_are_read_or_refused() {
+    let citations = |input: String| {
+        let record = records(input.as_bytes(), None).unwrap().remove(0).1.ok()?;
+        Some(record.details.view().fields().citations.join("|"))
+    };
+    for (cell, expected) in [
+        ("['1 A. 2', '3 B. 4']", Some("1 A. 2|3 B. 4")),
+        (r#"{""1 A. 2"",""3 B. 4""}"#, Some("1 A. 2|3 B. 4")),
+        ("[]", Some("")),
+        ("[2019] UKSC 5", Some("[2019] UKSC 5")),
+        ("[{'cite': '1 A. 2'}]", None),
+    ] {
+        assert_eq!(citations(format!("id,text,citations\n0,x,\"{cell}\"\n")).as_deref(), expected);
+    }
+    for (value, expected) in [(r#"[{"cite":"1 A. 2"}]"#, Some("1 A. 2")), (r#"[{"volume":1}]"#, None)] {
+        assert_eq!(citations(format!(r#"{{"id":0,"text":"x","citations":{value}}}"#)).as_deref(), expected);
+    }
+}
+
+#[test]
+fn a_field_that_is_not_used_is_not_built() {
+    let deep = "[".repeat(1000) + &"]".repeat(1000);
+    assert_eq!(read(format!(r#"{{"id":0,"places":{deep},"text":"x"}}"#)), ["0=x"]);
 }

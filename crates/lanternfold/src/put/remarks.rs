@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use lanternfold_client::vetting::Caution;
 use lanternfold_intake::details::List;
 
+use crate::terminal::shown;
+
 /// Of the files that need no mending, only so many are named for one reason.
 const MOST_NAMED: usize = 20;
 
@@ -13,6 +15,8 @@ const MOST_NAMED: usize = 20;
 pub struct Remarks {
     cautions: BTreeMap<Caution, Vec<PathBuf>>,
     litter: Vec<PathBuf>,
+    /// Each with the reason.
+    pub left_out: Vec<(PathBuf, &'static str)>,
 }
 
 impl Remarks {
@@ -29,15 +33,20 @@ impl Remarks {
             let litter = some_of(&self.litter);
             eprintln!("lanternfold: left out as a system's or a program's own (to store one, name it): {litter}");
         }
+        self.left_out.iter().for_each(|(path, why)| on_left_out(path, why));
         for (caution, mut paths) in self.cautions {
             paths.sort();
             let named = if matches!(caution, Caution::Scan | Caution::NoText) { MOST_NAMED } else { paths.len() };
-            paths.iter().take(named).for_each(|path| eprintln!("lanternfold: {}: {caution}", path.display()));
+            paths.iter().take(named).for_each(|path| eprintln!("lanternfold: {}: {caution}", shown(path)));
             if let Some(more @ 1..) = paths.len().checked_sub(named) {
                 eprintln!("lanternfold: the same goes for {more} more");
             }
         }
     }
+}
+
+pub fn on_left_out(path: &Path, why: &str) {
+    eprintln!("Left out {}: {why}.", shown(path));
 }
 
 /// How a list was read, what of it went unused, and which of so many `files` it does not speak of.
@@ -62,7 +71,7 @@ pub fn on_list(list: &List, unlisted: &[&Path], files: usize) {
 }
 
 fn some_of(paths: &[impl AsRef<Path>]) -> String {
-    let named: Vec<_> = paths.iter().take(MOST_NAMED).map(|path| path.as_ref().to_string_lossy()).collect();
+    let named: Vec<_> = paths.iter().take(MOST_NAMED).map(|path| shown(path.as_ref())).collect();
     match paths.len() - named.len() {
         0 => named.join(", "),
         more => format!("{} and {more} more", named.join(", ")),

@@ -10,30 +10,30 @@ use lanternfold_client::{Client, Error, Listing};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::timing::CLOSING_LIMIT;
-use lanternfold_protocol::trust::Digest;
 use tokio::sync::watch;
 
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
 use super::window::Window;
-use super::{PDFS_AT_ONCE, Sent, Upload, complain};
+use super::{PDFS_AT_ONCE, Sent, Upload, complain, is_left_out_as_purged};
 use crate::exit::Code;
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
-use crate::terminal::{bar, showing, with_catalog_bar};
+use crate::terminal::{bar, showing, shown, with_catalog_bar};
 
 pub(super) struct Outcome<'a> {
-    /// Each with the hash of what was sent, for the ledger.
-    pub stored: Vec<(&'a Upload<'a>, Digest)>,
+    pub stored: Vec<(&'a Upload<'a>, Sent)>,
     /// Of the files that failed, and of an export's texts that did.
     pub codes: Vec<Code>,
 }
 
-/// Returns once all that was stored has settled. Failures and `remarks` have been printed by then.
+/// Returns once all that was stored has settled, and the snapshot that the caller has `relied_on` for the rest: a run that was
+/// cut short may have left that unsettled. Failures and `remarks` have been printed by then.
 pub(super) fn send_all<'a>(
     session: &Session,
     client: &Client,
     uploads: &'a mut [Upload],
+    relied_on: Option<u64>,
     mut remarks: Remarks,
 ) -> Result<Outcome<'a>> {
     // Documents of one size share stripes, so in this order each stripe is written about once.
@@ -57,19 +57,25 @@ pub(super) fn send_all<'a>(
         while let Some((upload, outcome)) = outcomes.next().await {
             done.set(done.get() + upload.bytes);
             match outcome {
-                Ok(Sent { snapshot, content, has_text, exported_text, cautions }) => {
-                    stored.push((upload, content));
-                    cautions.into_iter().for_each(|caution| remarks.note(&upload.path, caution));
-                    match (&upload.text, exported_text) {
-                        (Some((path, _)), Err(error)) => codes.push(progress.suspend(|| complain(path, &error))),
-                        _ if has_text => texts.push(upload),
+                Ok(sent) => {
+                    sent.cautions.iter().for_each(|&caution| remarks.note(&upload.path, caution));
+                    match (&upload.text, &sent.exported_text) {
+                        (Some((path, _)), Err(error)) => codes.push(progress.suspend(|| complain(path, error))),
+                        _ if sent.has_text => texts.push(upload),
                         _ => {}
                     }
-                    Stored::note(&receipts, snapshot);
+                    Stored::note(&receipts, sent.snapshot);
+                    stored.push((upload, sent));
                 }
+                Err(error) if progress.suspend(|| is_left_out_as_purged(&shown(&upload.path), &error)) => {}
                 Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
                 Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
             }
+        }
+        // Any receipt is of a later one.
+        if let Some(snapshot) = relied_on.filter(|_| stored.is_empty() && codes.iter().all(|&it| it == Code::BadInput))
+        {
+            Stored::note(&receipts, snapshot);
         }
         drop(receipts);
         Ok(())
@@ -84,6 +90,10 @@ pub(super) fn send_all<'a>(
     remarks.print();
     runtime.shutdown_timeout(CLOSING_LIMIT);
     codes.extend(left_out?);
+    stored.retain(|(upload, sent)| {
+        let finished = sent.look.check_it_was_finished(&upload.path);
+        finished.map_err(|error| codes.push(complain(&upload.path, &error))).is_ok()
+    });
     Ok(Outcome { stored, codes })
 }
 

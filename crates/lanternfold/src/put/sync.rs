@@ -2,16 +2,18 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::Result;
 use futures::StreamExt;
-use globset::{Glob, GlobBuilder, GlobSet};
 use lanternfold_client::vetting::is_litter;
 use lanternfold_client::{Client, Listed, Listing, Name};
 use lanternfold_node::require;
+use lanternfold_protocol::timing::CHORE_PAUSE;
 use serde_json::json;
 use tokio::sync::watch;
 
+use super::exclusions::{Pattern, is_excluded};
 use super::ledger::Ledger;
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
@@ -39,8 +41,8 @@ pub struct Sync {
     #[arg(long)]
     delete_most: bool,
     /// Neither upload nor delete what matches, such as '*.bak', drafts or '2019/**/*.eml'. It may be repeated
-    #[arg(long, value_name = "PATTERN", value_parser = pattern)]
-    exclude: Vec<Glob>,
+    #[arg(long, value_name = "PATTERN", value_parser = Pattern::new)]
+    exclude: Vec<Pattern>,
     /// Only say what would be done
     #[arg(long)]
     dry_run: bool,
@@ -49,19 +51,32 @@ pub struct Sync {
     json: bool,
 }
 
-fn pattern(text: &str) -> Result<Glob, globset::Error> {
-    let text = Name::composed(text.trim_end_matches('/'));
-    let rooted =
-        if text.contains('/') { text.trim_start_matches("./").trim_start_matches('/') } else { &format!("**/{text}") };
-    GlobBuilder::new(rooted).literal_separator(true).case_insensitive(true).build()
+/// What one reading of the folder says of the names under the prefix.
+struct Present<'a> {
+    put: &'a Put,
+    files: HashSet<&'a str>,
+    /// By their paths below the folder, spelled as names are.
+    left_out: Vec<PathBuf>,
 }
 
-/// Whether a path below the folder, or a folder that it is in, matches.
-pub(super) fn is_excluded(patterns: &GlobSet, path: &Path) -> bool {
-    !patterns.is_empty()
-        && Path::new(&*Name::composed(&path.to_string_lossy()))
-            .ancestors()
-            .any(|path| !path.as_os_str().is_empty() && patterns.is_match(path))
+impl<'a> Present<'a> {
+    fn new(put: &'a Put, uploads: &'a [Upload], remarks: &Remarks) -> Self {
+        let left_out = remarks.left_out.iter().filter_map(|(path, _)| path.strip_prefix(&put.paths[0]).ok()?.to_str());
+        Self {
+            put,
+            files: uploads.iter().map(|upload| upload.name.as_str()).collect(),
+            left_out: left_out.map(|own| Name::composed(own).into_owned().into()).collect(),
+        }
+    }
+
+    /// Whether this document has a file, or would not be uploaded if it had.
+    fn keeps(&self, name: &str) -> bool {
+        let own = &name[self.put.prefix.len()..];
+        self.files.contains(name)
+            || is_litter(own)
+            || is_excluded(&self.put.excluded, own.as_ref())
+            || self.left_out.iter().any(|path| Path::new(own).starts_with(path))
+    }
 }
 
 #[derive(Default)]
@@ -80,23 +95,26 @@ impl Sync {
         anyhow::ensure!(client.can_write() || self.dry_run, refusal);
         let mut prefix = Name::composed(&self.prefix).into_owned();
         prefix.extend(prefix.ends_with(char::is_alphanumeric).then_some('/'));
-        let put =
-            Put { paths: vec![self.folder.clone()], prefix, excluded: GlobSet::new(&self.exclude)?, ..Put::default() };
+        let put = Put { paths: vec![self.folder.clone()], prefix, excluded: self.exclude.clone(), ..Put::default() };
 
+        // Before the folder is read, so that what others write meanwhile does not seem to have left it.
+        let before = listing(&client)?;
         let mut remarks = Remarks::default();
         let (mut uploads, mut codes) = put.list(session, None, &mut remarks);
-        let before = listing(&client)?;
-        let gone = if self.delete || self.delete_most { self.gone(&put, &uploads, &before)? } else { Vec::new() };
-        let (mut ledger, files) = (Ledger::open(session, &client)?, uploads.len());
-        let total = files + codes.len() + gone.len();
-        uploads.retain(|upload| !ledger.is_unchanged(upload, &before));
-        let mut changes = Changes { unchanged: files - uploads.len(), ..Changes::default() };
+        let read_at = Instant::now();
+        let mut gone = match self.delete || self.delete_most {
+            true => self.gone(&put.prefix, &Present::new(&put, &uploads, &remarks), &before)?,
+            false => Vec::new(),
+        };
+        let (mut ledger, total) = (Ledger::open(session, &client)?, uploads.len() + codes.len() + gone.len());
+        let mut changes = Changes { unchanged: ledger.sift(&client, &mut uploads, &before)?, ..Changes::default() };
 
         if self.dry_run {
+            remarks.print();
             let names = uploads.iter().map(|upload| upload.name.as_str());
             (changes.added, changes.replaced) = names.partition(|name| before.get(name).is_none());
         } else {
-            let sent = send_all(session, &client, &mut uploads, remarks)?;
+            let sent = send_all(session, &client, &mut uploads, Some(before.snapshot()), remarks)?;
             codes.extend(sent.codes);
             let after = if sent.stored.is_empty() { before.clone() } else { listing(&client)? };
             for name in sent.stored.iter().map(|(upload, _)| upload.name.as_str()) {
@@ -107,6 +125,15 @@ impl Sync {
                 }
             }
             ledger.save(&sent.stored, &before, &after)?;
+        }
+        // An editor that saves a file, or somebody who moves a folder, may have had it away for a moment.
+        if codes.is_empty() && !gone.is_empty() {
+            std::thread::sleep(CHORE_PAUSE.saturating_sub(read_at.elapsed()));
+            let mut remarks = Remarks::default();
+            let (files, failed) = put.list(session, None, &mut remarks);
+            codes = failed;
+            let present = Present::new(&put, &files, &remarks);
+            gone.retain(|listed| !present.keeps(listed.name));
         }
         // What seems gone may be in a folder that could not be read, or may have moved to a name that was not stored.
         if !codes.is_empty() && !gone.is_empty() {
@@ -119,20 +146,18 @@ impl Sync {
                 changes.deleted.extend(delete(session, &client, some, &prospects, &mut codes)?);
             }
         }
-        self.report(changes)?;
-        exit::summary(&codes, total)
+        // A pipe that is no longer read counts as success, and must not hide a failure.
+        let reported = self.report(changes);
+        exit::summary(&codes, total).and(reported)
     }
 
     /// The documents that have no file.
-    fn gone<'a>(&self, put: &'a Put, uploads: &[Upload], listing: &'a Listing) -> Result<Vec<Listed<'a>>> {
-        let files: HashSet<_> = uploads.iter().map(|upload| upload.name.as_str()).collect();
+    fn gone<'a>(&self, prefix: &'a str, present: &Present, listing: &'a Listing) -> Result<Vec<Listed<'a>>> {
         let (kept, gone): (Vec<_>, Vec<_>) =
-            listing.starting_with(&put.prefix).filter(|it| !it.is_text).partition(|it| {
-                let path = &it.name[put.prefix.len()..];
-                files.contains(it.name) || is_litter(path) || is_excluded(&put.excluded, path.as_ref())
-            });
+            listing.starting_with(prefix).filter(|it| !it.is_text).partition(|it| present.keeps(it.name));
         let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * gone.len()).count() < 2 * gone.len();
-        let is_most = is_most_of_all || gone.len() > kept.len().max(FEW) || files.is_empty() && !gone.is_empty();
+        let is_most =
+            is_most_of_all || gone.len() > kept.len().max(FEW) || present.files.is_empty() && !gone.is_empty();
         if is_most && !self.delete_most {
             let why = format!(
                 "this would delete {} of {} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
@@ -172,7 +197,7 @@ fn delete<'a>(
 ) -> Result<Vec<&'a str>> {
     let (now, at_once, mut deleted) = (listing(client)?, window(session)?.writes, Vec::new());
     let (client, (receipts, to_settle)) = (client.having_seen(now.snapshot()), watch::channel(Stored::default()));
-    let untouched = gone.iter().filter(|old| now.get(old.name).is_some_and(|new| new.serial == old.serial));
+    let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old));
     let delete = async |text: &'a str| {
         let name = Name::new(text)?;
         anyhow::Ok(prospects.in_turn(async || prospects.check().map(|()| client.delete(name.clone()))?.await).await?)

@@ -8,7 +8,7 @@ use crate::long::{pdf, with_long_documents};
 
 impl User {
     /// For what the page and programs can write, and the commands cannot.
-    fn as_a_program(&self, work: impl AsyncFnOnce(Client)) {
+    pub fn as_a_program(&self, work: impl AsyncFnOnce(Client)) {
         let profile = Profile::load(self.library("writer.toml")).unwrap();
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(async { work(Client::open(&profile, Options::forgetful()).unwrap()).await });
@@ -164,7 +164,7 @@ fn a_text_that_was_purged_is_not_made_anew_but_one_that_the_export_lost_is() {
         line[key] = value;
         user.write("backup/other.jsonl", format!("{line}\n"));
         user.run(&["rm", "a.pdf"]).succeeds();
-        user.run(&["put", "--details", "backup/other.jsonl", "backup/documents"]).succeeds();
+        user.run(&["put", "--details", "backup/other.jsonl", "backup/documents/a.pdf"]).succeeds();
         assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["Sealed."], "{key}");
     }
 }

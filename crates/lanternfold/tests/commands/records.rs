@@ -86,3 +86,15 @@ fn a_repeat_that_has_nothing_to_send_still_has_the_earlier_writes_settled() {
     user.nodes().iter().filter(|node| node.role == "librarian").for_each(|node| node.kill());
     user.run(&["import", "cases.csv"]).fails(7, &[]);
 }
+
+#[test]
+fn a_repeat_stores_again_what_somebody_has_replaced_with_as_many_bytes_and_names_a_row_that_may_be_cut() {
+    let user = User::with_library(0);
+    user.write("cases.csv", "name,text\na,Affirmed.\nb,Won.\nc,\n");
+    user.run(&["import", "cases.csv"]).fails(2, &["1 of 3 failed"]);
+    user.write("a", "Reversed.");
+    user.run(&["put", "a", "--state", "other"]).succeeds();
+    user.write("cases.csv", "name,text\na,Affirmed.\nb,Won.\nc,Granted");
+    user.run(&["import", "cases.csv"]).fails(0, &["line 4 (c): no line break", "An earlier run had stored 1 more."]);
+    assert_eq!(user.run(&["get", "a"]).bytes(), b"Affirmed.");
+}

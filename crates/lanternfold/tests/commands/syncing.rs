@@ -1,6 +1,10 @@
 //! Keeping the library in step with a folder.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
+
+use lanternfold_client::{Details, Fields};
 
 use crate::User;
 
@@ -14,6 +18,14 @@ impl User {
 
     fn snapshot(&self) -> u64 {
         self.run(&["search", "--json", "a"]).json()["snapshot"].as_u64().unwrap()
+    }
+
+    /// Leaves it no other detail.
+    fn retitle(&self, name: &str, title: &str) {
+        let details = Details::new(&Fields { title: Some(title.into()), ..Fields::default() }).unwrap();
+        self.as_a_program(async |client| {
+            assert!(client.describe(name.parse().unwrap(), details).await.unwrap().existed)
+        });
     }
 
     fn logged(&self) -> Vec<String> {
@@ -125,4 +137,119 @@ fn a_collection_is_synced_apart_from_everybodys_and_only_by_its_members() {
         assert_eq!(user.sync(&["--profile", &member, "--collection", "A", "--delete"]), counts);
     }
     user.run(&["sync", "in", "--profile", &member, "--collection", "B"]).fails(6, &[]);
+}
+
+#[test]
+fn the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off() {
+    let user = User::with_library(0);
+    user.write("in/1.pdf", crate::search::pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]));
+    user.run(&["import", "in"]).succeeds();
+    let docket = || user.run(&["search", "", "--json"]).json()["documents"][0]["docket"].clone();
+    assert_eq!(docket(), "10-209");
+    user.run(&["put", "in", "--clear-details"]).succeeds();
+    user.retitle("1.pdf", "L. v. C.");
+    assert_eq!(user.sync(&["--state", "other"]), [0, 0, 0, 1]);
+    user.run(&["put", "in", "--keep-details", "--state", "third"]).succeeds();
+    assert_eq!(user.logged().len(), 2);
+
+    user.write("list.csv", "name,court\n1.pdf,Supreme Court\n");
+    user.run(&["put", "in", "--details", "list.csv"]).succeeds();
+    user.run(&["put", "in/1.pdf"]).succeeds();
+    assert!(docket().is_null());
+}
+
+#[test]
+fn what_comes_back_or_is_corrected_while_it_runs_is_not_deleted() {
+    let user = User::with_library(0);
+    let names = ["back", "corrected", "gone"];
+    names.iter().for_each(|name| user.write(&format!("in/{name}"), name));
+    user.sync(&[]);
+    names.iter().for_each(|name| fs::remove_file(user.path(&format!("in/{name}"))).unwrap());
+    // Their cautions fill the pipe, which holds the command between its uploads and its deletions.
+    let long = vec!["x".repeat(240); 4].join("/");
+    (0..150).for_each(|number| user.write(&format!("in/{long}/{number}.txt"), ""));
+    let mut sync = user.command(&["sync", "in", "--delete-most", "--json"]);
+    let mut sync = crate::Running(sync.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = sync.0.stderr.take().unwrap();
+    said.read_exact(&mut [0]).unwrap();
+    user.write("in/back", "back");
+    user.retitle("corrected", "Ash v. Elm");
+    said.read_to_end(&mut Vec::new()).unwrap();
+    assert!(sync.0.wait().unwrap().success());
+    assert_eq!(Vec::from_iter(user.run(&["ls"]).lines().into_iter().filter(|it| it.len() < 10)), names[..2]);
+}
+
+#[test]
+fn a_sync_that_has_nothing_to_do_still_has_earlier_deletions_settled() {
+    let user = User::with_library(0);
+    fs::create_dir(user.path("in")).unwrap();
+    assert_eq!(user.sync(&["--delete"]), [0; 4]);
+    user.nodes().iter().filter(|node| node.role == "librarian").for_each(|node| node.kill());
+    user.run(&["sync", "in", "--delete"]).fails(7, &[]);
+}
+
+#[test]
+fn a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founded_from_an_export() {
+    let mut user = crate::long::with_long_documents();
+    let admin = user.library("admin.toml");
+    user.write("in/sealed.txt", "The child's address.");
+    user.write("in/deleted first.txt", "The child's name.");
+    user.write("in/a.pdf", crate::long::pdf("Sealed.", 2 * crate::SLOT_BYTES));
+    user.write("rows.csv", "name,text\nsealed.txt,The child's address.\n");
+    user.sync(&[]);
+    user.run(&["rm", "deleted first.txt"]).succeeds();
+    let profile = lanternfold_client::Profile::load(&admin).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = lanternfold_client::Client::open(&profile, lanternfold_client::Options::forgetful()).unwrap();
+        for name in ["sealed.txt", "deleted first.txt", "a.pdf.txt"] {
+            client.admin().purge(name.parse().unwrap()).await.unwrap();
+        }
+    });
+    let is_left_out = |user: &User, command: &str| {
+        user.run(&Vec::from_iter(command.split(' '))).fails(0, &["sealed.txt", "left out", "purged"])
+    };
+    for command in ["sync in --state new", "put in/a.pdf in/sealed.txt --keep-details", "import in", "import rows.csv"]
+    {
+        is_left_out(&user, command);
+    }
+    is_left_out(&user, "sync in --prefix moved --exclude a.pdf");
+    assert_eq!(user.run(&["ls"]).lines(), ["a.pdf"]);
+
+    user.write("redacted.txt", "The child's ███.");
+    user.run(&["put", "redacted.txt", "--name", "sealed.txt"]).succeeds();
+    user.run(&["--profile", &admin, "export", "backup"]).succeeds();
+    user.stop(rustix::process::Signal::TERM);
+    fs::remove_dir_all(user.library("")).unwrap();
+    user.up(&["--from", "backup", "--long-documents", "--port", &crate::free_ports()]);
+    for new in ["in/b.txt", "in/c.txt"] {
+        user.write(new, "Affirmed.");
+        is_left_out(&user, "put in");
+    }
+    assert_eq!(user.run(&["ls"]).lines(), ["a.pdf", "b.txt", "c.txt", "sealed.txt"]);
+    assert_eq!(user.run(&["get", "sealed.txt"]).bytes(), user.read("redacted.txt"));
+}
+
+#[test]
+fn output_that_cannot_be_written_neither_stops_it_nor_hides_a_failure_and_no_name_steers_the_terminal() {
+    let user = User::with_library(0);
+    user.write("in/gone.txt", "Vacated.");
+    user.sync(&[]);
+    fs::rename(user.path("in/gone.txt"), user.path("in/.draft-0123456789abcdef")).unwrap();
+    user.write("in/empty.txt", "");
+    let full = fs::File::create("/dev/full").unwrap();
+    assert!(user.command(&["sync", "in", "--delete-most"]).stderr(full).output().unwrap().status.success());
+    assert_eq!(user.run(&["ls"]).lines(), ["empty.txt"]);
+
+    ["in/a.txt", "in/b\x1b[2K\n"].iter().for_each(|name| user.write(name, "Affirmed."));
+    let closed = std::io::pipe().unwrap().1;
+    crate::Ran(user.command(&["sync", "in"]).stdout(closed).output().unwrap()).fails(2, &[r"in/b\u{1b}[2K\n: "]);
+}
+
+#[test]
+fn no_file_is_called_unchanged_while_too_few_servers_hold_it() {
+    let user = User::with_library(0);
+    user.write("in/a.txt", "Affirmed.");
+    user.sync(&[]);
+    user.nodes().iter().filter(|node| node.role == "server").take(7).for_each(|node| node.kill());
+    user.run(&["put", "in"]).fails(4, &["refused"]);
 }

@@ -7,6 +7,7 @@ use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, Na
 use lanternfold_protocol::trust::Seen;
 
 use super::Remains;
+use super::purges::Purges;
 use super::written::Written;
 use crate::seating::{Edit, Put, SeatingPlan};
 
@@ -21,6 +22,7 @@ pub struct Deeds {
     /// The documents that were replaced or deleted, each with the number of the entry that did it.
     pub displaced: Vec<(u64, Put)>,
     pub purged: Vec<NameTag>,
+    pub purges: Purges,
     /// Of the volumes that are given up.
     pub remains: Vec<Remains>,
     fetched: Fetched,
@@ -37,6 +39,7 @@ impl Deeds {
             entries: Vec::new(),
             displaced: Vec::new(),
             purged: Vec::new(),
+            purges: Purges::new(archive),
             remains: Vec::new(),
             fetched,
             written,
@@ -121,6 +124,7 @@ impl Deeds {
             let tags = NameTag::purged_with(plan.catalog().keyring(), name);
             self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
             self.purged.extend(tags);
+            self.purges.note(NameTag::of(plan.catalog().keyring(), name, false));
         } else {
             self.displaced.extend(old.map(|old| (entry, old)));
         }

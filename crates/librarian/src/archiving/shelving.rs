@@ -45,7 +45,7 @@ impl Shelving {
             let size = volume.coded.bytes as usize;
             let is_small = size < 2 * bytes && size.max(bytes) < self.full_bytes;
             bytes += size;
-            is_small && (volume.versions.is_empty() || !self.is_long_ago(volume.first_ms))
+            is_small && (volume.versions.iter().all(|kept| kept.entry == 0) || !self.is_long_ago(volume.first_ms))
         };
         shelf.iter().rev().take_while(joins).count()
     }

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, WriteId};
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, NameTag, Person, Shelf, WriteId};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::Choices;
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::{Digest, Seen};
 use lanternfold_protocol::{Members, Refusal};
 
 use super::Current;
@@ -17,7 +17,7 @@ use super::reuse::Reuse;
 use crate::archiving::{Archivist, Deeds};
 use crate::delivery::Parcel;
 use crate::losses::Losses;
-use crate::seating::{Edit, SeatingPlan};
+use crate::seating::{Edit, SeatingPlan, content_mark};
 use crate::stripes::{self, Sources, StripeCache};
 use crate::subject::Subject;
 use crate::{checkpoints, text_index, wide};
@@ -173,12 +173,16 @@ impl<'a> Draft<'a> {
                     sources.read(members, seating, self.stripe_cache, old.occupants().collect()).await?;
                     plan.reseal(&self.keyring, old.to_version(|old| sources.document_of(old)));
                 }
+                let same = repeat.as_ref().and_then(|_| plan.standing(name));
+                let barred_by = if let Edit::Put(put) = edit { put.barred_by(same.as_ref()) } else { Vec::new() };
                 let put = deeds.put_of(edit);
-                let renewal = Reuse::of_storing(seating, put).renewal(members, plan, &choices.scarce, put).await;
-                renewal.and_then(|renewal| {
-                    let written = deeds.write(plan, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen);
-                    written.inspect(|_| renewal.add_to(plan))
-                })
+                let renewal = match Reuse::of_storing(seating, put).renewal(members, plan, &choices.scarce, put).await {
+                    Ok(renewal) => renewal,
+                    Err(refusal) => return Ok(Some(refusal)),
+                };
+                let written =
+                    self.write(&barred_by, by, name, repeat.map(Edit::Put).as_ref().unwrap_or(edit), *seen).await;
+                written.inspect(|_| renewal.add_to(&mut self.plan))
             }
             Subject::Index(write) => Ok(write.add_to(plan)),
             Subject::GiveUp { by, roots } => {
@@ -194,6 +198,44 @@ impl<'a> Draft<'a> {
         if let Subject::Document { name, .. } = subject {
             self.names.insert(name.clone());
         }
+    }
+
+    /// As [`Deeds::write`], unless a purge has left one of the marks that the edit is `barred_by`. A purge leaves its own.
+    async fn write(
+        &mut self,
+        barred_by: &[NameTag],
+        by: &Person,
+        name: &Name,
+        edit: &Edit,
+        seen: Option<Seen>,
+    ) -> Result<bool, Refusal> {
+        let logged =
+            self.archivist.purges_in_the_log(self.members, &self.keyring, self.parent.seating.catalog.archive());
+        self.deeds.purges.check(barred_by, logged).await?;
+        let content = if matches!(edit, Edit::Purge) { self.last_content_of(name).await } else { None };
+        let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
+        content.into_iter().for_each(|mark| self.deeds.purges.note(mark));
+        if !barred_by.is_empty() {
+            self.deeds.purges.keep_what_was_read();
+        }
+        Ok(existed)
+    }
+
+    /// The mark of the document that a name has, or else of its newest version. A purge goes on if that cannot be read.
+    async fn last_content_of(&mut self, name: &Name) -> Option<NameTag> {
+        let (seating, archive) = (&self.parent.seating, self.parent.seating.catalog.archive());
+        let last = match self.plan.standing(name) {
+            Some(standing) => standing,
+            None => {
+                let tag = NameTag::of(&self.keyring, name, false);
+                let mut versions = archive.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions);
+                let entry = versions.rfind(|kept| kept.tag == tag)?.entry;
+                self.archivist.fetch(self.members, &self.keyring, archive, [entry].into()).await.remove(&entry)?.ok()?
+            }
+        };
+        let document = last.occupants().next()?;
+        self.sources.read(self.members, seating, self.stripe_cache, vec![document]).await.ok()?;
+        content_mark(&seating.scheme, &self.keyring, name, &self.sources.document_of(document)?.bytes)
     }
 
     /// Plans what comes after the writes. Returns whether the commit has anything to do so far.

@@ -1,12 +1,20 @@
 //! Between a document in its seats and a version in the archive.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{EarlierDetails, Limits, Name, NameTag, Opened, RecordSealer, Seated, Version};
+use lanternfold_protocol::catalog::{
+    Details, EarlierDetails, Limits, Name, NameTag, Opened, RecordSealer, Seated, Version,
+};
 use lanternfold_protocol::keyring::{Generation, Keyring};
 use lanternfold_scheme::Scheme;
 
 use super::{Occupant, Put, SeatingPlan};
 use crate::wide::{Long, Supply};
+
+/// What a purge leaves in the archive of the document in this `seat`, by which to know it again.
+pub fn content_mark(scheme: &Scheme, keyring: &Keyring, name: &Name, seat: &[u8]) -> Option<NameTag> {
+    let content = Opened::new(keyring, Limits { slot_bytes: scheme.slot_bytes }, name, seat).ok()?.content()?;
+    Some(NameTag::of_content(keyring, name.collection(), content))
+}
 
 impl SeatingPlan<'_> {
     /// The document that a write to `name` would displace, as the put that would bring it back.
@@ -18,6 +26,8 @@ impl SeatingPlan<'_> {
             text,
             details: self.details_of(name),
             earlier: EarlierDetails::Clear,
+            is_one_of_many: false,
+            content: None,
             is_alone: false,
             is_reseal: false,
         })
@@ -26,9 +36,10 @@ impl SeatingPlan<'_> {
     /// The document that `put` would displace, if that may be the same one and it matters whether it is.
     pub fn rival_of(&self, put: &Put) -> Option<Put> {
         let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
-        let has_more_details =
-            put.earlier == EarlierDetails::KeepIfSame && put.details.over(&old.details) != put.details;
-        (has_more_details || put.must_be_a_repeat() || put.earlier == EarlierDetails::LeaveIfSame).then_some(old)
+        let may_guess_again = old.details.given() != Details::default() && !put.details.guessed().is_empty();
+        let has_other_details = put.earlier == EarlierDetails::KeepIfSame
+            && (may_guess_again || put.details.over(&old.details) != put.details);
+        (has_other_details || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
     }
 
     /// Seals the [standing](Self::standing) version of a name under the newest generation. It keeps its seat and its serial.
@@ -67,7 +78,18 @@ impl Put {
         let (document, lodger) = occupant(name.clone(), length, is_text, seat)?;
         let long = lodger.map(|lodger| Long { lodger, supply: Supply::Held, has_company: false }.into());
         let text = text.and_then(|(length, seat)| Some(occupant(name.of_text()?, length, true, seat)?.0));
-        Some(Self { document, long, text, details, earlier: EarlierDetails::Clear, is_alone: false, is_reseal: false })
+        let earlier = EarlierDetails::Clear;
+        Some(Self {
+            document,
+            long,
+            text,
+            details,
+            earlier,
+            is_one_of_many: false,
+            content: None,
+            is_alone: false,
+            is_reseal: false,
+        })
     }
 
     /// For the text of a PDF that was given up. It may be all that is left, so it can be restored without that PDF.
@@ -86,19 +108,50 @@ impl Put {
         // Of a rival that came in chunks, that is only its writer's word.
         let is_known = !self.long().is_some_and(|long| matches!(long.supply, Supply::Shelved(_)));
         // A PDF's text goes with its PDF, as an upload must not.
-        self.earlier == EarlierDetails::LeaveIfSame
+        self.is_one_of_many
             && !rival.document.entry.is_text
             && is_known
             && !adds_text
-            && self.details.over(&rival.details) == rival.details
+            && self.details_as_repeat(&rival.details) == rival.details
     }
 
     /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.
     pub fn as_repeat_of(&self, rival: Version, scheme: &Scheme, keyring: &Keyring) -> Option<Self> {
-        let seats = [self.to_version(|new| new.document.clone()).seat, rival.seat];
-        let limits = Limits { slot_bytes: scheme.slot_bytes };
-        let [new, old] = seats.map(|seat| Opened::new(keyring, limits, self.name(), &seat).ok());
-        new?.is_same_as(&old?).then(|| Self { earlier: EarlierDetails::Keep, ..self.clone() })
+        let (own, limits) = (self.to_version(|new| new.document.clone()), Limits { slot_bytes: scheme.slot_bytes });
+        let are_same = |name: &Name, seats: [&Bytes; 2]| {
+            let [new, old] = seats.map(|seat| Opened::new(keyring, limits, name, seat).ok());
+            new.zip(old).is_some_and(|(new, old)| new.is_same_as(&old))
+        };
+        let has_same_text = || match (&self.text, &own.text, &rival.text) {
+            (Some(text), Some((_, new)), Some((_, old))) => are_same(&text.name, [new, old]),
+            (_, new, old) => new.is_none() && old.is_none(),
+        };
+        // One that clears what was there, as from a backup, replaces another text too.
+        let is_same = are_same(self.name(), [&own.seat, &rival.seat])
+            && (self.earlier != EarlierDetails::Clear || has_same_text());
+        let details = self.details_as_repeat(&rival.details);
+        is_same.then(|| Self { details, earlier: EarlierDetails::Clear, ..self.clone() })
+    }
+
+    /// What the name is known by afterwards, if it had the same bytes with the `earlier` details. The same bytes would only
+    /// give the same guesses again, which somebody may have taken off.
+    fn details_as_repeat(&self, earlier: &Details) -> Details {
+        match self.earlier {
+            EarlierDetails::Clear => self.details.clone(),
+            _ if self.is_one_of_many || earlier.given() != Details::default() => self.details.given().over(earlier),
+            _ => self.details.over(earlier),
+        }
+    }
+
+    /// The marks of purges that would bar it: those of all that it would add without anybody having chosen that. `same` is its
+    /// rival, if that has the same bytes.
+    pub fn barred_by(&self, same: Option<&Self>) -> Vec<NameTag> {
+        let is_new = |own: &&Occupant| same.is_none_or(|same| same.occupants().all(|old| old.name != own.name));
+        let filled = self.occupants().filter(|_| self.is_one_of_many).filter(is_new);
+        filled
+            .map(|occupant| NameTag::of_key(occupant.key, false))
+            .chain(self.content.filter(|_| same.is_none()))
+            .collect()
     }
 
     /// What the archive keeps of it. `document_of` has the bytes of those occupants that are not new.

@@ -46,6 +46,7 @@ impl Observer for Requests {
             Refusal::OtherLibrarian => "other_librarian",
             Refusal::UnknownKey => "unknown_key",
             Refusal::Changed => "changed",
+            Refusal::Purged => "purged",
             Refusal::ArchiveFull => "archive_full",
             Refusal::TurnedDown(..) => "turned_down",
             Refusal::Expired(_) => "expired",

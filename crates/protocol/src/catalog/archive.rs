@@ -9,7 +9,7 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Name, NameKey};
-use crate::keyring::Keyring;
+use crate::keyring::{CollectionId, Keyring};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -58,7 +58,7 @@ pub struct Volume {
     pub first_ms: u64,
     /// And when its last was.
     pub last_ms: u64,
-    /// The versions in it that can be restored.
+    /// The versions in it that can be restored. A volume of the log has [marks](Archive::purge_marks) here, whose entry is 0.
     pub versions: Vec<KeptVersion>,
     /// Whether it also holds the bytes of purged ones, and so must be written anew.
     pub holds_purged: bool,
@@ -184,6 +184,12 @@ impl Archive {
         self.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions).copied()
     }
 
+    /// The tag of each [name](NameTag::of) that has been purged, and of the [bytes](NameTag::of_content) that it had last.
+    /// Unless [`NameTag::NO_OTHERS`] is among them, the log may tell of more names.
+    pub fn purge_marks(&self) -> impl Iterator<Item = NameTag> {
+        self.shelf(Shelf::Log).iter().flat_map(|volume| &volume.versions).map(|mark| mark.tag)
+    }
+
     /// What counts against [`Keeping::bytes`].
     pub fn weight(&self) -> u64 {
         let weight = |one: &Arc<Volume>| u64::from(one.coded.bytes) + one.versions.len() as u64 * Self::VERSION_WEIGHT;
@@ -260,6 +266,9 @@ impl ArchiveChanges {
 }
 
 impl NameTag {
+    /// No name's. Among the [marks of purges](Archive::purge_marks), it says that they are all there.
+    pub const NO_OTHERS: Self = Self([0; 16]);
+
     /// The tag of this name. A long PDF's text has another than a document that somebody uploaded under its name.
     pub fn of(keyring: &Keyring, name: &Name, is_text: bool) -> Self {
         Self::of_key(keyring.tag(name), is_text)
@@ -269,6 +278,11 @@ impl NameTag {
     pub fn purged_with(keyring: &Keyring, name: &Name) -> Vec<Self> {
         let text = name.of_text().map(|text| Self::of(keyring, &text, true));
         [false, true].into_iter().map(|is_text| Self::of(keyring, name, is_text)).chain(text).collect()
+    }
+
+    /// What stands for a [content](crate::catalog::Opened::content) in one collection. Only the staff can test a guess at it.
+    pub fn of_content(keyring: &Keyring, CollectionId(collection): CollectionId, content: Digest) -> Self {
+        Self::of(keyring, &Name::reserved(format!("{collection} {content}")).within(CollectionId::STAFF), false)
     }
 
     /// As [`Self::of`], for a name that has been hashed.

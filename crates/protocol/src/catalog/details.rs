@@ -59,9 +59,32 @@ pub enum EarlierDetails {
     /// They are kept, and the put is refused as changed unless the name has this document, byte for byte. A writer
     /// learns in this way whether a file is stored already, without retrieving it.
     Repeat,
-    /// As [`Self::KeepIfSame`], but a put that would change neither bytes nor details is not logged, and keeps no earlier
-    /// version. So an import can be repeated. A document that goes in chunks is always stored.
+    /// As [`Self::KeepIfSame`], [for one put of many](Self::for_many).
     LeaveIfSame,
+    /// As [`Self::Clear`], for one of many.
+    LeaveOrClear,
+    /// As [`Self::Keep`], for one of many.
+    LeaveOrKeep,
+}
+
+impl EarlierDetails {
+    /// The same for the documents of a folder or a table, which nobody has chosen one by one, and which may come again and
+    /// again. Such a put is not logged, and keeps no earlier version, if it would change neither bytes nor details. A
+    /// document that goes in chunks is always stored. And it is refused if it would bring new bytes to a name that has ever
+    /// been purged, or a purged document to another name.
+    pub fn for_many(self) -> Self {
+        match self {
+            Self::KeepIfSame => Self::LeaveIfSame,
+            Self::Clear => Self::LeaveOrClear,
+            Self::Keep => Self::LeaveOrKeep,
+            other => other,
+        }
+    }
+
+    /// The reverse of [`Self::for_many`].
+    pub fn for_one(self) -> Self {
+        [Self::KeepIfSame, Self::Clear, Self::Keep].into_iter().find(|one| one.for_many() == self).unwrap_or(self)
+    }
 }
 
 /// The start of a document as plain text, from which the librarian guesses the details that its writer did not give.
@@ -175,6 +198,11 @@ impl Details {
     pub fn or_guessed(&self, guesses: &Self) -> Self {
         let guesses = guesses.cells().map(|cell| Cell { is_guess: true, ..cell });
         Self::first_of([self.cells(), guesses])
+    }
+
+    /// These details without those that are only guesses.
+    pub fn given(&self) -> Self {
+        Self::first_of([self.cells().map(Cell::if_given)])
     }
 
     /// Which of the [`Fields`] are only guesses, by their names in JSON.

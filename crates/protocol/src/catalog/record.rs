@@ -173,6 +173,15 @@ impl Opened {
         }
     }
 
+    /// A hash that is the same for two documents if [they are](Self::is_same_as), whatever their names. An empty one has none.
+    pub fn content(&self) -> Option<Digest> {
+        let own = match self.long {
+            Some((_, secret)) => secret.fingerprint.into(),
+            None => self.unpack(Vec::new()).ok()?,
+        };
+        (self.length > 0).then(|| Digest::of_parts([&(self.length as u64).to_le_bytes()[..], &own]))
+    }
+
     /// The document. For a long one, `ranges` are its verified bytes as they are stored, and perhaps their padding. The time
     /// this takes tells of the document.
     pub fn unpack(&self, mut ranges: Vec<u8>) -> Result<Vec<u8>, Damaged> {

@@ -68,6 +68,12 @@ impl SealedListing {
         self.runs.iter().flat_map(|run| run.collections()).collect()
     }
 
+    /// The last [serial](crate::catalog::Listed::serial) that its runs know this collection to have given, or 0.
+    pub fn last_serial(&self, keyring: &Keyring, collection: CollectionId) -> u64 {
+        let tables = self.runs.iter().flat_map(|run| run.tables(keyring, collection)).map_while(Result::ok);
+        tables.map(|table| table.last_serial).max().unwrap_or(0)
+    }
+
     /// One collection's documents in name order, a few MB at a time. Stop at the first error.
     pub fn pages(&self, keyring: &Keyring, collection: CollectionId) -> impl Iterator<Item = Result<Table, Unopened>> {
         self.merged(keyring, collection, false)

@@ -151,7 +151,11 @@ pub fn split_citations(text: &str) -> Vec<String> {
         let mut from = 0;
         for start in starts.chain([run.len()]) {
             let part = run[std::mem::replace(&mut from, start)..start].trim_end().trim_end_matches(" and");
-            parts.push(part.trim_matches(|one: char| one.is_whitespace() || ",|/[".contains(one)).to_owned());
+            let is_between = |one: char| one.is_whitespace() || ",|/[".contains(one);
+            let part = part.trim_end_matches(is_between);
+            // The brackets of `[2019] UKSC 5` are its own.
+            let has_own_brackets = part.contains("] ");
+            parts.push(part.trim_start_matches(|one| is_between(one) && !(one == '[' && has_own_brackets)).to_owned());
         }
     }
     parts.retain(|part| !part.is_empty());

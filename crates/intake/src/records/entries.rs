@@ -1,0 +1,151 @@
+//! Cutting a stream into records, whose fields have no meaning yet.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+
+use super::cells::Tally;
+use super::input::Input;
+use super::layout::{Heading, Layout};
+use super::recovery::{Recovery, WEIGHED_BYTES};
+use super::{Fault, Found, Lines, RecordError, object};
+use crate::details::table::Entry;
+
+/// Each of several files that were joined may begin with it.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub struct Entries<R> {
+    input: Input<R>,
+    /// JSON has none.
+    heading: Option<Heading>,
+    pub tally: Tally,
+    pub is_piped: bool,
+    /// How many rows of the first table have had each number of cells.
+    pub widths: BTreeMap<usize, usize>,
+    is_first_table: bool,
+    /// Whether the last row lacked its line break.
+    pub was_unended: bool,
+    /// Whether it had quotes around every value.
+    was_all_quoted: Option<bool>,
+    is_in_an_array: bool,
+}
+
+/// After the outer error nothing has been passed, since the record's end is not known.
+type Outcome = Result<Result<Entry, RecordError>, RecordError>;
+
+impl<R: Read> Entries<R> {
+    pub fn new(input: Input<R>, heading: Option<Heading>, tally: Tally) -> Self {
+        Self {
+            input,
+            heading,
+            tally,
+            is_piped: false,
+            widths: BTreeMap::new(),
+            is_first_table: true,
+            was_unended: false,
+            was_all_quoted: None,
+            is_in_an_array: false,
+        }
+    }
+
+    pub fn next(&mut self, layout: &Layout) -> io::Result<Option<Found<Entry>>> {
+        while self.pass_gap()? {
+            let first = self.input.line;
+            let read = match self.heading {
+                Some(_) => self.row(layout)?,
+                None => Some(self.object(layout)?),
+            };
+            return Ok(Some(match read {
+                None => continue,
+                Some(Ok(entry)) => (Lines(first, self.input.line), entry),
+                Some(Err(why)) if self.heading.is_some() => (Lines(first, self.pass_bad_row()?), Err(why)),
+                Some(Err(why)) => (Lines(first, self.pass_bad_object()?), Err(why)),
+            }));
+        }
+        let end = Lines(self.input.line, self.input.line);
+        Ok(std::mem::take(&mut self.is_in_an_array).then_some((end, Err(RecordError::OpenArray))))
+    }
+
+    /// Passes what lies between two records, which for JSON may be an array's marks. Returns whether anything follows.
+    fn pass_gap(&mut self) -> io::Result<bool> {
+        let is_json = self.heading.is_none();
+        while self.input.pass_any(if is_json { b"\r\n\x1a\t ," } else { b"\r\n\x1a" })? {
+            self.input.look_ahead(BYTE_ORDER_MARK.len())?;
+            match self.input.ahead() {
+                ahead if ahead.starts_with(BYTE_ORDER_MARK) => self.input.pass(BYTE_ORDER_MARK.len()),
+                &[bracket @ (b'[' | b']'), ..] if is_json => {
+                    self.is_in_an_array = bracket == b'[';
+                    self.input.pass(1);
+                }
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    fn object(&mut self, layout: &Layout) -> io::Result<Outcome> {
+        let read = self.input.parse(|ahead, _| object::read(ahead, layout))?;
+        Ok(read.inspect(|&(_, bytes)| self.input.pass(bytes)).map(|(entry, _)| entry))
+    }
+
+    /// `None` for a row that stands for nothing, or that heads another table.
+    fn row(&mut self, layout: &Layout) -> io::Result<Option<Outcome>> {
+        let Some(heading) = &self.heading else { return Ok(None) };
+        self.input.look_ahead(Heading::MOST_BYTES)?;
+        if let Some((next, bytes)) = layout.heading_after(heading, self.input.ahead()) {
+            (self.heading, self.is_first_table) = (Some(next), false);
+            self.input.pass(bytes);
+            return Ok(None);
+        }
+        let cells = match self.input.parse(|ahead, is_all| self.tally.read(ahead, is_all, heading.separator))? {
+            Ok(cells) => cells,
+            Err(why) => return Ok(Some(Err(why))),
+        };
+        self.was_unended = cells.bytes == self.input.ahead().len();
+        self.was_all_quoted = Some(cells.values.iter().all(|cell| cell.is_quoted || cell.bytes.is_empty()));
+        *self.widths.entry(cells.values.len()).or_default() += usize::from(self.is_first_table);
+        self.input.pass(cells.bytes);
+        let is_broken_off = self.is_piped && self.was_unended;
+        let entry = heading.entry(cells.values).transpose();
+        Ok(entry.map(|entry| Ok(if is_broken_off { Err(RecordError::Unended) } else { entry })))
+    }
+
+    /// Returns its last line.
+    fn pass_bad_row(&mut self) -> io::Result<u64> {
+        let quotes_all = self.was_all_quoted == Some(true) && self.input.ahead().starts_with(b"\"");
+        loop {
+            self.input.pass_line()?;
+            let last = self.input.line;
+            let (true, Some(heading)) = (self.pass_gap()?, &self.heading) else { return Ok(last) };
+            let recovery = Recovery { heading, tally: self.tally, quotes_all };
+            self.input.look_ahead(WEIGHED_BYTES)?;
+            let next = self.input.parse(|ahead, is_all| match recovery.next_row(ahead, is_all) {
+                Err(0) => Err(Fault::Incomplete),
+                next => Ok(next),
+            })?;
+            // A row that is too long to be judged is reported in its turn.
+            let next @ (Ok(bytes) | Err(bytes)) = next.unwrap_or(Ok(0));
+            let own = self.input.ahead()[..bytes].iter().rposition(|byte| !b"\r\n".contains(byte));
+            let Some(own) = own else { return Ok(last) };
+            self.input.pass(own + 1);
+            if next.is_ok() {
+                return Ok(self.input.line);
+            }
+        }
+    }
+
+    /// Its lines go until one begins a record. Returns the last.
+    fn pass_bad_object(&mut self) -> io::Result<u64> {
+        // If it is spread over lines, the objects that are indented further are its parts.
+        let is_spread = matches!(self.input.ahead(), [b'{', b'\r' | b'\n', ..]);
+        let deepest = if is_spread { self.input.column } else { usize::MAX };
+        loop {
+            self.input.pass_line()?;
+            let (last, goes_on) = (self.input.line, self.pass_gap()?);
+            // The array's end may have gone with it.
+            self.is_in_an_array = false;
+            if !goes_on || self.input.ahead().starts_with(b"{") && self.input.column <= deepest {
+                return Ok(last);
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Which of a folder's files `put`, `sync` and `import` take. A link is judged both by its name and by where it leads, and
+//! only then followed.
+
+use std::path::{MAIN_SEPARATOR, Path, PathBuf};
+
+use lanternfold_client::vetting::is_litter;
+use lanternfold_export::Guard;
+use lanternfold_node::bad_input;
+use walkdir::{DirEntry, IntoIter, WalkDir};
+
+use super::exclusions::{Pattern, is_excluded};
+
+/// What lies at a path and below it.
+pub struct Walk {
+    root: PathBuf,
+    real_root: PathBuf,
+    excluded: Vec<Pattern>,
+    guard: Guard,
+    is_sorted: bool,
+    /// That of the root, and that of each link which is being followed, with the real folder that the link lies in.
+    walks: Vec<(IntoIter, Option<PathBuf>)>,
+}
+
+/// What a walk has come upon.
+pub enum Met {
+    File,
+    /// A system's or a program's own, and what it would be otherwise.
+    Litter(Box<Met>),
+    /// Why it is left out with all below it, though nobody has excluded it by that name.
+    LeftOut(&'static str),
+    Unreadable(anyhow::Error),
+}
+
+impl Walk {
+    /// For an upload into this collection, or to everybody.
+    pub fn sorted(root: &Path, collection: Option<&str>, excluded: &[Pattern]) -> Self {
+        Self::new(root, collection, excluded, true)
+    }
+
+    /// In the order of the disk, since sorting a folder holds all its entries.
+    pub fn unsorted(root: &Path, collection: Option<&str>) -> Self {
+        Self::new(root, collection, &[], false)
+    }
+
+    fn new(root: &Path, collection: Option<&str>, excluded: &[Pattern], is_sorted: bool) -> Self {
+        let (real_root, guard) = (root.canonicalize().unwrap_or_default(), Guard::new(root, collection));
+        let mut walk =
+            Self { root: root.into(), real_root, excluded: excluded.into(), guard, is_sorted, walks: Vec::new() };
+        walk.enter(WalkDir::new(root), None);
+        walk
+    }
+
+    fn enter(&mut self, folder: WalkDir, from: Option<PathBuf>) {
+        self.walks.push((if self.is_sorted { folder.sort_by_file_name() } else { folder }.into_iter(), from));
+    }
+
+    fn pass_over(&mut self, entry: &DirEntry) {
+        if let Some((walk, _)) = self.walks.last_mut().filter(|_| entry.file_type().is_dir() || entry.depth() == 0) {
+            walk.skip_current_dir();
+        }
+    }
+
+    fn judge(&mut self, entry: &DirEntry) -> std::io::Result<Option<Met>> {
+        let (path, kind) = (entry.path(), entry.file_type());
+        if is_excluded(&self.excluded, path.strip_prefix(&self.root).unwrap_or(path)) {
+            self.pass_over(entry);
+            return Ok(None);
+        }
+        if let Some(why) = self.guard.objection(path) {
+            self.pass_over(entry);
+            return Ok(Some(Met::LeftOut(why)));
+        }
+        // The root may be a pipe.
+        if entry.depth() == 0 {
+            return Ok((!path.metadata()?.is_dir()).then_some(Met::File));
+        }
+        if !kind.is_symlink() {
+            return Ok(kind.is_file().then_some(Met::File));
+        }
+        let real = path.canonicalize()?;
+        let from_root = self.way_to(&real);
+        if is_excluded(&self.excluded, &from_root) {
+            return Ok(Some(Met::LeftOut("it is a link to what is excluded")));
+        }
+        if !real.is_dir() {
+            return Ok(real.is_file().then_some(Met::File));
+        }
+        // Not so for a link to a file, which is how git-annex keeps people's files.
+        if is_litter(&slashed(&from_root)) {
+            return Ok(Some(Met::LeftOut("it is a link to a system's or a program's own folder")));
+        }
+        let from = path.with_file_name(".").canonicalize()?;
+        if self.walks.iter().flat_map(|(_, from)| from).chain([&from]).any(|from| from.starts_with(&real)) {
+            return Err(std::io::Error::other("it is a link to a folder that it lies in, which makes a loop"));
+        }
+        self.enter(WalkDir::new(path).min_depth(1), Some(from));
+        Ok(None)
+    }
+
+    /// A real path as it is judged. For one outside the root, the folders that hold the root too do not count.
+    fn way_to(&self, real: &Path) -> PathBuf {
+        let mut below =
+            self.real_root.ancestors().enumerate().filter_map(|(up, it)| Some((up, real.strip_prefix(it).ok()?)));
+        match below.next() {
+            Some((0, inside)) => inside.into(),
+            // No pattern from the top matches this.
+            outside => Path::new("/").join(outside.map_or(real, |(_, below)| below)),
+        }
+    }
+}
+
+impl Iterator for Walk {
+    type Item = (PathBuf, Met);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let Some(found) = self.walks.last_mut()?.0.next() else {
+                self.walks.pop();
+                continue;
+            };
+            let unreadable = |why: &dyn std::fmt::Display| Some(Met::Unreadable(bad_input!("{why}").into()));
+            let (met, path) = match found {
+                Ok(entry) => (self.judge(&entry).unwrap_or_else(|why| unreadable(&why)), entry.into_path()),
+                Err(error) => (
+                    error.io_error().map_or_else(|| unreadable(&error), |why| unreadable(why)),
+                    error.path().unwrap_or(&self.root).into(),
+                ),
+            };
+            let Some(met) = met else { continue };
+            let is_litter = is_litter(&slashed(path.strip_prefix(&self.root).unwrap_or(&path)));
+            return Some((path, if is_litter { Met::Litter(met.into()) } else { met }));
+        }
+    }
+}
+
+/// The name that a file gets from its path below `root`, if that is Unicode.
+pub fn own_name(root: &Path, path: &Path) -> Option<String> {
+    let own = if path == root { Path::new(path.file_name()?) } else { path.strip_prefix(root).ok()? };
+    own.to_str().map(|_| slashed(own))
+}
+
+fn slashed(path: &Path) -> String {
+    path.to_string_lossy().replace(MAIN_SEPARATOR, "/")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_are_followed_but_not_to_what_is_left_out_nor_round_and_round() {
+        let top = tempfile::tempdir().unwrap();
+        let root = top.path().join("drafts/office");
+        for file in ["a", "drafts/b", ".git/c", "../outside/top/d", "../outside/e.bak"] {
+            std::fs::create_dir_all(root.join(file).parent().unwrap()).unwrap();
+            std::fs::write(root.join(file), "").unwrap();
+        }
+        for (link, target) in [
+            ("b", "drafts/b"),
+            ("current", "drafts"),
+            ("e", "../outside/e.bak"),
+            ("gone", "nowhere"),
+            ("gone.bak", "nowhere"),
+            ("history", ".git"),
+            ("more", "../outside"),
+            ("../outside/back", "../office"),
+        ] {
+            std::os::unix::fs::symlink(target, root.join(link)).unwrap();
+        }
+        let patterns = ["drafts", "*.bak", "/outside"].map(|it| Pattern::new(it).unwrap());
+        let met = Walk::sorted(&root, None, &patterns).map(|(path, met)| {
+            let kind = match met {
+                Met::File => "",
+                Met::Litter(_) => "litter ",
+                Met::LeftOut(_) => "excluded ",
+                Met::Unreadable(_) => "bad ",
+            };
+            format!("{kind}{}", own_name(&root, &path).unwrap())
+        });
+        let expected = "litter .git/c, a, excluded b, excluded current, excluded e, bad gone, excluded history, bad more/back, more/top/d";
+        assert_eq!(Vec::from_iter(met).join(", "), expected);
+    }
+}
