@@ -187,11 +187,16 @@ class Suites:
             self._test(*tests)
 
     def _of_bugs(self) -> Sequence[Job]:
-        by_hand = tomllib.loads(Path("testing/bugs/open.toml").read_text())["by_hand"]
+        lists = tomllib.loads(Path("testing/bugs/open.toml").read_text())
         return [
-            Job(name := f"bug {case.stem}", ["testing/bugs/run", f"^{case.name}$"], cores=cores_for(name))
+            Job(
+                name := " ".join(["bug", case.stem, *words]),
+                ["testing/bugs/run", f"^{case.name}$", *words],
+                cores=cores_for(name),
+            )
             for case in Path("testing/bugs/cases").iterdir()
-            if case.stem not in by_hand
+            if case.stem not in lists["by_hand"]
+            for words in [[], *([word] for word in lists["variants"].get(case.stem, []))]
         ]
 
     def _with_the_release_build(self) -> None:
