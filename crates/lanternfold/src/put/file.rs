@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::Limits;
 use lanternfold_protocol::timing::{LINK_PATIENCE, USUAL_CALL};
@@ -139,7 +139,7 @@ impl Unchanging {
     #[cfg(unix)]
     pub fn stdin() -> Result<Self> {
         let file = File::from(std::os::fd::AsFd::as_fd(&io::stdin()).try_clone_to_owned()?);
-        let look = Look::of(&file.metadata().context("cannot read it")?);
+        let look = Look::of(&file.metadata().map_err(unreadable)?);
         Ok(Self(file, look))
     }
 }
