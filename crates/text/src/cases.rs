@@ -80,6 +80,12 @@ pub struct Known {
     print: Option<u32>,
 }
 
+impl Case {
+    pub(crate) fn print(&self) -> u32 {
+        hashes::print(&crate::header::encode(self))
+    }
+}
+
 impl Key {
     /// Those under which the cases are that a mention may mean by their parties.
     pub fn named_by(mention: &Mention, citing: &Known) -> impl Iterator<Item = Self> {
@@ -103,7 +109,7 @@ impl Cases {
         let Some(caption) = &mention.caption else { return Meant::default() };
         let named = Key::named_by(mention, citing).filter_map(|key| self.0.get(&key));
         let named = named.filter(|all| all.len() <= MOST_NAMESAKES).flatten();
-        let mut meant = Meant { surely: self.in_table(mention, caption), perhaps: Vec::new() };
+        let mut meant = Meant { surely: self.in_table(mention, caption, citing), perhaps: Vec::new() };
         if mention.citation.is_none() {
             meant.surely.extend(named.filter(|case| case.shares_volume_with(citing)));
         } else if meant.surely.is_empty() {
@@ -125,17 +131,23 @@ impl Cases {
         meant
     }
 
-    /// The documents that have the citation among their details. A page of a table may mean another case.
-    pub fn reported_at(&self, mention: &Mention) -> Meant<'_> {
+    /// The documents that have the citation among their details. A page of a table may mean another case, and so may any page
+    /// that is cited with other parties, unless those are from the running head of `citing`.
+    pub fn reported_at(&self, mention: &Mention, citing: &Known) -> Meant<'_> {
         let cases = Key::cited_by(mention).and_then(|key| self.0.get(&key)).into_iter().flatten();
-        let (perhaps, surely) = cases.partition(|case| mention.is_in_table || case.is_in_table);
+        let is_like = |case: &Known| mention.caption.as_ref()?.shares_a_party_with(case.title.as_deref()?);
+        let is_own = || {
+            mention.caption.iter().any(|it| Caption::all_of(citing.title.as_deref().unwrap_or_default()).contains(it))
+        };
+        let is_other = |case: &Known| is_like(case) == Some(false) && !is_own();
+        let (perhaps, surely) = cases.partition(|case| mention.is_in_table || case.is_in_table || is_other(case));
         Meant { surely, perhaps }
     }
 
     /// Of the cases on a table's page, those that have the cited parties.
-    fn in_table(&self, mention: &Mention, caption: &Caption) -> Vec<&Known> {
+    fn in_table(&self, mention: &Mention, caption: &Caption, citing: &Known) -> Vec<&Known> {
         let is_named = |case: &&Known| Caption::all_of(case.title.as_deref().unwrap_or_default()).contains(caption);
-        self.reported_at(mention).perhaps.into_iter().filter(is_named).collect()
+        self.reported_at(mention, citing).perhaps.into_iter().filter(is_named).collect()
     }
 }
 

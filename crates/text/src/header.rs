@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::citers::Strangers;
 use crate::hashes::Term;
 use crate::{FORMAT, FORMER_FORMAT};
 
@@ -80,6 +81,9 @@ pub struct Shelf {
     /// Those of its documents, if it has records and its part is small. They are stored after the other fields.
     #[serde(skip)]
     pub(crate) serials: Vec<u64>,
+    /// And these after those.
+    #[serde(skip)]
+    pub(crate) strangers: Strangers,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -172,8 +176,9 @@ impl Header {
             let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
             for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
                 let (plain, is_former) = (Sealed::Shelf { salt }.open(keys, collection, sealed)?, self.is_former);
-                let (shelf, serials) = if is_former { (decode(&plain)?, Vec::new()) } else { decode(&plain)? };
-                shelves.push(Shelf { collection, part, salt, is_former, serials, ..shelf });
+                let (shelf, (serials, strangers)) =
+                    if is_former { (decode(&plain)?, Default::default()) } else { decode(&plain)? };
+                shelves.push(Shelf { collection, part, salt, is_former, serials, strangers, ..shelf });
             }
         }
         Ok(shelves)

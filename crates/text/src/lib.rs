@@ -14,6 +14,7 @@ mod asides;
 mod build;
 mod cases;
 mod citations;
+mod citers;
 mod courts;
 mod decoding;
 mod folding;

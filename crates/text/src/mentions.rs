@@ -16,7 +16,11 @@ const MOST_BYTES_TO_YEAR: usize = 40;
 /// No case is cited in more reporters at once.
 const MOST_PARALLEL: usize = 6;
 /// They end many parties' names, and tell none from another.
-const ENDINGS: [&str; 14] = ["inc", "co", "corp", "llc", "llp", "ltd", "et", "al", "l", "p", "c", "n", "a", "s"];
+const ENDINGS: [&str; 16] =
+    ["jr", "sr", "inc", "co", "corp", "llc", "llp", "ltd", "et", "al", "l", "p", "c", "n", "a", "s"];
+/// A surname may begin with one.
+const PARTICLES: [&str; 6] = ["van", "von", "de", "del", "la", "st"];
+const MOST_WORDS_OF_A_PERSON: usize = 5;
 
 /// A place where a document cites a case.
 #[derive(Serialize, Deserialize)]
@@ -42,16 +46,59 @@ pub struct Caption {
 }
 
 impl Caption {
-    /// Those that a title may be cited by, the likeliest last. A citation may shorten the first party to any of its words.
+    /// Of a case as a citation names it. Words that are written out are preferred, since a title has those too.
+    fn cited(parties: &str) -> Option<Self> {
+        let words = words::split(parties);
+        let (first, second) = sides(&words)?;
+        let is_short = |word: &Word| word.gap.starts_with(['.', '’', '\'']) || word.before.ends_with(['’', '\'']);
+        let is_plain = |word: &Word| word.is_letters() && !words::is_common(&word.text) && word.text != "ex";
+        let before = first.iter().max_by_key(|word| (!is_ending(word), is_plain(word), !is_short(word)))?;
+        Some(Self { before: before.text.clone(), after: second.first()?.text.clone() })
+    }
+
+    /// Those that a title may be cited by. A citation may shorten the first party to any of its words, the second to a
+    /// surname, and either to its initials.
     pub fn all_of(title: &str) -> Vec<Self> {
         let words = words::split(title);
-        let position = |among: [&str; 2]| words.iter().position(|word| among.contains(&&*word.text));
-        let Some(versus) = position(["v", "vs"]).or_else(|| position(["re", "parte"])) else { return Vec::new() };
-        let Some(after) = words.get(versus + 1) else { return Vec::new() };
-        let before =
-            words[..versus].iter().map(|word| &word.text).sorted_by_key(|word| !ENDINGS.contains(&word.as_str()));
-        before.map(|before| Self { before: before.clone(), after: after.text.clone() }).collect()
+        let Some((first, second)) = sides(&words) else { return Vec::new() };
+        let before = first.iter().map(|word| word.text.clone()).chain(initials(first));
+        let name = leader(second);
+        let particle = name.iter().find(|word| PARTICLES.contains(&&*word.text));
+        let surname = name.iter().rfind(|word| !is_ending(word) && word.before.contains(' '));
+        let of_person = [particle, surname].into_iter().flatten().filter(|_| name.len() <= MOST_WORDS_OF_A_PERSON);
+        let after = second.first().into_iter().chain(of_person).map(|word| word.text.clone()).chain(initials(second));
+        before.cartesian_product(after).map(|(before, after)| Self { before, after }).collect()
     }
+
+    /// On either side, since an appeal may turn them round. `None` if the title names no parties.
+    pub fn shares_a_party_with(&self, title: &str) -> Option<bool> {
+        let words = words::split(title);
+        let (first, second) = sides(&words)?;
+        let mut all = words.iter().map(|word| word.text.clone()).chain(initials(first)).chain(initials(second));
+        Some(all.any(|word| word == self.before || word == self.after))
+    }
+}
+
+/// The words before the `v.` or the `re`, and those after it.
+fn sides<'a>(words: &'a [Word<'a>]) -> Option<(&'a [Word<'a>], &'a [Word<'a>])> {
+    let position = |among: [&str; 2]| words.iter().position(|word| among.contains(&&*word.text));
+    let versus = position(["v", "vs"]).or_else(|| position(["re", "parte"]))?;
+    Some((&words[..versus], &words[versus + 1..]))
+}
+
+/// The first party of one side.
+fn leader<'a>(side: &'a [Word<'a>]) -> &'a [Word<'a>] {
+    side.split_inclusive(|word| word.gap.contains([',', '(', ';'])).next().unwrap_or_default()
+}
+
+/// `fcc` for the Federal Communications Commission.
+fn initials(side: &[Word]) -> Option<String> {
+    let telling = leader(side).iter().filter(|word| !is_ending(word) && !words::is_common(&word.text));
+    Some(String::from_iter(telling.filter_map(|word| word.text.chars().next()))).filter(|all| all.len() >= 3)
+}
+
+fn is_ending(word: &Word) -> bool {
+    ENDINGS.contains(&&*word.text)
 }
 
 /// The volume in which a document says that it will appear, and all that it cites, also across the ends of its pages.
@@ -81,7 +128,7 @@ fn of(found: &[Cited], is_guess: bool) -> Vec<Mention> {
     let named_at = |cited: &Cited| cited.parties.as_ref().map(|parties| parties.range.start);
     let mut mentions = Vec::new();
     for of_one_case in found.chunk_by(|one, next| named_at(one).is_some() && named_at(one) == named_at(next)) {
-        let caption = of_one_case[0].parties.as_ref().and_then(|parties| Caption::all_of(&parties.text).pop());
+        let caption = of_one_case[0].parties.as_ref().and_then(|parties| Caption::cited(&parties.text));
         let all = of_one_case.iter().flat_map(Cited::citations).take(MOST_PARALLEL);
         for cited @ &Cited { year, day, is_in_table, .. } in of_one_case {
             for citation in [cited.citation.clone()].into_iter().chain(cited.other_half.clone().map(Some)) {

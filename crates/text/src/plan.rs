@@ -18,6 +18,7 @@ pub struct Address {
 }
 
 /// The blocks of one search. Which they are is as secret as the words.
+#[derive(Clone)]
 pub struct SearchPlan {
     /// Those that are searched, part by part.
     pub shelves: Vec<Shelf>,
@@ -31,6 +32,10 @@ pub struct SearchPlan {
     pub not_understood: Vec<String>,
     /// The index cannot tell whether a document has a phrase.
     pub(crate) doubts_phrase: bool,
+    /// The lists that are kept under a cited document's name, and the first part in which they are about its present case.
+    pub(crate) outdated_lists: Option<([Term; 2], usize)>,
+    /// Some shelf cannot tell what cites that case by its parties.
+    pub(crate) misses_citers: bool,
     /// Each need that is met, and for each shelf the pages that meet it.
     pub(crate) needs: Vec<(Need, Vec<Vec<u32>>)>,
 }
@@ -53,8 +58,18 @@ impl SearchPlan {
         let mut all_pages = black_box(kinds.take(MOST_NEEDS).map(pages_of).collect_vec()).into_iter();
 
         let (not_understood, mut unread) = (question.not_understood.clone(), Vec::new());
-        let (blocks, left_out, is_partial, needs) = Default::default();
-        let mut plan = Self { shelves, blocks, left_out, is_partial, not_understood, doubts_phrase, needs };
+        let (blocks, left_out, is_partial, outdated_lists, misses_citers, needs) = Default::default();
+        let mut plan = Self {
+            shelves,
+            blocks,
+            left_out,
+            is_partial,
+            not_understood,
+            doubts_phrase,
+            outdated_lists,
+            misses_citers,
+            needs,
+        };
         for need in &wanted {
             let pages = all_pages.next();
             match pages.filter(|pages| plan.make_room(pages.iter().map(|it| *it.start()).enumerate(), room)) {

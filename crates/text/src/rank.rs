@@ -22,7 +22,7 @@ pub struct Ranking {
     /// Shelf by shelf, and on each by number.
     pub found: Vec<Found>,
     /// Some list was not read to its end. The documents that it leaves out are those in which its word matters least.
-    /// Or so many have a part of a phrase that the index tells them from others less surely.
+    /// Or so many have a part of a phrase that the index tells them from others less surely, or citers may be missing.
     pub is_cut_short: bool,
 }
 
@@ -99,7 +99,9 @@ impl SearchPlan {
         // For each need and each shelf, the pieces of its list.
         let lists = self.needs.iter().map(|(need, wanted)| {
             let pieces = |at: usize| {
-                let find = |page| lists::find(&pages[at][page], need.kind.term()?);
+                let outdated = self.outdated_lists.filter(|(_, since)| self.shelves[at].part < *since);
+                let term = need.kind.term().filter(|term| outdated.is_none_or(|(terms, _)| !terms.contains(term)));
+                let find = |page| lists::find(&pages[at][page], term?);
                 wanted[at].iter().filter_map(find).collect_vec()
             };
             (0..pages.len()).map(pieces).collect_vec()
@@ -108,8 +110,9 @@ impl SearchPlan {
 
         let of_pairs = self.needs.iter().filter(|(need, _)| matches!(need.kind, Kind::Pair(_)));
         let mut of_pairs = of_pairs.flat_map(|(_, wanted)| wanted.iter().zip(&pages).map(|(page, all)| &all[&page[0]]));
-        let is_cut_short =
-            lists.iter().flatten().any(|pieces| is_cut(pieces)) || of_pairs.any(|page| pairs::is_crowded(page));
+        let is_cut_short = self.misses_citers
+            || lists.iter().flatten().any(|pieces| is_cut(pieces))
+            || of_pairs.any(|page| pairs::is_crowded(page));
         let mut found = Vec::new();
         pages.iter().enumerate().for_each(|(at, pages)| self.rank_shelf(at, pages, &lists, &mut found));
         Ok(Ranking { found, is_cut_short })

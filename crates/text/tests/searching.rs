@@ -612,8 +612,7 @@ fn a_page_of_a_table_means_a_case_only_with_its_parties() {
 }
 
 #[test]
-#[should_panic(expected = "another case on its page")]
-fn known_bug_a_page_of_a_table_that_nothing_marks_means_a_case_only_with_its_parties() {
+fn a_page_of_a_table_that_nothing_marks_means_a_case_only_with_its_parties() {
     let mut shelf = Shelf::default();
     let case = Case { title: Some("Vale v. Orr".into()), citations: vec!["900 F.2d 250".into()], ..Case::default() };
     shelf.put_as("ruling", case, "Affirmed.");
@@ -626,6 +625,27 @@ fn known_bug_a_page_of_a_table_that_nothing_marks_means_a_case_only_with_its_par
 fn known_bug_a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
     let decoded = lanternfold_text::decode(b"Mart\x92n v. Ash\r").unwrap();
     assert!(decoded.text.contains("Martín") || decoded.garbled_word().is_some(), "it was misread in silence");
+}
+
+#[test]
+fn a_title_with_first_names_or_an_agency_written_out_is_cited_by_its_short_form() {
+    for (title, cited, other) in [
+        ("Federal Communications Commission v. Fox Television", "FCC v. Fox Television", "FTC v. Fox Television"),
+        (
+            "Hosanna School v. Equal Employment Opportunity Commission",
+            "Hosanna School v. EEOC",
+            "Hosanna School v. EPA",
+        ),
+        ("Javier Cavazos v. Shirley Ree Smith", "Cavazos v. Smith", "Cavazos v. Ree"),
+        ("David Bobby v. Robert J. Van Hook", "Bobby v. Van Hook", "Bobby v. Bies"),
+        ("Burlington Northern Railway Co. v. Orr", "Burlington N. R. Co. v. Orr", "Norfolk S. R. Co. v. Orr"),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put_case("ruling", title, 2011, &[], "Reversed.");
+        shelf.put("brief", &format!("See {cited}, 565 U. S. 1 (2011)."));
+        shelf.put("other", &format!("See {other}, 565 U. S. 70 (2011)."));
+        assert_eq!(citing(&shelf, "ruling", None), ["brief"], "{title}");
+    }
 }
 
 #[test]
@@ -659,6 +679,11 @@ fn a_case_is_cited_in_any_spelling_of_its_citation_and_an_unknown_one_is_said_to
     for (stored, written, is_understood) in [
         ("44 Wash. App. 7", "44 Wn. App. 7, 9", true),
         ("2012-NMCA-008", "2012 NMCA 8, ¶ 3", true),
+        ("140 Haw. 71", "140 Hawaiʻi 71", true),
+        ("135 Nev. Adv. Op. 41", "135 Nev., Adv. Op. 41", true),
+        ("512 F. App'x 33", "512 F. App`x 33", true),
+        ("640 F.3d 118", "640 \u{200b}F.3d \u{200b}118", true),
+        ("83 Ill. 154", "80 Ill. 423; Barge v. Pier, 83 id. 154", true),
         ("17 U.S. 316", "4 Wheat. 316", true),
         ("7 Quill. Rep. 12", "7 Quill.Rep. *3 12", false),
     ] {

@@ -2,7 +2,9 @@
 
 mod support;
 
-use lanternfold_text::{Case, Contents, Directory, Document, EVERYBODY, Layout, Question, Scratch, Text, Unreadable};
+use lanternfold_text::{
+    Case, Contents, Directory, Document, EVERYBODY, Layout, Question, Scratch, SearchPlan, Text, Unreadable,
+};
 
 use self::support::{ALL_KEYS, Index, KeysUpTo, Texts, builder};
 
@@ -36,7 +38,11 @@ fn index_of(documents: impl IntoIterator<Item = Document>) -> Index {
 fn ask(index: &Index, question: &Question, chosen: u16, room: usize) -> (Vec<String>, bool) {
     let plan = index.plan(question, chosen, room, &ALL_KEYS).unwrap();
     assert!(plan.blocks.len() <= room);
-    let ranking = index.rank(&plan).unwrap();
+    answer(index, &plan)
+}
+
+fn answer(index: &Index, plan: &SearchPlan) -> (Vec<String>, bool) {
+    let ranking = index.rank(plan).unwrap();
     let record = |found| plan.record(found, index.block(plan.block_of_record(found).unwrap()), &ALL_KEYS).unwrap();
     let matches = ranking.found.iter().filter(|found| found.doubt.is_none());
     let mut names = Vec::from_iter(matches.map(|found| halves(&record(found)).0.to_owned()));
@@ -80,6 +86,30 @@ fn with_records_a_case_is_cited_by_its_citation_though_the_reader_knows_only_its
     cited.case.citations.push("566 U.S. 156".into());
     let index = index_of([cited, document(EVERYBODY, 2, "brief", "See 566 U. S. 156.")]);
     assert_eq!(ask(&index, &Question::citing(EVERYBODY, "ruling", [].into_iter()), EVERYBODY, 24).0, ["brief"]);
+}
+
+#[test]
+fn citers_are_those_of_the_case_that_has_the_name_now_whichever_part_they_are_in() {
+    let case = |serial, name, citation: &str, year| {
+        let mut document = document(EVERYBODY, serial, name, "Affirmed.");
+        document.case =
+            Case { title: Some("Orr v. Lunt".into()), year, citations: vec![citation.into()], ..document.case };
+        document
+    };
+    let brief = |page| document(EVERYBODY, page, &format!("of {page}"), &format!("See 12 F.3d {page}."));
+    let cases = [case(5, "reused", "12 F.3d 1", None), case(6, "revised", "12 F.3d 4", Some(1990))];
+    let mut index = index_of((1..5).map(brief).chain(cases));
+    let later = [
+        case(7, "reused", "12 F.3d 2", None),
+        case(8, "new", "12 F.3d 3", Some(1990)),
+        case(9, "revised", "12 F.3d 4", Some(1990)),
+    ];
+    add(&mut index, Scratch::MEMORY, later, &[]);
+    // The main part cannot tell what cites the new one by its parties and year alone.
+    for (name, citer, is_cut_short) in [("reused", "of 2", false), ("new", "of 3", true), ("revised", "of 4", false)] {
+        let plan = SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, name, &[], 24);
+        assert_eq!(answer(&index, &plan), (vec![citer.into()], is_cut_short));
+    }
 }
 
 #[test]

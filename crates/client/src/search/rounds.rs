@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::shortlist::{RECORDS, Shortlist, question_by_name};
-use super::{Page, Record, SearchRequest, TextPage, page_of};
+use super::{Near, Page, Record, SearchRequest, TextPage, page_of};
 use crate::{Blocks, Error, Hint, Outage};
 
 /// Without a listing there are more parts, and longer lists (journal/decisions/search-without-a-listing.md).
@@ -248,16 +248,16 @@ impl TextSearch {
             });
         }
         let Subject { about, citations, collection, query } = &self.subject;
-        let question = match about {
-            About::Words => Question::typed(&query.text),
-            About::Names => question_by_name(&query.text),
-            About::Citing(name) | About::CitingEverybodys(name) => {
-                Question::citing(name.collection().0, name.as_str(), citations.iter().map(|it| &**it))
-            }
-        };
         let shelves = self.header.shelves(&directories, collection.0, &IndexKeys(&self.keyring))?;
         let room = if self.has_records() { BLOCKS_OF_LISTS } else { TextIndex::BLOCKS_IN_A_SEARCH };
-        Ok(self.plan.insert(SearchPlan::new(shelves, &question, room)).blocks.clone())
+        let plan = match about {
+            About::Words => SearchPlan::new(shelves, &Question::typed(&query.text), room),
+            About::Names => SearchPlan::new(shelves, &question_by_name(&query.text), room),
+            About::Citing(name) | About::CitingEverybodys(name) => {
+                SearchPlan::citing(shelves, name.collection().0, name.as_str(), citations, room)
+            }
+        };
+        Ok(self.plan.insert(plan).blocks.clone())
     }
 
     fn choose_records(&mut self, blocks: &[Vec<u8>]) -> Result<Vec<Address>, Unreadable> {
@@ -301,7 +301,13 @@ impl TextSearch {
         let (mut page, names) = self.shortlist.page(&self.records, &self.subject.query, self.is_by_name());
         let places = names.iter().filter_map(|name| all.iter().position(|other| other == name)).collect_vec();
         page.documents.iter_mut().zip(&places).for_each(|(hit, &at)| hit.hint = hints.get(at).cloned());
-        let is_cited_gone = each.next().is_some_and(|hint| !hint.exists());
+        let of_cited = each.next();
+        if of_cited.is_some_and(|hint| hint.is_redescribed_since(self.header.snapshot)) {
+            // What the index has under its name may be about another case.
+            page.documents.iter_mut().for_each(|hit| hit.near = hit.near.or(Some(Near::Details)));
+            (page.found, page.cut_short) = (0, true);
+        }
+        let is_cited_gone = of_cited.is_some_and(|hint| !hint.exists());
         let changed = self.records.iter().filter(|(.., record)| record.is_outdated && !self.is_by_name()).count();
         Ok((self.text_page(Page { snapshot, ..page }, changed, is_cited_gone), places))
     }
@@ -325,9 +331,12 @@ impl TextSearch {
         let is_wanted = |collection, listed: &Listed| {
             cited.is_none_or(|it| (it.collection(), it.as_str()) != (collection, listed.name)) && is_wanted(listed)
         };
-        let (page, unsearched) =
-            page_of(plan, plan.rank(blocks, &IndexKeys(&self.keyring))?, listings, is_wanted, &self.subject.query);
-        Ok(self.text_page(page, unsearched, cited.is_some_and(|name| listed_in(listings, name).is_none())))
+        let listed = cited.and_then(|name| listed_in(listings, name));
+        let is_newer = listed.is_some_and(|it| it.serial > plan.last_serial(it.collection.0));
+        let ranking =
+            is_newer.then(|| plan.without_cited()).as_ref().unwrap_or(plan).rank(blocks, &IndexKeys(&self.keyring))?;
+        let (page, unsearched) = page_of(plan, ranking, listings, is_wanted, &self.subject.query);
+        Ok(self.text_page(page, unsearched, cited.is_some() && listed.is_none()))
     }
 
     fn text_page(&self, mut page: Page, unsearched: usize, lacks_cited: bool) -> TextPage {

@@ -58,8 +58,7 @@ fn two_documents_of_one_name_are_both_found_and_each_has_its_own_citers() {
 }
 
 #[test]
-#[should_panic(expected = "a citer is missing")]
-fn known_bug_a_collections_case_is_cited_by_a_document_of_everybodys() {
+fn a_collections_case_is_cited_by_a_document_of_everybodys() {
     let mut user = User::new();
     user.up(&["--documents", "0", "--collections", "A", "--port", &free_ports()]);
     user.write("own/ruling", "It is so ordered.");

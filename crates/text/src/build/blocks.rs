@@ -91,8 +91,11 @@ impl<'a> Binder<'a> {
             (self.shared, shelf.first_block, shelf.packed) = (Some(block), block, Some(start..start + sealed.len()));
             self.blocks.append(block, &sealed)?;
         }
-        let sealed =
-            self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &encode(&(&shelf, &shelf.serials)))?;
+        let sealed = self.seal(
+            Sealed::Shelf { salt: self.salt },
+            shelf.collection,
+            &encode(&(&shelf, &shelf.serials, &shelf.strangers)),
+        )?;
         self.directory.push((shelf.collection, sealed.into()));
         Ok(())
     }

@@ -7,10 +7,16 @@ use foldhash::HashSet;
 use itertools::Itertools;
 
 use super::scratch::{Scratch, Sorter, Table};
-use super::{Collection, Contents, hides};
+use super::{Collection, Contents, Document, hides};
 use crate::cases::{Cases, Key, Known, MOST_UNDER_A_KEY};
 use crate::citations::Citation;
+use crate::citers::{Stranger, Strangers};
+use crate::hashes::Term;
 use crate::header::{EVERYBODY, encode};
+use crate::mentions::Caption;
+
+/// Every device downloads a shelf's strangers. Beyond so many, only those are told whose names meant other cases before.
+const MOST_STRANGERS: usize = 4096;
 
 /// The cases that one collection's documents may cite: its own, and everybody's.
 pub struct Authorities<'a> {
@@ -80,6 +86,32 @@ impl<'a> Authorities<'a> {
             Ok(())
         })?
     }
+}
+
+/// Of the `documents` of a collection's shelf in the part after `earlier`.
+pub fn strangers(
+    earlier: &mut [Contents],
+    collection: u16,
+    documents: impl Iterator<Item = io::Result<(u64, Document)>>,
+) -> io::Result<Strangers> {
+    let mut strangers = Strangers { cases: Vec::new(), is_whole: true };
+    if earlier.is_empty() && collection == EVERYBODY {
+        return Ok(strangers);
+    }
+    for document in documents {
+        let case = document?.1.case;
+        let before = Contents::newest(earlier, collection, &case.name)?;
+        let is_other = before.map(|(_, (_, print, _), counts)| !counts || print != case.print());
+        let is_named = case.year.is_some() && !Caption::all_of(case.title.as_deref().unwrap_or_default()).is_empty();
+        let is_new = is_other.is_none() && (is_named || !case.citations.is_empty());
+        if is_other == Some(true) || is_new && strangers.cases.len() < MOST_STRANGERS {
+            let term = Term::citing(collection, &case.name).0;
+            strangers.cases.push(Stranger { term, is_named, citations: case.citations });
+        } else {
+            strangers.is_whole &= !is_new;
+        }
+    }
+    Ok(strangers)
 }
 
 impl Tables<'_> {

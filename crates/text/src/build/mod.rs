@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::Binder;
 pub use self::blocks::Blocks;
-use self::citing::Authorities;
+use self::citing::{Authorities, strangers};
 pub use self::scratch::Scratch;
 use self::scratch::{Sorter, Table};
 use self::shelf::ShelfBuilder;
@@ -104,11 +104,14 @@ pub struct Built {
 /// What an indexer keeps of a part, most of it on disk.
 #[derive(Clone)]
 pub struct Contents {
-    /// By collection and name, each with its number. Their details and records are left out.
-    documents: Table<(u64, Document)>,
+    /// By collection and name.
+    documents: Table<Entry>,
     cases: Table<Known>,
     collections: BTreeMap<u16, Collection>,
 }
+
+/// A document's number, a hash of its details, and itself without those and its record.
+type Entry = (u64, u32, Document);
 
 #[derive(Clone, Default)]
 struct Collection {
@@ -219,12 +222,13 @@ impl Builder {
             for batch in &numbered(&mut ordered, collection, has_records).chunks(BATCH) {
                 let know = |(number, document): (u64, Document)| {
                     let known = Known::new(collection, number, &document.case, document.extent.as_ref());
+                    let print = document.case.print();
                     let case = Case { name: document.case.name, ..Case::default() };
-                    (known.keys(), known, Document { case, record: Bytes::new(), ..document })
+                    (known.keys(), known, print, Document { case, record: Bytes::new(), ..document })
                 };
                 let batch: Vec<_> = batch.try_collect()?;
-                for (keys, known, document) in batch.into_par_iter().map(know).collect::<Vec<_>>() {
-                    documents.insert(&[&prefix, known.name.as_bytes(), &[0]], &(known.number, document))?;
+                for (keys, known, print, document) in batch.into_par_iter().map(know).collect::<Vec<_>>() {
+                    documents.insert(&[&prefix, known.name.as_bytes(), &[0]], &(known.number, print, document))?;
                     for key in keys {
                         cases.insert(&[&prefix, &encode(&key), &known.number.to_be_bytes()], &known)?;
                     }
@@ -258,8 +262,10 @@ impl Builder {
                 0
             };
             let serials = numbered(&mut ordered, collection, has_records).take(told).map_ok(|(_, it)| it.serial);
+            let serials = serials.try_collect()?;
             let shelf = Shelf {
-                serials: serials.try_collect()?,
+                serials,
+                strangers: strangers(earlier, collection, numbered(&mut ordered, collection, has_records))?,
                 collection,
                 with_words: totals.with_words as u32,
                 without_text: totals.without_text as u32,
@@ -297,7 +303,7 @@ impl Contents {
     pub fn each(parts: &[Self], mut take: impl FnMut(Document)) -> io::Result<()> {
         for (part, contents) in parts.iter().enumerate() {
             for entry in contents.documents.clone().under(Vec::new()) {
-                let (number, document) = entry?;
+                let (number, _, document) = entry?;
                 if !parts.iter().any(|later| hides(&later.collections, document.collection, part, number)) {
                     take(document);
                 }
@@ -312,12 +318,18 @@ impl Contents {
     }
 
     fn locate(parts: &mut [Self], collection: u16, name: &str) -> io::Result<Option<(usize, u64, Document)>> {
+        let newest = Self::newest(parts, collection, name)?;
+        Ok(newest.and_then(|(part, (number, _, document), counts)| counts.then_some((part, number, document))))
+    }
+
+    /// The last part that has this name, its entry there, and whether that still counts.
+    fn newest(parts: &mut [Self], collection: u16, name: &str) -> io::Result<Option<(usize, Entry, bool)>> {
         for part in (0..parts.len()).rev() {
             let key = [&collection.to_be_bytes(), name.as_bytes(), &[0]].concat();
             let found = parts[part].documents.under(key).next().transpose()?;
-            if let Some((number, document)) = found {
-                let counts = !parts.iter().any(|later| hides(&later.collections, collection, part, number));
-                return Ok(counts.then_some((part, number, document)));
+            if let Some(entry) = found {
+                let counts = !parts.iter().any(|later| hides(&later.collections, collection, part, entry.0));
+                return Ok(Some((part, entry, counts)));
             }
         }
         Ok(None)

@@ -186,9 +186,12 @@ impl Scorer {
         let (mut cited, mut votes) = (Vec::new(), Vec::new());
         if let Some(text) = text {
             for mention in &text.mentions {
+                let is_resolved = self.resolves_citations(known) || mention.caption.is_some();
+                let reported = is_resolved.then(|| cases.reported_at(mention, known));
                 if let Some(key) = mention.citation.as_ref().and_then(Citation::key) {
                     cited.push(Term::citation(&key));
-                    cited.extend(mention.is_in_table.then(|| Term::table(&key)));
+                    let is_shared = mention.is_in_table || reported.iter().any(|it| !it.perhaps.is_empty());
+                    cited.extend(is_shared.then(|| Term::table(&key)));
                 }
                 let named = cases.meant_by(mention, known);
                 let vote = mention
@@ -196,7 +199,6 @@ impl Scorer {
                     .as_ref()
                     .filter(|it| it.page.is_some() && !mention.is_guess && !mention.is_in_table);
                 votes.extend(named.surely.iter().filter_map(|&copy| Some((copy, vote?))));
-                let reported = self.resolves_citations(known).then(|| cases.reported_at(mention));
                 let terms = [named].into_iter().chain(reported).flat_map(|Meant { surely, perhaps }| {
                     let surely = surely.into_iter().map(|case| Term::citing(case.collection, &case.name));
                     surely.chain(perhaps.into_iter().map(|case| Term::perhaps_citing(case.collection, &case.name)))

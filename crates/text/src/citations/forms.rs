@@ -8,7 +8,10 @@ use crate::statutes;
 /// As in `U. S. Dist. LEXIS` or `Fed. Sec. L. Rep. (CCH)`.
 const MOST_REPORTER_TOKENS: usize = 9;
 const MOST_UNKNOWN_TOKENS: usize = 5;
+const MOST_BYTES_TO_ID: usize = 160;
 pub const YEARS: std::ops::Range<u32> = 1600..2100;
+/// All that is written for an apostrophe.
+const TICKS: &str = "'’‘ʻʼʾʿ`´′";
 const DASHES: &str = "-‐‑‒–—";
 pub const MONTHS: [&str; 13] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec", "sept"];
@@ -56,7 +59,8 @@ impl Parser<'_> {
     pub fn all(&self) -> Vec<Cited> {
         let (mut found, mut at) = (Vec::new(), 0);
         while at < self.tokens.len() {
-            let Some(Form { citation, other_half, suffix, last }) = self.form(at) else {
+            let form = self.form(at).or_else(|| self.same_reporter(at, found.last()?));
+            let Some(Form { citation, other_half, suffix, last }) = form else {
                 at += 1;
                 continue;
             };
@@ -147,6 +151,18 @@ impl Parser<'_> {
         })
     }
 
+    /// `83 id. 154`, soon after `80 Ill. 423`.
+    fn same_reporter(&self, at: usize, before: &Cited) -> Option<Form> {
+        let [volume, id, page, ..] = &self.tokens[at..] else { return None };
+        let is_one = id.is(&["id"]) && has_only(id.before, "") && id.after.trim() == ".";
+        (is_one && volume.start < before.pinned_end + MOST_BYTES_TO_ID && volume.before.contains([',', ';']))
+            .then_some(())?;
+        let reporter = before.citation.as_ref().filter(|it| it.is_known)?.volume.reporter.clone();
+        let (last, reporter) = (at + 2, Reporter { name: reporter, is_known: true, last: at + 1 });
+        let citation = Some(reporter.at(volume.number()?, Some(page.number()?)));
+        Some(Form { citation, other_half: None, suffix: None, last })
+    }
+
     /// `T.C. Memo. 2017-141`.
     fn tax_court(&self, at: usize) -> Option<Form> {
         self.tokens[at].is(&["t", "tc"]).then_some(())?;
@@ -197,7 +213,7 @@ impl Parser<'_> {
         if self.style == Style::Prose && !self.tokens[first].is_capitalised() {
             return found;
         }
-        let signs = [".&'’()", signs].concat();
+        let signs = [".&()", TICKS, signs].concat();
         for count in 1..=MOST_REPORTER_TOKENS {
             let token = &self.tokens[at];
             match token.kind {
@@ -211,7 +227,7 @@ impl Parser<'_> {
             let is_bare =
                 self.style == Style::Prose && count == 1 && letters.len() == 1 && !token.after.starts_with('.');
             let name = reporters::known(&letters, &series).filter(|_| !is_bare);
-            let is_contracted = token.before.ends_with(['\'', '’']);
+            let is_contracted = token.before.ends_with(|one| TICKS.contains(one));
             is_shaped &= (token.kind != Kind::Letters || token.is_capitalised() || is_contracted)
                 && !token.is(&OTHER_WORDS)
                 && !(count == 1 && token.is(&MONTHS));
@@ -225,7 +241,9 @@ impl Parser<'_> {
                 }
                 None => {}
             }
-            let Some(next) = self.next(at, &signs) else { break };
+            // `Nev., Adv. Op.`
+            let past_comma = || self.next(at, ".,").filter(|&next| self.tokens[next].is(&["adv", "advance"]));
+            let Some(next) = self.next(at, &signs).or_else(past_comma) else { break };
             is_shaped &= !token.after.contains(['(', ')']) || matches!(self.tokens[next].kind, Kind::Ordinal(_));
             at = next;
         }

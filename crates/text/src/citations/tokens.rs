@@ -1,5 +1,9 @@
 //! Cuts text into the pieces of citations. Unlike words, they part letters from digits, as in `146 AD2d 901`.
 
+use crate::words::APOSTROPHES;
+
+/// Spaces and joiners of no width.
+const UNSEEN: [char; 5] = ['\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'];
 /// Pleading paper counts its lines up to this.
 const MOST_LINES: u32 = 99;
 const LINE_ENDS: [char; 3] = ['\n', '\r', '\x0c'];
@@ -93,8 +97,8 @@ pub fn of(text: &str) -> Vec<Token<'_>> {
                 Some(number) => Kind::Number(number),
                 None => Kind::Letters,
             }
-        } else if first.is_alphabetic() {
-            at = end_of(start, char::is_alphabetic);
+        } else if is_letter(first) {
+            at = end_of(start, is_letter);
             Kind::Letters
         } else if let Some(blank) = blank(&text[start..]) {
             at += blank;
@@ -136,7 +140,11 @@ fn blank(text: &str) -> Option<usize> {
     Some(text.len() - text.trim_start_matches(stroke).len())
 }
 
+fn is_letter(one: char) -> bool {
+    one.is_alphabetic() && !APOSTROPHES.contains(&one)
+}
+
 /// Whether a gap has only spaces and these signs.
 pub fn has_only(gap: &str, signs: &str) -> bool {
-    gap.chars().all(|one| one.is_whitespace() || signs.chars().any(|sign| sign == one))
+    gap.chars().all(|one| one.is_whitespace() || UNSEEN.contains(&one) || signs.chars().any(|sign| sign == one))
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternfold_text::{
     Address, Builder, Built, Contents, Directory, Document, Header, Keys, Layout, Question, Ranking, Scratch,
-    SearchPlan, Source, Text, Unreadable,
+    SearchPlan, Shelf, Source, Text, Unreadable,
 };
 
 /// Stands for the keys of the collections up to this one. It hides nothing, but opens only what was sealed alike.
@@ -70,11 +70,15 @@ impl Index {
         room: usize,
         keys: &dyn Keys,
     ) -> Result<SearchPlan, Unreadable> {
+        Ok(SearchPlan::new(self.shelves(chosen, keys)?, question, room))
+    }
+
+    pub fn shelves(&self, chosen: u16, keys: &dyn Keys) -> Result<Vec<Shelf>, Unreadable> {
         let directories = self.header.parts.iter().zip(&self.parts).map(|(part, blocks)| match &part.directory {
             Directory::Here(bytes) => bytes.clone(),
             Directory::InBlocks(_, at) => blocks.get(at.start as usize..at.end as usize).unwrap_or(&[]).concat().into(),
         });
-        Ok(SearchPlan::new(self.header.shelves(&Vec::<Bytes>::from_iter(directories), chosen, keys)?, question, room))
+        self.header.shelves(&Vec::<Bytes>::from_iter(directories), chosen, keys)
     }
 
     pub fn rank(&self, plan: &SearchPlan) -> Result<Ranking, Unreadable> {
