@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternfold_scheme::Scheme;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::trust::PublicKey;
+use crate::trust::{PublicKey, Role};
 use crate::{Allowance, Refusal, costs};
 
 /// The most that one key may have set aside for calls. All people together may have twice that.
@@ -57,7 +57,7 @@ pub struct Reservation {
 pub(crate) enum Holder {
     Person {
         retrievals_per_second: u32,
-        is_writer: bool,
+        role: Role,
     },
     Server,
     Relay,
@@ -87,8 +87,8 @@ impl Account {
     fn new(id: AccountId, holder: Holder, common: Common) -> Arc<Self> {
         let rate = if let Holder::Person { retrievals_per_second: rate, .. } = holder { rate as usize } else { 0 };
         let (connections, call_mebibytes) = match holder {
-            Holder::Person { is_writer, .. } => {
-                let least = if is_writer { WRITERS_MIB } else { 0 };
+            Holder::Person { role, .. } => {
+                let least = if role == Role::Writer { WRITERS_MIB } else { 0 };
                 (rate.saturating_mul(4).clamp(32, 1 << 16), Self::mebibytes_at(rate).max(least))
             }
             // Some servers may be hostile, and an honest one asks its peers for little at a time.
@@ -134,6 +134,11 @@ impl Account {
     /// Whether it is a person's, or a relay's, which asks on people's behalf.
     pub fn is_for_people(&self) -> bool {
         self.holder.is_person() || self.holder == Holder::Relay
+    }
+
+    /// Whether it is a librarian's or an admin's, who save what they can after a loss.
+    pub fn may_recover(&self) -> bool {
+        matches!(self.holder, Holder::Trusted | Holder::Person { role: Role::Admin, .. })
     }
 
     /// For a person, the rate that the tenant allows them. It is the measure of their share of anything else.
@@ -260,7 +265,7 @@ fn take_memory(kibibytes: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphor
 mod tests {
     use super::*;
 
-    const PERSON: Holder = Holder::Person { is_writer: false, retrievals_per_second: 10 };
+    const PERSON: Holder = Holder::Person { role: Role::Reader, retrievals_per_second: 10 };
 
     fn key(number: u16) -> PublicKey {
         PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]))
