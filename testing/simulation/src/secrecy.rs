@@ -139,7 +139,10 @@ fn the_search_finds_what_is_only_compressed_and_coded() {
         let (mut secrets, mut evidence) = (Secrets::default(), Evidence::default());
         let mut frame = |bytes| {
             let letters = dice::bytes(bytes).into_iter().map(|byte| b'A' + byte % 58);
-            zstd::encode_all(&Vec::from_iter(letters.chain(secrets.word("").into_bytes()))[..], 9).unwrap()
+            // Without a checksum, a frame that is read in another layout now and then expands too.
+            let mut compressor = zstd::bulk::Compressor::new(9).unwrap();
+            compressor.include_checksum(true).unwrap();
+            compressor.compress(&Vec::from_iter(letters.chain(secrets.word("").into_bytes()))).unwrap()
         };
         let seated = Seated { name: load.library.keyring().tag(&load.name(0)), bytes: frame(1000).into() };
         let seats = Seats::lay_out(&scheme, 256, &[vec![seated]], &Seats::default());

@@ -106,6 +106,8 @@ fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
         read(&device, Class::Four).await;
         device.status().await.unwrap();
         device.refresh_listing().await.unwrap();
+        let newest = device.steps().newest_head().unwrap().number();
+        assert!(device.not_held(vec![name("reply").within(A)], newest).await.unwrap().is_empty());
 
         sign_and_publish(library, |tenant| tenant.turn_keys()).await;
         // These bring a checkpoint, so that an old mark needs a proof.
