@@ -184,7 +184,7 @@ test("only the documents that can be changed are counted, and the others are hin
 
 test("an export's history and collections are left out when the rest of it is added", async () => {
   const page = await filingIn("");
-  const paths = ["documents/public.txt", "history/cover.jsonl.sha256", "history/versions/7", "collections/1-Housing/documents/a.txt", "moved/.lanternfold-export", "moved/documents/b.txt"];
+  const paths = ["documents/public.txt", "history/cover.jsonl.sha256", "history/versions/7", "collections/1-Housing/documents/a.txt", "collections/1-Housing/index.jsonl.sha256", "moved/.lanternfold-export", "moved/documents/b.txt"];
   await page.evaluate((paths) => {
     const chosen = new DataTransfer();
     for (const path of paths) chosen.items.add(new File(["text"], path));

@@ -3,7 +3,6 @@
 //! Each such folder gets a mark before anything else is put in it. So it is known wherever it is copied, and whether or not
 //! the export was finished. Exports from before the marks are known by what lies in them.
 
-use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -11,7 +10,7 @@ use lanternfold_node::settings::{create_folder, write};
 use lanternfold_protocol::catalog::Name;
 use parking_lot::Mutex;
 
-use crate::collections::{COLLECTIONS, in_a_name};
+use crate::collections::{COLLECTIONS, OLDER, in_a_name};
 
 pub(crate) const MARK: &str = ".lanternfold-export";
 const KINDS: [&str; 4] = ["documents", "texts", "other", "other-texts"];
@@ -91,29 +90,69 @@ impl Part {
 }
 
 fn is_unmarked_history(folder: &Path) -> bool {
+    let lists = ["cover", "cover.partial", "log", "versions"].iter().filter(|list| has_list(folder, list)).count();
     let is_version = |name: &str| name.trim_end_matches(".txt").parse::<u64>().is_ok();
-    ["cover.jsonl.sha256", "cover.partial.jsonl.sha256", "versions.jsonl.sha256"]
-        .iter()
-        .any(|it| folder.join(it).exists())
-        || folder.ends_with("history")
-            && has_only(&folder.join("versions"), is_version)
-            && KINDS.iter().chain([&COLLECTIONS]).any(|kind| folder.with_file_name(kind).is_dir())
+    let is_begun = || has_only(&folder.join("versions"), is_version) && folder.parent().is_some_and(is_like_an_export);
+    lists >= 3 || folder.ends_with("history") && (has_list(folder, "cover") || lists >= 2 || is_begun())
 }
 
 fn unmarked_collection(folder: &Path) -> Option<Part> {
-    let (number, title) = folder.file_name()?.to_str()?.split_once('-')?;
-    let number: u16 = number.parse().ok().filter(|_| !number.starts_with('0'))?;
-    let has_index = ["index.jsonl.sha256", "index.partial.jsonl.sha256"].iter().any(|it| folder.join(it).exists());
-    let is_one = match folder.parent()?.file_name() == Some(OsStr::new(COLLECTIONS)) {
-        true => has_index || has_only(folder, |name| KINDS.contains(&name) || name.ends_with(".jsonl.draft")),
+    let ((number, title), parent) = (folder.file_name()?.to_str()?.split_once('-')?, folder.parent()?);
+    let may_be_a_year = number.parse::<u16>().ok().filter(|_| !number.starts_with('0'))? >= 1900;
+    let has_index = has_list(folder, "index") || has_list(folder, "index.partial");
+    let is_begun = || has_only(folder, is_beside_an_index) && parent.parent().is_some_and(is_like_an_export);
+    let is_one = match parent.ends_with(COLLECTIONS) {
+        true => has_index || !may_be_a_year && is_begun(),
         // A whole export may be named for its day.
-        false => has_index && number < 1900 && title.contains(char::is_alphabetic) && !folder.join("history").exists(),
+        false => has_index && !may_be_a_year && title.contains(char::is_alphabetic) && !folder.join("history").exists(),
     };
     is_one.then(|| Part::Collection(Name::composed(title).into()))
 }
 
-/// Whether it has entries, and all are such.
+fn has_list(folder: &Path, list: &str) -> bool {
+    folder.join(format!("{list}.jsonl.sha256")).exists()
+}
+
+fn is_beside_an_index(name: &str) -> bool {
+    KINDS.contains(&name) || name.starts_with("index.") && name.contains(".jsonl")
+}
+
+/// One that was cut short has no lists, so its layout is all there is to go by.
+fn is_like_an_export(folder: &Path) -> bool {
+    has_only(folder, |name| is_beside_an_index(name) || [COLLECTIONS, OLDER, "history"].contains(&name))
+}
+
+/// Whether it has entries that are not hidden, and all those are such.
 fn has_only(folder: &Path, is_such: impl Fn(&str) -> bool) -> bool {
-    let mut entries = folder.read_dir().into_iter().flatten().flatten().peekable();
-    entries.peek().is_some() && entries.all(|entry| entry.file_name().to_str().is_some_and(&is_such))
+    let names = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name());
+    let mut names = names.filter(|name| !name.as_encoded_bytes().starts_with(b".")).peekable();
+    names.peek().is_some() && names.all(|name| name.to_str().is_some_and(&is_such))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_not_taken_for_an_exports_by_its_name_alone() {
+        for (files, is_left_out) in [
+            ("collections/2024-Okafor/documents/a", false),
+            ("collections/17-Okafor/documents/a housing/b", false),
+            ("collections/17-Okafor/documents/a collections/17-Okafor/note.txt", false),
+            ("history/versions/1.txt documents/a notes.txt", false),
+            ("data/a data/versions.jsonl.sha256", false),
+            ("collections/1-Housing/documents/a documents/b .DS_Store", true),
+            ("collections/2000-Housing/documents/a collections/2000-Housing/index.jsonl.sha256 notes.txt", true),
+            ("history/versions/1 documents/a", true),
+            ("history/versions/1 history/cover.jsonl.sha256 notes.txt", true),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            let paths = Vec::from_iter(files.split(' ').map(|file| root.path().join(file)));
+            for path in &paths {
+                std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+                std::fs::write(path, "").unwrap();
+            }
+            assert_eq!(Guard::new(root.path(), None).objection(&paths[0]).is_some(), is_left_out, "{files}");
+        }
+    }
 }

@@ -208,8 +208,7 @@ fn check_hash(path: &Path, text: &[u8], entries: &[Entry]) -> Result<(), ListErr
 /// A collection's index must also be as the hash file of its whole export has it, which is the one that is kept elsewhere.
 /// An older export's has only one line.
 fn check_as_collections(path: &Path, text: &[u8]) -> Result<(), ListError> {
-    let objecting = || {
-        let path = resolved(path)?;
+    let objecting = |path: PathBuf| {
         let collections = path.parent()?.parent().filter(|folder| folder.ends_with("collections"))?;
         let file = List::hash_file(&collections.with_file_name(path.file_name()?));
         let (folder, name) = (path.parent()?.file_name()?.to_str()?, path.file_name()?.display());
@@ -217,5 +216,7 @@ fn check_as_collections(path: &Path, text: &[u8]) -> Result<(), ListError> {
         let hashes = std::fs::read_to_string(&file).ok()?;
         (hashes.lines().count() > 1 && hashes.lines().all(|other| other != line)).then_some(file)
     };
-    objecting().map_or(Ok(()), |file| Err(ListError::Altered(file)))
+    // Also as it was named, since whoever changed the export may have put a link in it.
+    let paths = [std::path::absolute(path).ok(), resolved(path)];
+    paths.into_iter().flatten().find_map(objecting).map_or(Ok(()), |file| Err(ListError::Altered(file)))
 }

@@ -68,7 +68,9 @@ impl Walk {
         }
         if let Some(why) = self.guard.objection(path) {
             self.pass_over(entry);
-            return Ok(Some(Met::LeftOut(why)));
+            // What was asked for by name must be stored, or fail.
+            let is_named = path == self.root;
+            return Ok(Some(if is_named { Met::Unreadable(bad_input!("{why}").into()) } else { Met::LeftOut(why) }));
         }
         // The root may be a pipe.
         if entry.depth() == 0 {
@@ -146,6 +148,18 @@ fn slashed(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_part_of_an_export_that_is_asked_for_by_name_is_a_failure() {
+        let top = tempfile::tempdir().unwrap();
+        let part = top.path().join("history");
+        std::fs::create_dir(&part).unwrap();
+        [".lanternfold-export", "log"].iter().for_each(|file| std::fs::write(part.join(file), "history").unwrap());
+        let met = |root: &Path| Vec::from_iter(Walk::sorted(root, None, &[]).map(|(_, met)| met));
+        assert!(matches!(met(top.path())[..], [Met::LeftOut(_)]));
+        assert!(matches!(met(&part)[..], [Met::Unreadable(_)]));
+        assert!(matches!(met(&part.join("log"))[..], [Met::Unreadable(_)]));
+    }
 
     #[test]
     fn links_are_followed_but_not_to_what_is_left_out_nor_round_and_round() {
