@@ -1,16 +1,18 @@
 //! What the last program of format 4 really stored must open whole. `format-4/make` says what that is.
 
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
+use std::ops::Range;
 
 use lanternfold_client::Profile;
 use lanternfold_node::settings::read_roster;
 use lanternfold_protocol::trust::Roster;
+use lanternfold_testbed::local::claim_ports;
 
 use crate::guide::Shell;
 use crate::migrating::{lines, unpack_from, up};
 
-/// The first of those that the stored rosters have.
-const PORT: u16 = 31400;
+/// Those that the stored rosters have. They lie below those that the system hands to connections.
+const PORTS: Range<u16> = 31400..31412;
 
 fn shell() -> Shell {
     let mut shell = Shell::new();
@@ -19,14 +21,12 @@ fn shell() -> Shell {
     shell
 }
 
-/// Runs the stored library, once no other test does. The socket says so to those.
-fn running() -> (UdpSocket, Shell) {
+/// Runs the stored library, once no other test has claimed its ports.
+fn running() -> (Vec<UdpSocket>, Shell) {
     let mut shell = shell();
     let turn = loop {
-        match UdpSocket::bind(("127.0.0.1", PORT)) {
-            Ok(turn) if (PORT..PORT + 12).all(|port| std::net::TcpListener::bind(("0.0.0.0", port)).is_ok()) => {
-                break turn;
-            }
+        match claim_ports(PORTS) {
+            Ok(turn) if PORTS.into_iter().all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok()) => break turn,
             _ => std::thread::sleep(lanternfold_protocol::timing::RETRY_PAUSE),
         }
     };

@@ -142,15 +142,12 @@ impl Plan {
 
     /// Picks a run of ports that are free now, below those that the system hands to connections.
     ///
-    /// Until this process ends, no other library that is placed this way takes them, even while nodes are stopped:
-    /// each block of them is marked by holding the UDP port of its first number.
+    /// Until this process ends, no other library that is placed this way takes them, even while nodes are stopped.
     pub fn on_free_ports(mut self) -> Result<Self> {
-        const BLOCK: u16 = 16;
         for _ in 0..200 {
             let first = rand::random_range(10_000 / BLOCK..30_000 / BLOCK) * BLOCK;
             self.port = Some(first);
-            let blocks = (first..=u16::MAX).take(layout::port_count(&self)).step_by(BLOCK.into());
-            let marks: io::Result<Vec<_>> = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port))).collect();
+            let marks = claim_ports((first..=u16::MAX).take(layout::port_count(&self)));
             if marks.is_ok() && layout::check_ports(&self).is_ok() {
                 std::mem::forget(marks);
                 return Ok(self);
@@ -158,6 +155,15 @@ impl Plan {
         }
         bail!("cannot find enough free ports")
     }
+}
+
+/// So many ports are claimed together.
+const BLOCK: u16 = 16;
+
+/// Keeps all others who claim ports off this run of them, by holding the UDP port of each block's first number.
+pub fn claim_ports(run: impl Iterator<Item = u16>) -> io::Result<Vec<UdpSocket>> {
+    let blocks = run.enumerate().filter(|(nth, port)| *nth == 0 || port % BLOCK == 0);
+    blocks.map(|(_, port)| UdpSocket::bind((Ipv4Addr::LOCALHOST, port / BLOCK * BLOCK))).collect()
 }
 
 impl Library {
