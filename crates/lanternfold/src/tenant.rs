@@ -356,11 +356,16 @@ fn report_undone(Undone { changes, retained, removed, revoked, forgotten, .. }: 
     }
 }
 
-fn report(Replaced { kept, dropped, undone }: &Replaced) {
+fn report(Replaced { kept, dropped, undone, readmitted }: &Replaced) {
     undone.iter().for_each(report_undone);
     println!("The root key is replaced. {} credentials from this folder go on working, and no others.", kept.len());
     for record in kept.iter().filter(|record| record.role != Role::Reader) {
         println!("  {} {:?}", record.role, record.holder);
+    }
+    for key in readmitted {
+        let who =
+            kept.iter().find(|it| it.key == *key).map_or(format!("the key {key}"), |it| format!("{:?}", it.holder));
+        eprintln!("warning: {who} was revoked, and is let in again");
     }
     for record in dropped {
         eprintln!("warning: the roster has no room to keep a credential of {:?}; issue it again", record.holder);

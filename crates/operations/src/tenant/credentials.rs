@@ -55,7 +55,8 @@ struct Issued {
 pub struct Record {
     /// Whom it is for.
     pub holder: String,
-    pub(super) key: PublicKey,
+    /// The holder's public key.
+    pub key: PublicKey,
     /// What its holder may do.
     pub role: Role,
     expires_unix_seconds: u64,

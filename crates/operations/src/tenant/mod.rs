@@ -199,9 +199,15 @@ impl Tenant {
     /// Signs the first of the two rosters by which the library goes on from whatever most servers hold. [`Self::publish`]
     /// puts both in force.
     pub fn declare_loss(&self) -> Result<()> {
-        let (roster, mut vault) = self.next()?;
+        /// More rosters than a tenant publishes between a backup and its use.
+        const SKIPPED: u64 = 10_000;
+        let (mut roster, mut vault) = self.next()?;
         // What is given up may include rosters, whose keys people have.
         vault.renew();
+        // A restored folder does not know their versions. Devices tell keys by those, and servers what the loss gives up.
+        if self.is_a_copy() && roster.version % Charters::VERSIONS + 2 * SKIPPED < Charters::VERSIONS {
+            roster.version += SKIPPED;
+        }
         let version = roster.version;
         self.draft_next(roster.declaring_a_loss(version), vault).map(drop)
     }

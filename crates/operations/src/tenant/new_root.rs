@@ -25,6 +25,8 @@ const MOST_KEPT: usize = 20_000;
 
 /// What a change of root key does with the past.
 pub struct Replaced {
+    /// The keys that the last change of key had left revoked, and that are let in again.
+    pub readmitted: BTreeSet<PublicKey>,
     /// The credentials that go on working.
     pub kept: Vec<Record>,
     /// Those for which the roster has no room, and which must be issued again. They are the oldest.
@@ -38,7 +40,7 @@ pub struct Replaced {
 pub struct Theft {
     /// Even one that retired this folder's servers, which may lack whatever was written afterwards.
     pub abandon_writes: bool,
-    /// Every revocation in such rosters is the thief's too, also those that an earlier change of key took over.
+    /// Every revocation in such rosters is the thief's too, also those that this very folder took over for the same theft.
     pub readmit: bool,
 }
 
@@ -201,7 +203,11 @@ impl Tenant {
         let rosters = if is_clear { Vec::new() } else { tenant.undone_rosters(later.clone()).await? };
         departures::add_strangers(dir, &old, &later)?;
         let overruled = tenant.overruled()?;
-        let (roster, replaced) = tenant.first_roster(old, &rosters, signers)?;
+        // A backup, or another unknown roster, means another theft. What is said of that does not hold for the one before.
+        let is_same_theft = rosters.is_empty() && !tenant.is_a_copy();
+        let inherited = if is_same_theft { tenant.notes().inherited } else { BTreeSet::new() };
+        let (readmitted, inherited) = inherited.into_iter().partition(|_| tenant.readmits);
+        let (roster, replaced) = tenant.first_roster(old, &rosters, signers, readmitted)?;
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase)?;
@@ -209,6 +215,7 @@ impl Tenant {
         tenant.describe(&roster)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
+        tenant.note(|notes| notes.inherited = inherited)?;
         tenant.note_as_original()?;
         tenant.note(|notes| notes.absorbed.extend(overruled.iter().map(|it| Digest::of(&encode(it)))))?;
         replaced.undone.iter().try_for_each(|undone| tenant.note_taken_over(undone))?;
@@ -228,7 +235,13 @@ impl Tenant {
     }
 
     /// The new key's first roster, from the folder's last.
-    fn first_roster(&self, old: Roster, undone: &[Roster], signers: Vec<Node>) -> Result<(Roster, Replaced)> {
+    fn first_roster(
+        &self,
+        old: Roster,
+        undone: &[Roster],
+        signers: Vec<Node>,
+        readmitted: BTreeSet<PublicKey>,
+    ) -> Result<(Roster, Replaced)> {
         let mut vault = old.keys.recover(&self.recovery)?;
         // Their credentials end with the old root key.
         vault.collections.unrecorded.clear();
@@ -243,9 +256,7 @@ impl Tenant {
             },
             ..old
         };
-        if self.readmits {
-            roster.revoked = &roster.revoked - &self.notes().inherited;
-        }
+        roster.revoked = &roster.revoked - &readmitted;
         self.carry_on(&mut roster, &mut vault)?;
         let undone = Some(self.take_over(&mut roster, &mut vault, undone)?);
         let mut kept = self.live_credentials(&roster)?;
@@ -253,7 +264,7 @@ impl Tenant {
         roster.kept_credentials = kept.iter().map(|record| record.digest).collect();
         // Readers have no other head until the second roster. The old root key can sign them one until then, too.
         roster.list_as_revoked(signers);
-        Ok((self.with_keys(roster, vault)?, Replaced { kept, dropped, undone }))
+        Ok((self.with_keys(roster, vault)?, Replaced { kept, dropped, undone, readmitted }))
     }
 
     /// Asks our nodes for any roster that `ours` would undo.

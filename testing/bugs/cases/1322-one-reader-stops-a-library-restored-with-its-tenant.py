@@ -1,0 +1,42 @@
+"""The whole library goes back to a backup, with the tenant's folder. Two rosters had been published since, and Ada's device
+has read under the last. The tenant declares the loss, and the library works. Then she runs `get`. Everybody else must go on.
+With `control` no roster is published between the backup and the loss."""
+
+import shutil
+import time
+
+from harness.programs import must, run, tenant, until
+from harness.rehearsal import Rehearsal
+from harness.scene import CONTROL, put_back, verdict
+
+ROSTERS = 0 if CONTROL else 2
+library = Rehearsal(10)
+ada = library.issue("ada", "writer")
+library.put("ruling.txt", "Affirmed.")
+time.sleep(1)
+library.stop(*library.all)
+for folder in *library.all, "tenant":
+    shutil.copytree(folder, f"backup/{folder}")
+library.start(*library.all)
+library.wait(*library.all)
+for _ in range(ROSTERS):
+    must(tenant("turn-keys"))
+for draft in range(5):
+    library.put("lost.txt", f"Draft {draft}.")
+must(ada("get", "lost.txt"))
+library.stop(*library.all)
+for folder in *library.all, "tenant":
+    put_back(f"backup/{folder}", folder)
+library.start(*library.all)
+time.sleep(3)
+print("declare-loss:", must(until(lambda: tenant("declare-loss"))))
+must(until(lambda: run("recover-register", "librarian")))
+library.wait(*library.all)
+library.writer.on("another").store("offer.txt", "They will offer half.")
+must(library.admin("get", "offer.txt"))
+print("her get:", ada("get", "offer.txt"), "\naccept-loss:", ada("accept-loss"))
+got = until(lambda: library.admin("get", "offer.txt"), 15)
+stored = library.writer.on("another").put("more.txt", "More.")
+if got.code:
+    print("recover-register:", run("recover-register", "librarian"), "\nget:", library.admin("get", "offer.txt"))
+verdict(got.code == stored.code == 0, "others read and write", f"get [{got}], put [{stored}]")
