@@ -5,7 +5,7 @@
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
 //!   or the loads that the servers sign in a pin. A relay serves hedges last, so one that had no room for a hedge is
-//!   tried again if all else has ended.
+//!   tried again if all else has ended. So, once, is one that was full a whole queue's wait ago.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
 //!   take on the slowest line.
 //! - **One attempt at a time sends megabytes,** for as long as it gets on. The others begin as usual, with a short query,
@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::timing::{
-    ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE, ROLL_CALL_LIMIT,
-    USUAL_CALL,
+    ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, QUEUE_WAIT, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE,
+    ROLL_CALL_LIMIT, USUAL_CALL,
 };
 
 /// Bytes put off the cap by no more than this, however many are due.
@@ -64,6 +64,8 @@ pub struct Retries {
 struct Attempt {
     is_direct: bool,
     phase: Phase,
+    /// When it came to that phase.
+    reached: Duration,
     has_pinned: bool,
     /// Whether its relay was last asked to serve it after all others.
     is_hedge: bool,
@@ -193,12 +195,18 @@ impl Retries {
             if attempt.steps <= STEPS && matches!(phase, Phase::Downloading | Phase::Working) {
                 attempt.age = Duration::ZERO;
             }
-            attempt.phase = phase;
+            (attempt.phase, attempt.reached) = (phase, self.now);
         }
         if !self.attempts.iter().any(Attempt::is_running) {
             let had_no_turn =
                 |it: &&mut Attempt| it.is_hedge && matches!(it.refusal(), Some(Refusal::Busy | Refusal::TimedOut));
             self.attempts.iter_mut().filter(had_no_turn).for_each(|hedge| hedge.phase = Phase::Withdrawn);
+            // Nobody who was in that queue is there still.
+            let was_full =
+                |it: &&mut Attempt| it.refusal() == Some(&Refusal::Busy) && self.now - it.reached >= QUEUE_WAIT;
+            if let Some(outdated) = self.attempts.iter_mut().find(was_full).filter(|_| !self.has_forgiven) {
+                (outdated.phase, self.has_forgiven) = (Phase::Withdrawn, true);
+            }
         }
     }
 

@@ -235,3 +235,15 @@ fn an_attempt_that_is_late_stays_late_whatever_bytes_come() {
     retries.advance(ms(1510), FOLD, FOLD);
     assert!(retries.is_late(number));
 }
+
+#[test]
+fn a_relay_that_was_full_a_whole_wait_ago_is_tried_again_but_only_once() {
+    let mut retries = Retries::new(ms(20_000));
+    let mut may_be_tried_again = |refused_at| {
+        let number = retries.begin(false);
+        retries.advance(ms(refused_at), 0, FOLD);
+        retries.reach(number, Phase::Refused(Refusal::Busy));
+        Vec::from_iter((0..=number).filter(|&at| *retries.phase(at) == Phase::Withdrawn))
+    };
+    assert_eq!([3000, 5900, 6700, 10_000].map(&mut may_be_tried_again), [vec![], vec![], vec![0], vec![0]]);
+}
