@@ -17,8 +17,10 @@ use lanternfold_protocol::messages::{
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::readers::{Reply, tapped};
@@ -438,6 +440,56 @@ fn an_outage_of_all_servers_is_refused_in_time_however_many_relays_there_are() {
             }
         });
     }
+}
+
+/// History is asked of one server after another, and forty silent ones would take 12 s. Retrievals share one download.
+#[test]
+fn servers_that_fall_silent_between_the_pin_and_the_catalog_are_an_outage_in_time() {
+    for left in [0, 1, 20] {
+        holds_once(real_code(100, 0), async |load| {
+            let (library, servers) = (&load.library, load.library.servers());
+            let pinned = Arc::new(Notify::new());
+            let signal = pinned.clone();
+            let reader = Reader::new(load, "server", move |request, reply| {
+                let Request::GetOutline(_) = request else { return reply };
+                signal.notify_one();
+                after(SECOND / 1000, reply)
+            });
+            let fall_silent = async {
+                pinned.notified().await;
+                // Those in the middle of the line are asked last.
+                let silent = servers[..20 - left / 2].iter().chain(&servers[20 - left / 2 + left..]);
+                silent.for_each(|server| inject(library, server, MachineFault::Pause));
+            };
+            let gets = join_all((0..3).map(|_| reader.timed_get(load)));
+            for (outcome, took) in tokio::join!(biased; gets, fall_silent).0 {
+                let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
+                assert!(is_outage && took < 5 * SECOND, "{left} left: {outcome:?} after {took:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn servers_that_fall_silent_after_the_pin_get_the_same_calls_for_any_name() {
+    let visits = Mutex::new(Vec::new());
+    for name in ["doc-000000", "doc-000001", "absent"] {
+        holds_once(real_code(100, 0), async |load| {
+            let servers = load.library.servers();
+            let reader = Reader::new(load, "server", move |request, reply| {
+                if let Request::GetOutline(_) = request {
+                    servers.iter().for_each(|server| server.set_paused(true));
+                }
+                reply
+            });
+            let began = Instant::now();
+            reader.client.get(&lanternfold_client::Name::new(name).unwrap()).await.unwrap_err();
+            visits.lock().push((reader.calls.lock().clone(), began.elapsed()));
+            load.library.servers().iter().for_each(|server| server.set_paused(false));
+        });
+    }
+    let visits = visits.into_inner();
+    assert!(visits.iter().all(|visit| *visit == visits[0]), "{visits:?}");
 }
 
 #[test]

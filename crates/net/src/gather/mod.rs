@@ -27,7 +27,7 @@ pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, newe
 pub use held::newest_held;
 pub use keys::{fresh_offers, learn_keys};
 pub use loss::{is_lost, scarce_roots};
-pub use outage::{shortfall, until_enough_are_up};
+pub use outage::{shortfall, until_all_are_silent, until_enough_are_up};
 pub use past::{Doubt, Past, Salvaged, Sought};
 pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
