@@ -23,6 +23,7 @@ for node in pilot.servers:
     pilot.stop(node)
     subprocess.run(["bash", "-ec", "cp -alT $0/data $0/data.before; rm $0/data.before/head-*", node], check=True)
     pilot.start(node)
+    pilot.wait(node)
 do("tenant", "collection", "remove", "Housing", "reader")
 do("tenant", "collection", "add", "Housing", "reader")  # The thief.
 for node in pilot.servers:
@@ -31,6 +32,7 @@ for node in pilot.servers:
         os.rename(node + "/data", node + "/data.after")
         os.rename(node + "/data.before", node + "/data")
     pilot.start(node)
+    pilot.wait(node)
 time.sleep(20)
 print("Rosters that any server keeps:", sorted({os.path.basename(file) for file in glob.glob("server-*/data/keys-*")}))
 
