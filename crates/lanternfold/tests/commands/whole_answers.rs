@@ -1,7 +1,7 @@
 //! The same searches in a small and in a large library, against a plain scan of the documents.
 
 use lanternfold_client::search::{NameSearch, Page, SearchRequest};
-use lanternfold_client::{About, Details, Fields, Name};
+use lanternfold_client::{About, Details, Error, Fields, Name};
 use lanternfold_intake::indexer::{Goal, PURGING};
 
 use crate::text::Small;
@@ -48,8 +48,20 @@ async fn store(library: &Small, ruling: &Ruling) {
     let Ruling { name, title, citation, court, year, text } = ruling;
     let fields = serde_json::json!({"title": title, "citations": [citation], "court": court, "date": year.to_string()});
     let details = Details::new(&serde_json::from_value::<Fields>(fields).unwrap()).unwrap();
-    library.put(name.clone(), text).await;
-    library.writer.describe(Name::new(name).unwrap(), details).await.unwrap();
+    let name = Name::new(name).unwrap();
+    until_written(async || library.writer.put(name.clone(), text.clone()).await).await;
+    until_written(async || library.writer.describe(name.clone(), details.clone()).await).await;
+}
+
+/// On a busy disk the register may not answer in time, and a writer is then told to repeat the write.
+async fn until_written<T>(write: impl AsyncFn() -> Result<T, Error>) {
+    for _ in 0..5 {
+        match write().await {
+            Err(Error::Refused(_) | Error::UnknownOutcome(_)) => {}
+            outcome => return drop(outcome.unwrap()),
+        }
+    }
+    write().await.unwrap();
 }
 
 async fn page(library: &Small, is_large: bool, about: &About, query: &SearchRequest) -> Page {
