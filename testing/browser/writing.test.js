@@ -97,7 +97,7 @@ test("a writer corrects details without retrieving the document, and they outlas
   assert.deepEqual(await detailsOf(name), { ...corrected, docket: undefined, guessed: ["court"] });
   assert.deepEqual(await library.command("get", name), pdf);
   await library.put(name, pdf);
-  assert.deepEqual(await detailsOf(name), { ...corrected, docket: "22-40", guessed: ["docket", "court"] });
+  assert.deepEqual(await detailsOf(name), { ...corrected, docket: undefined, guessed: ["court"] });
 });
 
 test("a taken name is replaced only on request, and a file over the limit is refused", async () => {

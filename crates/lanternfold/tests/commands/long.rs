@@ -105,13 +105,19 @@ fn somebody_whose_profile_is_older_than_the_setting_can_get_a_long_document() {
 
 #[test]
 fn an_older_export_that_does_not_tell_a_text_from_an_upload_has_it_settled_by_hand() {
-    let user = with_long_documents();
+    let mut user = with_long_documents();
     user.write("odd.pdf", pdf("Sealed.", 2 * SLOT_BYTES));
     user.run(&["put", "odd.pdf", "--name", "../odd.pdf"]).succeeds();
     let (admin, text) = (user.library("admin.toml"), user.run(&["get", "../odd.pdf.txt"]).bytes().to_vec());
-    let purge = |name| user.run(&["--profile", &admin, "purge", name]).succeeds();
+    let purge = |user: &User| user.run(&["--profile", &admin, "purge", "../odd.pdf"]).succeeds();
+    // No folder brings back what its library has purged.
+    let begin_anew = |user: &mut User| {
+        user.stop(Signal::TERM);
+        fs::remove_dir_all(user.library("")).unwrap();
+        user.up(&["--long-documents", "--port", &free_ports()]);
+    };
     user.run(&["--profile", &admin, "export", "backup"]).succeeds();
-    purge("../odd.pdf");
+    begin_anew(&mut user);
 
     // As the older program wrote it.
     let hash = lanternfold_protocol::trust::Digest::of(b"../odd.pdf.txt");
@@ -126,25 +132,26 @@ fn an_older_export_that_does_not_tell_a_text_from_an_upload_has_it_settled_by_ha
     };
     user.write("backup/index.jsonl", String::from_iter(older.split_inclusive('\n').map(in_parts)));
 
-    let import = |path: &str| user.run(&["put", "--details", "backup/index.jsonl", path]);
-    let first = import("backup/other");
-    purge("../odd.pdf");
+    let import = |user: &User, path: &str| user.run(&["put", "--details", "backup/index.jsonl", path]);
+    let first = import(&user, "backup/other");
+    purge(&user);
     user.run(&["get", "../odd.pdf.txt"]).fails(3, &[]);
     first.fails(2, &["other-texts", "1 of 2 failed"]);
 
     user.run(&["put", "--details", "backup/index.jsonl", &as_other, "odd.pdf"]).fails(2, &["other-texts"]);
 
     // If it was an upload.
-    import("backup/other").fails(2, &["other-texts"]);
-    import(&as_other).succeeds();
-    purge("../odd.pdf");
+    begin_anew(&mut user);
+    import(&user, "backup/other").fails(2, &["other-texts"]);
+    import(&user, &as_other).succeeds();
+    purge(&user);
     assert_eq!(user.run(&["get", "../odd.pdf.txt"]).bytes(), text);
-    purge("../odd.pdf.txt");
 
     // If it was the text.
+    begin_anew(&mut user);
     fs::rename(user.path(&as_other), user.path(&as_text)).unwrap();
-    import("backup/other").succeeds();
+    import(&user, "backup/other").succeeds();
     assert_eq!(user.run(&["get", "../odd.pdf.txt"]).bytes(), text);
-    purge("../odd.pdf");
+    purge(&user);
     user.run(&["get", "../odd.pdf.txt"]).fails(3, &[]);
 }
