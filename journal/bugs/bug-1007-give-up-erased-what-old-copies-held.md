@@ -18,7 +18,7 @@ arrived. And the search went back only one checkpoint.
 - Giving up has an order: the log, stripes, wide rows, and versions last, since their list is the evidence for the rest.
 
 **Purges in a gap.** The commits between a copy and the present may be unknown, and one may have purged a name. A replacement leaves a version on the list and a purge leaves none. So beyond a gap
-a changed name's old bytes are used only if a later version is listed. A name that was purged, stored and replaced again, all within the gap, passes that test.
+a changed name's old bytes are used only if a later version is listed. A name that was purged, stored and replaced again, all within the gap, passes that test, which was [bug 1310](bug-1310-a-purged-version-returns-from-copies.md).
 
 **What was not done.** `declare-loss` still goes on from the newest snapshot that it finds. To prefer an older, whole one would bring back what is known to have been deleted or purged.
 

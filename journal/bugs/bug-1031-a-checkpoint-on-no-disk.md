@@ -13,6 +13,6 @@ The names are then on no disk, and only a backup helps.
 until the hash is the one that the manifest names. The server checks each blob as it would a peer's.
 
 **The tests.** `servers_that_start_at_a_head_whose_checkpoint_is_on_no_disk_get_it`, which was `known_bug_831` and now starts its librarian first, and
-`a_checkpoint_that_is_damaged_everywhere_is_made_again_though_the_keys_have_changed_since`.
+`a_checkpoint_that_is_damaged_everywhere_is_made_again_though_the_keys_have_changed_since`. `1031-checkpoint-is-lost-after-a-purge.py` shows what is left, and is expected to fail.
 
 **The cost.** One request. The librarian holds the checkpoint in memory for up to ten minutes.

@@ -1,12 +1,18 @@
-# Bug 1310: a purged version can come back as `older` from old copies
+# Bug 1310: a purged version came back as `older` from old copies
 
-**Open.** It came with the fix of [bug 1007](bug-1007-give-up-erased-what-old-copies-held.md), and was found by reading that.
+**Partly fixed.** It came with the fix of [bug 1007](bug-1007-give-up-erased-what-old-copies-held.md), and was found by reading that.
 
-**What it takes.** Most disks go back to copies from before a purge. Between the purge and the loss the name was stored again, and then replaced or deleted. `export` then saves the purged
-version in `older/`, and `give-up` keeps it for `restore`. No reader gets it unless an admin restores it.
+**How it showed.** Most disks went back to copies from before a purge. Between the purge and the loss the name was stored again, and then replaced or deleted. `export` then saved the purged
+version in `older/`, and `give-up` kept it for `restore`.
 
-**The cause.** The commits between the copies and the present are unknown. A later version on the list is taken to show that the name was replaced, and not purged.
+**The cause.** The commits between the copies and the present are unknown. A later version on the list was taken to show that the name was replaced, and not purged.
 
-**A fix** needs the newest catalog to say which names were ever purged. `Trail::follow` would then drop their changed versions beyond a gap.
+**The fix.** The newest catalog [marks each name that was purged](bug-1054-a-sync-undid-a-purge.md). Beyond a gap, a marked name's changed bytes, and its text's, are used only if a version from before
+the copies is still listed, which a purge since would have taken off.
 
-**The test.** `known_bug_1310_a_version_that_was_purged_in_a_gap_stays_out_though_the_name_has_a_later_one`.
+**The tests.** Those of `gather/past/trail.rs`, and `1310-a-purged-version-returns-from-copies.py`.
+
+**The cost.** A mark does not say when. A name that was purged and stored once before the copies, and replaced in the gap, is `lost` where it could have been `older`. `salvage` of the copies alone has it.
+
+**What is left.** An earlier release's purges have no marks until a folder or a table is first stored after the upgrade. To treat every name as marked until then would erase the older versions of documents
+that nobody purged. `known_bug_1310_a_version_that_an_earlier_release_purged_without_a_mark_stays_out` shows it.

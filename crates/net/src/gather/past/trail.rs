@@ -22,6 +22,8 @@ pub struct Trail {
     serials: BTreeMap<Name, Option<u64>>,
     /// The newest entry of the log under which that snapshot keeps a version of each name.
     last_kept: BTreeMap<NameTag, u64>,
+    /// And the oldest.
+    first_kept: BTreeMap<NameTag, u64>,
     /// Those of them that have no document, and whose last version cannot be read. Their names are yet to be found.
     unnamed: BTreeSet<NameTag>,
     /// The ones that were found, with those entries.
@@ -35,6 +37,8 @@ pub struct Trail {
     archive: Archive,
     /// What is known to have been purged since then.
     purged: BTreeSet<NameTag>,
+    /// The newest snapshot's [marks](Archive::purge_marks), which do not say when a name was purged.
+    ever_purged: BTreeSet<NameTag>,
     /// Whether some of the commits since then are not known.
     has_a_gap: bool,
 }
@@ -90,6 +94,8 @@ impl Trail {
             places: names.iter().map(|name| (name.clone(), Vec::from_iter(long(name)))).collect(),
             serials: names.iter().map(|name| (name.clone(), serial(newest, name))).collect(),
             last_kept,
+            first_kept: archive.versions().rev().map(|kept| (kept.tag, kept.entry)).collect(),
+            ever_purged: archive.purge_marks().collect(),
             unnamed,
             deleted: BTreeMap::new(),
             rows: BTreeMap::new(),
@@ -151,13 +157,22 @@ impl Trail {
         purge(&mut places, &self.purged);
         self.note_purges(manifests);
         self.has_a_gap |= ends_in_a_gap;
-        // An unknown commit may have purged what the name no longer has. That leaves no version, where replacing does.
-        let was_kept = |place: &Place| self.last_kept.get(&place.tag()).is_some_and(|&entry| entry > place.entries);
-        places.retain(|place| !self.has_a_gap || self.is_current(place) || was_kept(place));
+        places.retain(|place| !self.has_a_gap || self.is_current(place) || self.was_only_replaced(place));
         for place in places.into_iter().rev() {
             self.places.entry(place.version.name.clone()).or_default().push(place);
         }
         Ok(())
+    }
+
+    /// An unknown commit may have purged what the name no longer has. That leaves a mark, and takes all earlier versions off
+    /// the list, where replacing adds one.
+    fn was_only_replaced(&self, place: &Place) -> bool {
+        let (tag, Version { name, is_text, .. }) = (place.tag(), &place.version);
+        let is_marked = |name: &Name| self.ever_purged.contains(&NameTag::of(&self.keyring, name, false));
+        let was_ever_purged = is_marked(name) || *is_text && name.of_pdf().as_ref().is_some_and(is_marked);
+        let has_an_earlier = self.first_kept.get(&tag).is_some_and(|&entry| entry <= place.entries);
+        let has_a_later = self.last_kept.get(&tag).is_some_and(|&entry| entry > place.entries);
+        has_a_later && (has_an_earlier || !was_ever_purged)
     }
 
     fn note_purges(&mut self, manifests: &[Arc<Manifest>]) {
@@ -258,28 +273,53 @@ mod tests {
         assert_eq!(Vec::from_iter(places.map(|place| trail.is_current(place))), [true, false]);
     }
 
-    #[test]
-    #[should_panic(expected = "the purged version is found")]
-    fn known_bug_1310_a_version_that_was_purged_in_a_gap_stays_out_though_the_name_has_a_later_one() {
-        let (scheme, name) = (Scheme::default(), Name::new("sealed").unwrap());
-        let entry = Entry { slot: scheme.slot(0, 0), stored: 1, length: 1, slots: 1, is_text: false };
+    /// Whether a document is taken from copies that were made at entry 2. It has changed since, in unknown commits.
+    fn is_found_beyond_a_gap(name: &str, is_text: bool, kept: &[u64], marked: &[&str]) -> bool {
+        let (scheme, name) = (Scheme::default(), Name::new(name).unwrap());
+        let entry = Entry { slot: scheme.slot(0, 0), stored: 1, length: 1, slots: 1, is_text };
         let documents = BTreeMap::from([(name.clone(), (entry, Details::default()))]);
         let stripe = Stripe { width: 256, digest: Digest::default(), root: Digest::default() };
-        let copied = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
-        let (tag, with) =
-            (NameTag::of(copied.keyring(), &name, false), Some(Coded { bytes: 1, root: Digest::default() }));
-        let splice =
-            Splice { shelf: Shelf::Versions, at: 0, replaces: 0, with, added: vec![KeptVersion { entry: 3, tag }] };
-        let archive =
-            ArchiveChanges { age_ms: 0, page: Some((3, Digest::default())), purged: vec![tag], splices: vec![splice] };
-        let outcomes = [(name.clone(), Outcome::Overwritten(entry, Details::default()))];
+        let mut copied = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
+        let overwrite = |catalog: &mut Catalog, entries, splices| {
+            let archive = ArchiveChanges { page: Some((entries, Digest::default())), splices, ..Default::default() };
+            let outcomes = [(name.clone(), Outcome::Overwritten(entry, Details::default()))];
+            let commit = Commit { stripe_count: 1, archive, ..catalog.commit_of(&outcomes.into()).unwrap() };
+            catalog.apply(&Manifest::new(commit)).unwrap();
+        };
+        overwrite(&mut copied, 2, Vec::new());
+
+        let listed =
+            |entry, name: &Name, is_text| KeptVersion { entry, tag: NameTag::of(copied.keyring(), name, is_text) };
+        let kept = kept.iter().map(|&entry| listed(entry, &name, is_text)).collect();
+        let marks = marked.iter().map(|name| listed(0, &Name::new(name).unwrap(), false)).collect();
+        let with = Some(Coded { bytes: 1, root: Digest::default() });
+        let splice = |shelf, added| Splice { shelf, at: 0, replaces: 0, with: with.clone(), added };
         let mut newest = copied.clone();
-        newest
-            .apply(&Manifest::new(Commit { stripe_count: 1, archive, ..copied.commit_of(&outcomes.into()).unwrap() }))
-            .unwrap();
+        overwrite(&mut newest, 3, vec![splice(Shelf::Log, marks), splice(Shelf::Versions, kept)]);
 
         let mut trail = Trail::new(scheme, &newest, Sought { names: [name.clone()].into(), ..Sought::default() });
         trail.follow(copied, &[], true).unwrap();
-        assert!(trail.places[&name].is_empty(), "the purged version is found");
+        !trail.places[&name].is_empty()
+    }
+
+    #[test]
+    fn a_version_that_was_purged_in_a_gap_stays_out_though_the_name_has_a_later_one() {
+        assert!(!is_found_beyond_a_gap("sealed", false, &[5], &["sealed"]));
+        assert!(!is_found_beyond_a_gap("sealed.txt", true, &[5], &["sealed"]));
+        assert!(!is_found_beyond_a_gap("sealed.txt", true, &[5], &["sealed.txt"]));
+        assert!(!is_found_beyond_a_gap("sealed", false, &[], &[]));
+    }
+
+    #[test]
+    fn a_version_that_was_replaced_in_a_gap_is_found_if_the_purge_was_anothers_or_came_before() {
+        assert!(is_found_beyond_a_gap("ruling", false, &[5], &["sealed"]));
+        assert!(is_found_beyond_a_gap("sealed.txt", false, &[5], &["sealed"]));
+        assert!(is_found_beyond_a_gap("sealed", false, &[2, 5], &["sealed"]));
+    }
+
+    #[test]
+    #[should_panic(expected = "the purged version is found")]
+    fn known_bug_1310_a_version_that_an_earlier_release_purged_without_a_mark_stays_out() {
+        assert!(!is_found_beyond_a_gap("sealed", false, &[5], &[]), "the purged version is found");
     }
 }
