@@ -122,7 +122,7 @@ impl Put {
             known.as_mut().map_or(Ok(0), |(ledger, listing)| ledger.sift(&client, &mut uploads, listing))?;
         let relied_on = known.as_ref().filter(|_| unchanged > 0).map(|(_, listing)| listing.snapshot());
 
-        let Outcome { stored, codes: failed } = send_all(session, &client, &mut uploads, relied_on, remarks)?;
+        let Outcome { stored, codes: failed, .. } = send_all(session, &client, &mut uploads, relied_on, remarks)?;
         // After a failure the library may be out of reach, and the ledger is not worth waiting for.
         if let Some((ledger, before)) = known.filter(|_| failed.is_empty()) {
             _ = listing(&client).and_then(|after| ledger.save(&stored, &before, &after));

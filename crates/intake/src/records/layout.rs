@@ -93,12 +93,25 @@ impl Layout {
         if (next.separator, &next.columns) == (last.separator, &last.columns) {
             return Some((last.clone(), line.len()));
         }
-        // A row may have the values `file` and `text` too, but hardly as its name or as its whole text.
         let is_a_title = |new: &Title| new.used != Use::None || last.columns.iter().any(|old| old.words == new.words);
-        let mut pairs = last.columns.iter().zip(&next.columns).filter(|(_, new)| !new.words.is_empty());
-        let is_no_row = next.separator != last.separator && !line.contains(&last.separator)
-            || pairs.any(|(old, new)| matches!(old.used, Use::Name | Use::Text) && is_a_title(new))
-            || next.separator == last.separator && !last.fits(next.cells);
+        let is_no_row = if next.columns.iter().all(|new| new.words.is_empty() || is_a_title(new)) {
+            true
+        } else if next.separator != last.separator {
+            !line.contains(&last.separator)
+        } else {
+            // A row may have the values `file` and `text` too, so what follows must bear it out.
+            let below = ahead[line.len()..ahead.len().min(Heading::MOST_BYTES)].trim_ascii_start();
+            let width_below = Cells::read(below, ahead.len() < Heading::MOST_BYTES, last.separator, Quoting::Doubled);
+            let under = |used| last.columns.iter().zip(&next.columns).filter(move |(old, _)| old.used == used);
+            let has_a_title = |used| under(used).any(|(_, new)| !new.words.is_empty() && is_a_title(new));
+            let has_a_sentence = under(Use::Text).any(|(_, new)| new.words.ends_with(['.', '!', '?', '>']));
+            !below.is_empty()
+                && self.heading(below, last.separator).is_none()
+                && match last.fits(next.cells) {
+                    true => has_a_title(Use::Text) || has_a_title(Use::Name) && !has_a_sentence,
+                    false => !width_below.is_ok_and(|cells| last.fits(cells.values.len())),
+                }
+        };
         is_no_row.then_some((Heading { usual_cells: Some(next.cells), ..next }, line.len()))
     }
 

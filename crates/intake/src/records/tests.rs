@@ -131,6 +131,18 @@ fn files_that_were_joined_are_each_read_by_their_own_heading() {
 }
 
 #[test]
+fn a_row_with_the_words_of_a_heading_is_a_row() {
+    for other in ["file,text", "scan,pdf"] {
+        let table = |row: &str| read(format!("name,type,format,text\na,{other},x\n{row}\nb,{other},y\n"));
+        assert_eq!(table("Court,file,text,Ruling 1."), ["a=x", "Court=Ruling 1.", "b=y"]);
+        assert_eq!(table("u,file,text,Second, with comma"), ["a=x", "line 3", "b=y"]);
+    }
+    for text in ["It needs, in order: date; name; content; signature.", "| name | content |\n| A | The lease |"] {
+        assert_eq!(read(format!("name,text\na,\"{text}\"\nb,y\n")), [format!("a={text}"), "b=y".into()]);
+    }
+}
+
+#[test]
 fn wherever_bad_rows_stand_among_unquoted_ones_each_costs_only_itself() {
     let bad = ["\"Not guilty\" was the plea", "\"He said \"no\", twice\"", "\"never closed"];
     for (one, other, gap) in

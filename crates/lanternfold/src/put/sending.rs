@@ -1,6 +1,7 @@
 //! Sending many files at once, for `put` and `sync`.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -25,6 +26,8 @@ pub(super) struct Outcome<'a> {
     pub stored: Vec<(&'a Upload<'a>, Sent)>,
     /// Of the files that failed, and of an export's texts that did.
     pub codes: Vec<Code>,
+    /// The lengths of the files that a purge kept out.
+    pub barred: HashSet<u64>,
 }
 
 /// Returns once all that was stored has settled, and the snapshot that the caller has `relied_on` for the rest: a run that was
@@ -49,7 +52,7 @@ pub(super) fn send_all<'a>(
     let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
     let (mut stored, mut codes, done) = (Vec::new(), Vec::new(), Cell::new(0));
     let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
-    let mut texts = Vec::new();
+    let (mut texts, mut barred) = (Vec::new(), HashSet::new());
     let send_all = async {
         let mut outcomes = futures::stream::iter(&*uploads)
             .map(async |upload| (upload, upload.send(&client, &pdfs, &window, &prospects).await))
@@ -67,7 +70,11 @@ pub(super) fn send_all<'a>(
                     Stored::note(&receipts, sent.snapshot);
                     stored.push((upload, sent));
                 }
-                Err(error) if progress.suspend(|| is_left_out_as_purged(&shown(&upload.path), &error)) => {}
+                Err(error) if progress.suspend(|| is_left_out_as_purged(&shown(&upload.path), &error)) => {
+                    barred.insert(upload.bytes);
+                    // A backup that does not come back whole has failed, whatever the reason.
+                    codes.extend(upload.row.is_some_and(|row| row.guessed.is_some()).then_some(Code::BadInput));
+                }
                 Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
                 Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
             }
@@ -94,7 +101,7 @@ pub(super) fn send_all<'a>(
         let finished = sent.look.check_it_was_finished(&upload.path);
         finished.map_err(|error| codes.push(complain(&upload.path, &error))).is_ok()
     });
-    Ok(Outcome { stored, codes })
+    Ok(Outcome { stored, codes, barred })
 }
 
 pub fn window(session: &Session) -> Result<Window> {

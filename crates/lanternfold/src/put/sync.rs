@@ -116,6 +116,12 @@ impl Sync {
         } else {
             let sent = send_all(session, &client, &mut uploads, Some(before.snapshot()), remarks)?;
             codes.extend(sent.codes);
+            for moved in gone.extract_if(.., |listed| sent.barred.contains(&u64::from(listed.bytes))) {
+                eprintln!(
+                    "lanternfold: {:?} is not deleted, as it may have moved to a file that was left out",
+                    moved.name
+                );
+            }
             let after = if sent.stored.is_empty() { before.clone() } else { listing(&client)? };
             for name in sent.stored.iter().map(|(upload, _)| upload.name.as_str()) {
                 match [&before, &after].map(|listing| listing.get(name).map(|listed| listed.serial)) {

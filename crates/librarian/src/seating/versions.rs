@@ -37,8 +37,11 @@ impl SeatingPlan<'_> {
     pub fn rival_of(&self, put: &Put) -> Option<Put> {
         let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
         let may_guess_again = old.details.given() != Details::default() && !put.details.guessed().is_empty();
-        let has_other_details = put.earlier == EarlierDetails::KeepIfSame
-            && (may_guess_again || put.details.over(&old.details) != put.details);
+        let has_other_details = match put.earlier {
+            EarlierDetails::KeepIfSame => may_guess_again || put.details.over(&old.details) != put.details,
+            EarlierDetails::Keep => may_guess_again,
+            _ => false,
+        };
         (has_other_details || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
     }
 

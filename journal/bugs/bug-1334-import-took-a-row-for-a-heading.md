@@ -1,0 +1,14 @@
+# Bug 1334: `import` took a sound row for the heading of a joined table
+
+**Fixed.** Found by a check of the uploads' fixes, made within the project. It came with the fix of [bug 1026](bug-1026-import-stored-other-texts.md).
+
+**How it showed.** A row with the values `file` and `text`, or a quoted text with `; name; content;` in it, was dropped without a word. At worst so were all later rows, and the exit code was 0.
+
+**The cause.** Each row's first line was split by every separator, whatever its quotes, and one cell that could be a title was enough.
+
+**The fix.** A line is a heading if all its cells are titles, or if it lacks the table's separator. Any other needs a row below it that is no heading too, and must either have a title where the text or the name
+belongs, and no sentence as its text, or be followed by a row that does not fit the table before.
+
+**The tests.** `a_row_with_the_words_of_a_heading_is_a_row`, and `1334-import-takes-a-row-for-a-heading.py`.
+
+**The cost.** A table cannot say which it is. A lone row such as `Court,file,text,Notes` still reads as a heading, since it could well be one.
