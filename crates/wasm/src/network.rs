@@ -260,13 +260,13 @@ impl NetworkHalf {
     pub async fn put(&self, name: &str, document: Vec<u8>, options: JsValue, number: Option<u32>) -> Outcome<JsValue> {
         let write: Write = from_js(&options)?;
         let earlier = match (write.clear_details, write.keep_details, write.only_if_same) {
-            (false, false, false) if write.is_one_of_many => EarlierDetails::LeaveIfSame,
             (false, false, false) => EarlierDetails::KeepIfSame,
             (true, false, false) => EarlierDetails::Clear,
             (false, true, false) => EarlierDetails::Keep,
             (false, _, true) => EarlierDetails::Repeat,
             _ => return Err(Problem::input("details cannot be both cleared and kept")),
         };
+        let earlier = if write.is_one_of_many { earlier.for_many() } else { earlier };
         let text = async {
             let Some(number) = number else { return Ok(None) };
             let text = self.half.line.surroundings.text_of(number).await;

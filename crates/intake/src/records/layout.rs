@@ -151,14 +151,21 @@ impl Layout {
         habits: DateHabits,
         may_be_cut_short: bool,
     ) -> Result<Record, RecordError> {
-        let first_of = |fields: &[String]| {
-            let values = fields.iter().flat_map(|field| entry.iter().filter(|(key, _)| is_same(field, key)));
-            let mut texts = values.filter_map(|(_, value)| value.as_str());
-            texts.find(|text| !text.trim().is_empty()).ok_or_else(|| fields.join(", "))
+        let first_of = |fields: &[String], none: fn(String) -> RecordError| {
+            let mut values = fields.iter().flat_map(|field| entry.iter().filter(|(key, _)| is_same(field, key)));
+            let first = values.find_map(|(key, value)| match value {
+                Value::String(text) if !text.trim().is_empty() => Some(Ok(text.as_str())),
+                Value::Array(items) if !items.is_empty() && self.use_of(key) == Use::Text => {
+                    let why = format!("`{}` is a list or an object, and no text", key.escape_debug());
+                    Some(Err(RecordError::Json(serde::de::Error::custom(why))))
+                }
+                _ => None,
+            });
+            first.unwrap_or_else(|| Err(none(fields.join(", "))))
         };
         Ok(Record {
-            name: first_of(&self.names).map_err(RecordError::Unnamed)?.trim().into(),
-            text: first_of(&self.texts).map_err(RecordError::Empty)?.into(),
+            name: first_of(&self.names, RecordError::Unnamed)?.trim().into(),
+            text: first_of(&self.texts, RecordError::Empty)?.into(),
             details: Details::new(&row::fields(&entry, habits)?).map_err(EntryError::from)?,
             may_be_cut_short,
         })

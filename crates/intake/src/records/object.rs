@@ -51,7 +51,8 @@ impl<'de> Visitor<'de> for UsedFields<'_> {
             let value = match written.as_bytes() {
                 _ if other_bytes > MOST_OTHER_BYTES => return wrong("is far too long"),
                 _ if used != Use::Detail && entry.contains_key(&key) => return wrong("stands twice"),
-                [b'[' | b'{', _, _, ..] if used == Use::Text => return wrong("is a list or an object, and no text"),
+                // It matters only that it is not empty, and only if no field before it has the text.
+                [b'[' | b'{', _, _, ..] if used == Use::Text => Value::Array(vec![Value::Null]),
                 // As it was written, whether or not a float holds that.
                 [b'-' | b'0'..=b'9', ..] => Value::String(written.into()),
                 _ => serde_json::from_str(written).map_err(A::Error::custom)?,

@@ -77,6 +77,11 @@ impl Walk {
             return Ok((!path.metadata()?.is_dir()).then_some(Met::File));
         }
         if !kind.is_symlink() {
+            let may_be_excluded = self.walks.len() > 1 && !self.excluded.is_empty();
+            if may_be_excluded && is_excluded(&self.excluded, &self.way_to(&path.canonicalize()?)) {
+                self.pass_over(entry);
+                return Ok(Some(Met::LeftOut("a link leads to it, and it is excluded where it lies")));
+            }
             return Ok(kind.is_file().then_some(Met::File));
         }
         let real = path.canonicalize()?;
