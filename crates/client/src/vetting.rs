@@ -30,6 +30,8 @@ pub enum Caution {
         "some of it, such as an attachment or a picture of text, cannot be shown or searched; add that as a PDF of its own"
     )]
     PartUnread,
+    #[error("only the first 2,000 pages of this PDF can be searched; split it into shorter ones")]
+    TooManyPages,
     #[error(
         "this kind of file can be saved by readers, but not shown or searched; save it as a PDF and add that (or as UTF-8, if it is UTF-16 text with no byte order mark)"
     )]
@@ -49,9 +51,9 @@ pub enum Caution {
 /// Decoding takes three times the memory of what is decoded.
 const DECODED_BYTES: usize = 4 << 20;
 
-/// What could be read of a PDF's first [`Heading::PAGES`] pages. Word's files, mail and the like are one page, which
+/// What could be read of as many of a PDF's pages as are searched. Word's files, mail and the like are one page, which
 /// counts as a scan if some of it was left unread.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct FirstPages {
     /// The `Title` of its metadata.
@@ -60,6 +62,12 @@ pub struct FirstPages {
     pub pages: Vec<String>,
     /// For each, whether it is a picture whose words have not been read.
     pub are_scans: Vec<bool>,
+    /// Whether a PDF has something beside its pages that is not read, such as an attached file.
+    #[serde(default)]
+    pub is_partial: bool,
+    /// Whether it has more pages than are searched.
+    #[serde(default)]
+    pub is_too_long: bool,
 }
 
 /// What a look at a file shows.
@@ -101,8 +109,18 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
             (read.pages.first().and_then(|text| heading(None, text)), caution)
         }
         Some(pdf) => {
-            let caution = if is_cut_off() { Some(Caution::CutOff) } else { pdf.is_scan().then_some(Caution::Scan) };
-            (heading(Some(pdf.title.unwrap_or_default()), &pdf.pages.concat()), caution)
+            let cautions = [
+                (is_cut_off(), Caution::CutOff),
+                (pdf.is_too_long, Caution::TooManyPages),
+                (pdf.is_scan(), Caution::Scan),
+                (
+                    pdf.is_partial || pdf.pages.iter().any(|page| lanternfold_text::is_garbled(page)),
+                    Caution::PartUnread,
+                ),
+            ];
+            let caution = cautions.into_iter().find_map(|(applies, caution)| applies.then_some(caution));
+            let first = pdf.pages[..pdf.pages.len().min(Heading::PAGES)].concat();
+            (heading(Some(pdf.title.unwrap_or_default()), &first), caution)
         }
         None if is_pdf(file) && is_cut_off() => (None, Some(Caution::CutOff)),
         None if is_pdf(file) => (None, Some(if has(file, b"/Encrypt") { Caution::Locked } else { Caution::Damaged })),
@@ -167,7 +185,12 @@ mod tests {
     #[test]
     fn a_file_that_will_not_serve_readers_gets_a_caution_and_a_sound_one_gets_none() {
         let read = |page: &str, is_scan| {
-            Some(FirstPages { title: None, pages: vec!["Order".into(), page.into()], are_scans: vec![false, is_scan] })
+            Some(FirstPages {
+                title: None,
+                pages: vec!["Order".into(), page.into()],
+                are_scans: vec![false, is_scan],
+                ..Default::default()
+            })
         };
         let whole = b"%PDF-1.7 body %%EOF\r\n\0\0";
         for (name, file, pdf, caution) in [
@@ -183,6 +206,18 @@ mod tests {
             ("a.pdf", whole, None, Some(Caution::Damaged)),
             ("a.PDF", b"<html>Please sign in", None, Some(Caution::NoPdf)),
             ("a.pdf", whole, read("Filed 3/4/2019", true), Some(Caution::Scan)),
+            (
+                "a.pdf",
+                whole,
+                read("", false).map(|it| FirstPages { is_partial: true, ..it }),
+                Some(Caution::PartUnread),
+            ),
+            (
+                "a.pdf",
+                whole,
+                read("", false).map(|it| FirstPages { is_too_long: true, ..it }),
+                Some(Caution::TooManyPages),
+            ),
             ("a.docx", b"PK\x03\x04", read("Affirmed.", false), None),
             ("a.eml", b"From: a", read("Attachment: lease.jpg", true), Some(Caution::PartUnread)),
             ("a.pdf", b"<html>Please sign in", read("Please sign in", false), Some(Caution::NoPdf)),

@@ -60,6 +60,6 @@ fn reader_of(file: &[u8]) -> Option<Reader> {
 /// As one page, which counts as a scan if there is more to the file than its text.
 impl From<Extract> for Inspection {
     fn from(Extract { text, is_partial }: Extract) -> Self {
-        Self { title: None, pages: vec![text], are_scans: vec![is_partial] }
+        Self { pages: vec![text], are_scans: vec![is_partial], ..Self::default() }
     }
 }

@@ -1,8 +1,10 @@
 //! What a writer wants to know of a PDF before storing it: its metadata and its text.
 
+use hayro::hayro_syntax::object::{self, Array, Dict};
+use hayro::hayro_syntax::page::Page;
 use serde::{Deserialize, Serialize};
 
-use crate::{Pages, Pdf};
+use crate::{MAX_PAGES, Pages, Pdf, notes};
 
 /// The most characters kept of a title.
 const TITLE_CHARACTERS: usize = 1000;
@@ -17,6 +19,10 @@ pub struct Inspection {
     pub pages: Vec<String>,
     /// For each of those, whether it is a picture whose words have not been read.
     pub are_scans: Vec<bool>,
+    /// See [`has_unread_parts`].
+    pub is_partial: bool,
+    /// Whether it has more than [`MAX_PAGES`].
+    pub is_too_long: bool,
 }
 
 impl Inspection {
@@ -26,13 +32,35 @@ impl Inspection {
         let texts = (0..most_pages).map_while(|page| all.text(page));
         let (pages, are_scans) = texts.map(|text| (text.plain(), text.is_scan)).unzip();
         let title = pdf.metadata().title.as_deref().and_then(decode_text);
-        Self { title: title.map(|title| title.chars().take(TITLE_CHARACTERS).collect()), pages, are_scans }
+        let title = title.map(|title| title.chars().take(TITLE_CHARACTERS).collect());
+        let (is_partial, is_too_long) = (has_unread_parts(pdf), pdf.pages().len() > MAX_PAGES);
+        Self { title, pages, are_scans, is_partial, is_too_long }
     }
 
     /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.
     pub fn text(&self) -> Option<String> {
         Some(self.pages.join("\x0c")).filter(|text| text.contains(char::is_alphanumeric))
     }
+}
+
+/// Whether there is more to a PDF than its pages show: attached files, comments, a form that only Adobe's programs lay
+/// out, or what was lost when it was cut off or damaged.
+pub fn has_unread_parts(pdf: &Pdf) -> bool {
+    let (catalog, file) = (notes::catalog(pdf.xref()), pdf.data().as_ref());
+    let last = |mark: &[u8]| file.windows(mark.len()).rposition(|window| window == mark);
+    let has_any =
+        |within: &Dict<'_>, key| within.get::<Array<'_>>(key).is_some_and(|it| it.raw_iter().next().is_some());
+    let attached = catalog.get::<Dict<'_>>("Names").and_then(|names| names.get("EmbeddedFiles")).unwrap_or_default();
+    let form = catalog.get::<Dict<'_>>("AcroForm").unwrap_or_default();
+    let is_lost = |page: &Page<'_>| {
+        let contents = page.raw().get_ref("Contents");
+        contents.is_some_and(|contents| pdf.xref().get::<object::Object<'_>>(contents.into()).is_none())
+    };
+    last(b"%%EOF") < last(b" obj")
+        || has_any(&attached, "Names")
+        || has_any(&attached, "Kids")
+        || form.contains_key("XFA") && (catalog.get("NeedsRendering") == Some(true) || !has_any(&form, "Fields"))
+        || pdf.pages().iter().any(|page| is_lost(page) || notes::has_unread(page))
 }
 
 /// A text string is UTF-16 or UTF-8 if it begins with their mark, and otherwise in PDFDocEncoding (ISO 32000-2, 7.9.2).

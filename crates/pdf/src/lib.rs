@@ -5,13 +5,17 @@
 
 #![warn(missing_docs)]
 
+mod coats;
 mod fields;
 mod glyphs;
 mod inspection;
 mod lines;
+mod notes;
 mod order;
+mod printed;
 mod rows;
 mod scans;
+mod shapes;
 #[cfg(test)]
 mod tests;
 
@@ -25,9 +29,16 @@ use hayro::vello_cpu::color::palette::css::WHITE;
 use hayro::{PixmapSettings, RenderCache};
 
 pub use self::glyphs::Lettering;
-pub use self::inspection::Inspection;
+pub use self::inspection::{Inspection, has_unread_parts};
 use self::lines::Line;
 pub use self::rows::Row;
+
+/// No more of a PDF's pages are searched.
+pub const MAX_PAGES: usize = 2000;
+/// So many pixels of a PDF's pictures are searched for black areas, an equal share on each page. That takes a second or two.
+const MOST_PIXELS: u64 = 200_000_000;
+/// Nor are more than these on one page, which is a sheet of legal paper at 400 dots to the inch.
+const MOST_PIXELS_A_PAGE: u64 = 20_000_000;
 
 /// A PDF's pages, counted from 0, with the fonts that they share.
 pub struct Pages<'pdf> {
@@ -42,7 +53,7 @@ pub struct PageText {
     /// What belongs on the page but is not in its [`Picture`], for want of a font: the values of fields that have no
     /// appearance, and letters that no font at hand has.
     pub undrawn: Vec<Lettering>,
-    /// Whether it is a picture whose words have not been read, whatever courts have stamped on it.
+    /// Whether it has a picture or outlines whose words have not been read, whatever courts have stamped on it.
     pub is_scan: bool,
 }
 
@@ -69,16 +80,17 @@ impl<'pdf> Pages<'pdf> {
 
     /// `None` if there is no such page.
     pub fn text(&self, page: usize) -> Option<PageText> {
+        let most_pixels = (MOST_PIXELS / self.sizes().len().max(1) as u64).min(MOST_PIXELS_A_PAGE);
         let page = self.pdf.pages().get(page)?;
-        let (width, height) = page.render_dimensions();
-        let printed = glyphs::of(page, &self.for_text);
-        let (pictured, has_unseen) = (printed.pictured / f64::from(width * height), printed.has_unseen());
-        let (mut undrawn, fields) = (printed.undrawn.clone(), fields::of(page));
-        let mut lines = lines::of(printed.legible(pictured >= scans::SCANNED_PART));
-        order::for_reading(&mut lines, height.into());
+        let height = f64::from(page.render_dimensions().1);
+        let mut printed = printed::of(page, &self.for_text, most_pixels);
+        let (pictured, has_unseen, mut undrawn) = (printed.pictured, printed.has_unseen(), printed.undrawn());
+        let (fields, specks) = (std::mem::take(&mut printed.fields), std::mem::take(&mut printed.specks));
+        let mut lines = lines::of(printed.legible().into_iter());
+        order::for_reading(&mut lines, height);
         lines.extend(lines::of(fields.iter().flat_map(Lettering::glyphs)));
         undrawn.extend(fields);
-        let is_scan = scans::is_scan(&lines, height.into(), pictured, has_unseen);
+        let is_scan = scans::is_scan(&lines, height, pictured, &specks, has_unseen);
         Some(PageText { lines, undrawn, is_scan })
     }
 
@@ -97,23 +109,26 @@ impl<'pdf> Pages<'pdf> {
         );
         let pixels = drawn.data_as_u8_slice().to_vec();
         let mut picture = Picture { width: drawn.width(), pixels, has_gap: has_gap.load(Ordering::Relaxed) };
-        for bounds in glyphs::of(page, &self.for_text).stand_ins {
-            picture.erase(bounds.scale_from_origin(scale.into()));
+        for bounds in printed::of(page, &self.for_text, 0).stand_ins {
+            picture.fill(bounds.scale_from_origin(scale.into()), None);
+        }
+        for (bounds, [red, green, blue]) in notes::covers(page) {
+            picture.fill(bounds.scale_from_origin(scale.into()), Some([red, green, blue, 255]));
         }
         Some(picture)
     }
 }
 
 impl Picture {
-    /// Gives an area, in pixels, the colour that is just above it.
-    fn erase(&mut self, area: Rect) {
+    /// Gives an area, in pixels, this colour or else the one that is just above it.
+    fn fill(&mut self, area: Rect, colour: Option<[u8; 4]>) {
         let (width, pixels) = (usize::from(self.width), self.pixels.as_chunks_mut::<4>().0);
         // Hinting may have moved an edge up or down.
         let area = area.inflate(0.0, 1.0).expand();
         let columns = (area.x0 as usize).min(width)..(area.x1 as usize).min(width);
         let mut rows = pixels.chunks_exact_mut(width.max(1)).take(area.y1 as usize).skip((area.y0 - 1.0) as usize);
         let Some(&above) = rows.next().and_then(|row| row.get(columns.start)) else { return };
-        rows.for_each(|row| row[columns.clone()].fill(above));
+        rows.for_each(|row| row[columns.clone()].fill(colour.unwrap_or(above)));
     }
 }
 

@@ -7,6 +7,9 @@ use crate::glyphs::Glyph;
 /// Gaps, as parts of the font's size: wider than the first is a space, wider than the second is another column.
 const WORD_GAP: f64 = 0.15;
 const COLUMN_GAP: f64 = 2.0;
+/// Letters are spaced out if so many in a row stand apart by a gap in this range. With spaces among them, it may be wider.
+const SPACED_LETTERS: usize = 4;
+const SPACING: std::ops::Range<f64> = 0.04..0.55;
 /// A footnote's mark is at most so large, and raised by at least so much, as parts of the size of what it is beside.
 const MARK_SIZE: f64 = 0.85;
 const MARK_RISE: f64 = 0.15;
@@ -47,11 +50,15 @@ fn goes_on(last: &Glyph, next: &Glyph) -> bool {
 impl Line {
     fn of(mut glyphs: Vec<Glyph>) -> Option<Self> {
         raise_marks(&mut glyphs);
+        mark_struck(&mut glyphs);
+        let spacings = spacings(&glyphs);
         let mut words: Vec<Word> = Vec::new();
         let mut is_parted = true;
         let last = glyphs.iter().rposition(|glyph| !glyph.is_blank())?;
         for (at, glyph) in glyphs.iter().enumerate() {
-            let is_near = |word: &&mut Word| glyph.direction.dot(glyph.start - word.end) <= glyph.size * WORD_GAP;
+            let is_near = |word: &&mut Word| {
+                glyph.direction.dot(glyph.start - word.end) <= glyph.size * (WORD_GAP + spacings[at])
+            };
             let text = spelling(glyph, at == last);
             match words.last_mut().filter(|word| !is_parted && is_near(word)) {
                 _ if glyph.is_blank() => {}
@@ -82,6 +89,38 @@ impl Line {
     pub fn is_beside(&self, other: &Self) -> bool {
         self.direction.dot(other.direction) > 0.99
             && self.direction.cross(other.base - self.base).abs() < self.size.max(other.size) / 2.0
+    }
+}
+
+/// For each glyph, how much of the gap before it is only the spacing of letters, as a part of its size.
+fn spacings(line: &[Glyph]) -> Vec<f64> {
+    let gap = |last: &Glyph, next: &Glyph| next.direction.dot(next.start - last.end) / next.size;
+    let is_letter = |at: usize| line.get(at).is_some_and(|glyph| !glyph.is_blank());
+    let (mut spacings, mut next) = (vec![0.0; line.len()], 0);
+    for run in line.chunk_by(|last, next| gap(last, next) > SPACING.start) {
+        // Its first and last glyphs may belong to ordinary words.
+        let start = next + usize::from(next > 0 && is_letter(next - 1));
+        next += run.len();
+        let run = line.get(start..next - usize::from(is_letter(next))).unwrap_or_default();
+        if run.iter().filter(|glyph| glyph.text.contains(char::is_alphabetic)).count() >= SPACED_LETTERS {
+            let mut gaps = Vec::from_iter(run.array_windows().map(|[last, next]| gap(last, next)));
+            gaps.sort_by(f64::total_cmp);
+            let usual = gaps[gaps.len() / 2];
+            if usual < SPACING.end || run.iter().any(Glyph::is_blank) {
+                spacings[start + 1..start + run.len()].fill(usual);
+            }
+        }
+    }
+    spacings
+}
+
+/// As in other kinds of files, since a reflowed page and a quotation have no line through them.
+fn mark_struck(line: &mut [Glyph]) {
+    let mut letters = Vec::from_iter(line.iter_mut().filter(|glyph| !glyph.is_blank()));
+    for run in letters.chunk_by_mut(|last, next| last.is_struck == next.is_struck).filter(|run| run[0].is_struck) {
+        run.iter_mut().for_each(|glyph| glyph.text = spelling(glyph, false));
+        run[0].text.insert_str(0, "[struck out: ");
+        run[run.len() - 1].text.push(']');
     }
 }
 

@@ -218,3 +218,134 @@ fn a_scan_is_one_however_wordy_its_stamps_are_and_wherever_they_stand() {
         assert_eq!(Pages::of(&pdf(&drawn, "")).text(0).unwrap().is_scan, is_scan, "{drawn}");
     }
 }
+
+/// A picture of two pixels by two, in grey, over the second word of [`SENTENCE`].
+fn patch(pixels: &str) -> String {
+    format!("q 36 0 0 12 93 697 cm BI /W 2 /H 2 /BPC 8 /CS /G /F /AHx ID {pixels}> EI Q ")
+}
+
+const SENTENCE: &str = "BT /F 11 Tf 72 700 Td (The secret) Tj 60 0 Td (is out.) Tj ET ";
+
+fn annotated(note: &str) -> Inspection {
+    Inspection::of(&pdf(SENTENCE, &format!("/Annots[<</Rect[93 697 129 709]/Subtype/{note}>>]")), 1)
+}
+
+#[test]
+fn words_are_left_out_however_they_were_blacked_out() {
+    let stripes = String::from_iter((697..709).map(|y| format!("93 {y} 36 1 re f ")));
+    let scan =
+        format!("q 612 0 0 792 -15 -1 cm BI /W 17 /H 1 /BPC 8 /CS /G /F /AHx ID ffffff00{}> EI Q", "ff".repeat(13));
+    let covers = [
+        "93 697 36 12 re 300 300 50 12 re f",
+        "12 w 93 703 m 129 703 l S",
+        "93 697 m 129 697 l 131 700 131 706 129 709 c 93 709 l 91 706 91 700 93 697 c f",
+        "/Marker gs 93 697 36 12 re f",
+        "93 697 36 12 re 0 0 9 9 re W n 0 0 300 750 re f",
+        "36 0 0 12 93 697 cm BI /W 1 /H 1 /IM true /F /AHx ID 00> EI",
+        &patch("00000000"),
+        &stripes,
+    ];
+    let either_way = covers.iter().flat_map(|it| [format!("{SENTENCE} {it}"), format!("q {it} Q {SENTENCE}")]);
+    for drawn in either_way.chain([
+        format!("1 0 0 rg 93 697 36 12 re f {SENTENCE}"),
+        format!("{SENTENCE} {}", patch("ffffffff")),
+        format!("{scan} 3 Tr {SENTENCE}"),
+        format!("{SENTENCE} {scan}"),
+    ]) {
+        assert_eq!(read(&drawn, 0)[0].replace('\n', " "), "The is out. ", "{drawn}");
+    }
+    for note in ["Square/IC[0]", "Highlight/C[0 0 0]", "Line/C[0]/L[93 703 129 703]/BS<</W 12>>"] {
+        assert_eq!(annotated(note).pages, ["The\nis out.\n"], "{note}");
+    }
+}
+
+#[test]
+fn words_that_are_only_framed_crossed_or_marked_are_kept() {
+    for drawn in [
+        format!("{SENTENCE} 1.5 w 60 690 200 30 re 100 600 m 100 750 l S"),
+        format!("{SENTENCE} /Marker gs 1 1 0 RG 12 w 93 703 m 129 703 l S"),
+        format!("60 690 200 30 re f 1 g 62 692 196 26 re f 0 g {SENTENCE}"),
+        format!("0.8 g 60 690 200 30 re f 0 g {SENTENCE}"),
+        format!("{SENTENCE} 94 698 30 0.6 re f"),
+        format!("{SENTENCE} {}", patch("ff8080ff")),
+    ] {
+        assert_eq!(read(&drawn, 0), ["The secret is out.\n"], "{drawn}");
+    }
+    for note in ["Square/C[0]", "Highlight/C[1 1 0]", "Square/IC[0]/CA 0.3"] {
+        assert_eq!(annotated(note).pages, ["The secret is out.\n"], "{note}");
+    }
+}
+
+#[test]
+fn words_with_a_line_through_them_say_so() {
+    let ruled = ["94 703 30 0.6 re f", "0.5 w 94 703 m 124 703 l S"].map(|rule| read(&format!("{SENTENCE}{rule}"), 0));
+    for pages in ruled.into_iter().chain([annotated("StrikeOut").pages]) {
+        assert_eq!(pages, ["The [struck out: secret] is out.\n"]);
+    }
+}
+
+#[test]
+fn a_word_is_spelled_as_it_looks_however_its_letters_are_placed() {
+    for (shown, expected) in [
+        ("[(A) 640 (A) (l) 200 (l) (l) 200 (l)] TJ", "All"),
+        (r"[(B\302) 444 (eranger) -300 (Pen) 444 (\304) -111 (a)] TJ", "Béranger Peña"),
+        ("(bene) Tj /Span<</ActualText(fi)>> BDC (X) Tj EMC (t) Tj", "benefit"),
+        ("/Span<</ActualText(an office key)>> BDC (an oXce key) Tj EMC", "an office key"),
+        ("2 Tc (MEMORANDUM OF LAW) Tj", "MEMORANDUM OF LAW"),
+        ("3 Tc [(FINAL) -300 (ORDER)] TJ", "FINAL ORDER"),
+        ("[(so) -300 (I) -300 (a) -300 (.) -300 (.) -300 (.) -300 (am)] TJ", "so I a . . . am"),
+    ] {
+        assert_eq!(read(&format!("BT /F 11 Tf 72 700 Td {shown} ET"), 0), [format!("{expected}\n")]);
+    }
+}
+
+/// A whole file. Object 5 is an appearance that shows `old`, and object 6 is an empty one.
+fn whole(catalog: &str, entries: &str) -> Pdf {
+    let file = String::from_utf8(pdf(SENTENCE, entries).data().as_ref().into()).unwrap();
+    let forms = [(5, line(2, 4, "old")), (6, String::new())].map(|(number, drawn)| {
+        format!(
+            "{number} 0 obj <</Subtype/Form/BBox[0 0 99 20]/Length {}>> stream\n{drawn}\nendstream endobj\n",
+            drawn.len()
+        )
+    });
+    let file =
+        file.replace("/Catalog", &format!("/Catalog{catalog}")).replace("trailer", &(forms.concat() + "trailer"));
+    Pdf::new((file + "\n%%EOF\n").into_bytes()).unwrap()
+}
+
+#[test]
+fn a_form_that_asks_for_new_appearances_is_read_by_its_values() {
+    for (field, expected) in [
+        ("/V(glazier)/AP<</N 6 0 R>>", "glazier"),
+        ("/V(glazier)/AP<</N 5 0 R>>", "glazier"),
+        ("/V(old)/AP<</N 5 0 R>>", "old"),
+        ("/FT/Ch/V(2)/Opt[[(1)(granted)][(2)(denied)]]", "denied"),
+        ("/FT/Ch/V[(rent)(heat)]", "rent, heat"),
+        ("/FT/Btn/V/Yes", "☒"),
+    ] {
+        let pdf = whole(
+            "/AcroForm<</NeedAppearances true>>",
+            &format!("/Annots[<</Subtype/Widget/Rect[72 600 171 620]{field}>>]"),
+        );
+        assert_eq!(Inspection::of(&pdf, 1).pages, [format!("The secret is out.\n{expected}\n")], "{field}");
+    }
+}
+
+#[test]
+fn a_pdf_says_when_there_is_more_to_it_than_its_pages_words() {
+    for (pdf, is_partial) in [
+        (whole("/Names<</EmbeddedFiles<</Names[]>>>>", "/Annots[<</Subtype/Link>>]"), false),
+        (whole("/AcroForm<</Fields[3 0 R]/XFA 6 0 R>>", ""), false),
+        (whole("/AcroForm<</Fields[]/XFA 6 0 R>>", ""), true),
+        (whole("/Names<</EmbeddedFiles<</Names[(a) 6 0 R]>>>>", ""), true),
+        (whole("", "/Annots[<</Subtype/FileAttachment>>]"), true),
+        (whole("", "/Annots[<</Subtype/Text/Contents(Sure?)>>]"), true),
+        // It has no end.
+        (pdf(SENTENCE, ""), true),
+    ] {
+        assert_eq!(Inspection::of(&pdf, 1).is_partial, is_partial, "{}", pdf.data().as_ref().escape_ascii());
+    }
+    let outlines = String::from_iter((0..60).map(|at| format!("{} 600 4 7 re f ", 72 + 6 * at)));
+    assert_eq!(Inspection::of(&pdf(&outlines, ""), 1).are_scans, [true]);
+    assert_eq!(Inspection::of(&pdf("72 600 400 1 re f", ""), 1).are_scans, [false]);
+}

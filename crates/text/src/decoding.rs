@@ -18,7 +18,18 @@ pub struct Decoded<'a> {
 /// Reads a file as a browser would: as UTF-8, UTF-16 with its mark, or a code page such as Windows-1252.
 /// `None` if it has more control characters than a text would.
 pub fn decode(file: &[u8]) -> Option<Decoded<'_>> {
-    let declared = Encoding::for_bom(file).map(|(encoding, _)| encoding);
+    decode_declared(file, None)
+}
+
+/// The same for a web page or a part of a mail, which may name its encoding. Templates often name the wrong one, so the
+/// bytes have the say on whether it is UTF-8.
+pub fn decode_declared<'a>(file: &'a [u8], name: Option<&str>) -> Option<Decoded<'a>> {
+    let is_credible = |named: &&'static Encoding| match named.output_encoding() == encoding_rs::UTF_8 {
+        true => *named == encoding_rs::UTF_8 && file.utf8_chunks().any(|chunk| !chunk.valid().is_ascii()),
+        false => file.is_ascii() || str::from_utf8(file).is_err(),
+    };
+    let named = name.and_then(|name| Encoding::for_label(name.as_bytes())).filter(is_credible);
+    let declared = Encoding::for_bom(file).map(|(encoding, _)| encoding).or(named);
     // Guessing takes 20 ms for a slot's worth, so it is kept for what could be a text in a code page.
     let encoding = match declared {
         Some(encoding) => encoding,
@@ -33,7 +44,8 @@ pub fn decode(file: &[u8]) -> Option<Decoded<'_>> {
         }
     };
     let (text, encoding, has_errors) = encoding.decode(file);
-    let assumed = (has_errors || encoding.output_encoding() != encoding_rs::UTF_8).then(|| encoding.name());
+    let is_guess = named.is_none() && encoding.output_encoding() != encoding_rs::UTF_8;
+    let assumed = (has_errors || is_guess).then(|| encoding.name());
     has_few_controls(text.as_bytes(), text.len()).then_some(Decoded { text, assumed })
 }
 
@@ -74,9 +86,19 @@ mod tests {
 
     #[test]
     fn a_code_page_that_no_browser_knows_and_a_mixture_show_in_a_garbled_word() {
-        let names = "José|Muñoz|Peña|García|López|Ramón|Rodríguez|O’Hare|Müller|François|Sánchez|Émile|“The end”|§ 5";
+        let names = "José|Muñoz|Peña|García|López|Ramón|Rodríguez|O’Hare|Müller|François|Sánchez|Émile|“The end”|§ 5|\
+            Martín|Joaquín|Víctor|Raúl|Jesús|Björn|Noël|Zoë|señor|acción";
         let macintosh = names.split('|').map(|name| encoding_rs::MACINTOSH.encode(name).0.into_owned());
-        let dos = [&b"Jos\x82"[..], b"Mu\xa4oz", b"Garc\xa1a", b"L\xa2pez", b"M\x81ller", b"Bj\x94rn"];
+        let dos = [
+            &b"Jos\x82"[..],
+            b"Mu\xa4oz",
+            b"Garc\xa1a",
+            b"L\xa2pez",
+            b"M\x81ller",
+            b"Bj\x94rn",
+            b"S\xa0nchez",
+            b"Tom\xa0s",
+        ];
         let mixed = [&b"Jos\xc3\xa9 Pe\xf1a"[..], b"it\xe2\x80\x99s \xa7 5"];
         for name in macintosh.chain(dos.into_iter().chain(mixed).map(Vec::from)) {
             let file = [b"name,title\ra.txt,", &name[..], b" v. Ash\r"].concat();

@@ -8,6 +8,7 @@ const RUN_WORDS: usize = 20;
 const USUAL_LETTERS: &[u8] = b"eainorst";
 const LEAST_USUAL_PERCENT: usize = 48;
 
+/// Whether a PDF's page came out as nonsense.
 pub fn is_garbled(page: &str) -> bool {
     // What a font gives for a letter that it has no name for.
     let is_nameless = |one: &char| matches!(*one, char::REPLACEMENT_CHARACTER | '\u{e000}'..='\u{f8ff}');
@@ -42,14 +43,42 @@ pub fn is_misspelt(word: &str) -> bool {
         let is_upper = |letter: Option<&char>| letter.is_some_and(|it| it.is_uppercase());
         let is_lower = |letter: Option<&char>| letter.is_some_and(|it| it.is_lowercase());
         let is_in_name = is_upper(before.last()) && is_lower(after.first());
+        let is_vowel = |letter: Option<&char>| letter.is_some_and(|it| !it.is_ascii() || "aeiouyAEIOUY".contains(*it));
+        let ends_as =
+            |endings: &str| !before.is_empty() && endings.split(' ').any(|it| it.chars().eq(after.iter().copied()));
         match one {
             '\u{80}'..='\u{9f}' | '¤' | 'ƒ' | 'ˆ' | char::REPLACEMENT_CHARACTER => true,
             // A Macintosh has its ñ, ó and í where Windows has these three.
-            '–' => is_in_name && before.len().min(after.len()) <= 3,
+            '–' => is_in_name && before.len().min(after.len()) <= 3 || ends_as("o os or ora ores ol ana"),
             '—' => {
                 is_in_name && (before.len() == 1 && !"AI".contains(before[0]) || after.len() == 1 && after != ['a'])
+                    || ends_as("n")
             }
-            '’' => is_in_name && ("ao".contains(after[0]) && after.len() <= 2 || after.ends_with(&['z'])),
+            '’' => {
+                // Unlike `Ass’n` and `Comm’n`, and unlike `O’er` and `P’ship`.
+                let is_no_contraction = after == ['n']
+                    && before.first().is_some_and(|last| "alrtu".contains(*last))
+                    && !before.starts_with(&['l', 'b'])
+                    || matches!(before[..], [first] if after.len() > 2 && "RV".contains(first));
+                is_in_name
+                    && ("ao".contains(after[0]) && after.len() <= 2 || after.ends_with(&['z']) || is_no_contraction)
+            }
+            // And its ë, ö and ú.
+            '‘' => {
+                is_upper(before.last())
+                    && before.first().is_some_and(|last| "ao".contains(*last))
+                    && !is_vowel(after.first())
+            }
+            'š' => {
+                !before.is_empty()
+                    && !after.is_empty()
+                    && !is_vowel(before.first())
+                    && !is_vowel(after.first())
+                    && before[0] != 'r'
+            }
+            'œ' => !before.is_empty() && after.first().is_none_or(|next| "bclmrs".contains(*next)),
+            // MS-DOS has its á here.
+            '\u{a0}' => is_in_name && (ends_as("n s") || after.ends_with(&['e', 'z'])),
             '\u{370}'..='\u{1dff}' | '\u{3040}'.. => {
                 one.is_alphabetic() && [before.first(), after.first()].into_iter().flatten().any(char::is_ascii)
             }

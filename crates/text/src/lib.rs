@@ -41,8 +41,9 @@ pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,
 };
 pub use courts::{Forum, Place};
-pub use decoding::{Decoded, decode};
+pub use decoding::{Decoded, decode, decode_declared};
 pub use folding::split_name;
+pub use garbled::is_garbled;
 pub use header::{Court, Directory, EVERYBODY, Header, Keys, Part, Shelf, Unreadable};
 pub use phrase::find_phrase;
 pub use plan::{Address, SearchPlan};

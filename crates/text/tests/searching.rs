@@ -621,8 +621,7 @@ fn a_page_of_a_table_that_nothing_marks_means_a_case_only_with_its_parties() {
 }
 
 #[test]
-#[should_panic(expected = "misread in silence")]
-fn known_bug_a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
+fn a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
     let decoded = lanternfold_text::decode(b"Mart\x92n v. Ash\r").unwrap();
     assert!(decoded.text.contains("Martín") || decoded.garbled_word().is_some(), "it was misread in silence");
 }

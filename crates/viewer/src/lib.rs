@@ -58,6 +58,7 @@ struct Desk {
     /// Until it is opened as a PDF.
     document: Vec<u8>,
     open: Option<(&'static Pdf, Pages<'static>)>,
+    has_unread_parts: bool,
 }
 
 /// The standard library's takes only memory that it has grown.
@@ -93,7 +94,7 @@ impl Desk {
             Question::Draw { page, scale } => {
                 let picture = self.pdf()?.1.draw(page, scale)?;
                 self.buffers[1] = picture.pixels;
-                json!({ "width": picture.width, "hasGap": picture.has_gap })
+                json!({ "width": picture.width, "hasGap": picture.has_gap || self.has_unread_parts })
             }
             Question::Courts { forum, cases } => json!(Vec::from_iter(cases.iter().map(|it| it.is_surely_of(&forum)))),
             Question::Citations { texts, mut most } => {
@@ -111,6 +112,7 @@ impl Desk {
     fn pdf(&mut self) -> Option<&(&'static Pdf, Pages<'static>)> {
         if self.open.is_none() {
             let pdf = &*Box::leak(Box::new(Pdf::new(std::mem::take(&mut self.document)).ok()?));
+            self.has_unread_parts = lanternfold_pdf::has_unread_parts(pdf);
             self.open = Some((pdf, Pages::of(pdf)));
         }
         self.open.as_ref()

@@ -42,6 +42,8 @@ pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> i
     let inspection = async {
         let Some(mut read) = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await? else { return Ok(None) };
         let is_machine_read = is_pdf && pdfs.read_scans(&document, &mut read).await?;
+        // What lies beyond the pages counts as one more that was not read.
+        read.are_scans.push(read.is_partial || read.is_too_long);
         io::Result::Ok(Some((read, is_machine_read)))
     };
     let pdf = match inspection.await {

@@ -5,12 +5,15 @@ use std::io::{self, Read, Write};
 use lanternfold_pdf::{Inspection, Pages, Pdf};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_PAGES, limits, may_be};
+use super::{limits, may_be};
 
 /// Tesseract reads best at 300 dots to the inch.
 const PIXELS_PER_POINT: f32 = 300.0 / 72.0;
 /// That of a sheet of legal paper.
 const LONGEST_SIDE_PIXELS: f32 = 4200.0;
+
+/// It is printed before the document is touched. A process that ends without it has said nothing of the document.
+pub(super) const GREETING: &[u8] = b"ready\n";
 
 /// It comes as a line of JSON, before the document.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +27,8 @@ pub(super) enum Job {
 /// The whole work of the process that a [`Sandbox`](super::Sandbox) starts.
 pub fn run_job() -> io::Result<()> {
     limits::confine_self();
+    io::stdout().write_all(GREETING)?;
+    io::stdout().flush()?;
     let (mut job, mut file) = (String::new(), Vec::new());
     io::stdin().read_line(&mut job)?;
     io::stdin().read_to_end(&mut file)?;
@@ -40,7 +45,7 @@ fn inspect(file: Vec<u8>, most_pages: usize) -> Option<Inspection> {
         return lanternfold_formats::read(&file).map(Into::into);
     }
     let pdf = Pdf::new(file).ok()?;
-    (1..=MAX_PAGES).contains(&pdf.pages().len()).then(|| Inspection::of(&pdf, most_pages))
+    (!pdf.pages().is_empty()).then(|| Inspection::of(&pdf, most_pages))
 }
 
 fn draw(file: Vec<u8>, page: usize) -> Option<Vec<u8>> {

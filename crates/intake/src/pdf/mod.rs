@@ -1,21 +1,22 @@
 //! Reads the text of a PDF, or of one of [an office's formats](lanternfold_formats), so that no process with a key has to
 //! parse one.
 //!
-//! That is done in a process of its own, with limits on time and memory. It is given no key and no environment, and
-//! gives up opening files and sockets before it reads the document.
+//! That is done in a process of its own, with limits on time and memory. It is given no key, of the environment only where
+//! libraries are, and gives up opening files and sockets before it reads the document.
 
 mod job;
 mod limits;
 mod scans;
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use lanternfold_pdf::Inspection;
+pub(crate) use lanternfold_pdf::MAX_PAGES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;
@@ -26,7 +27,8 @@ pub use self::job::run_job;
 /// A process that has neither ended nor used up its time after so long is being kept from running.
 const PATIENCE_SECONDS: u32 = 300;
 const OUTPUT_LIMIT_BYTES: u64 = 32 << 20;
-pub(crate) const MAX_PAGES: usize = 2000;
+/// All that a process is given of the environment. Some installations of Python cannot start without these.
+const LOADER_VARIABLES: [&str; 4] = ["LD_LIBRARY_PATH", "DYLD_LIBRARY_PATH", "DYLD_FRAMEWORK_PATH", "SYSTEMROOT"];
 
 /// Parses documents, each in a process of its own.
 pub struct Sandbox {
@@ -62,16 +64,30 @@ impl Sandbox {
     }
 
     async fn run_job(&self, job: Job, document: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        run(&self.command, |_| {}, &(serde_json::to_string(&job)? + "\n"), document).await
+        let Some((program, arguments)) = self.command.split_first() else { return Ok(None) };
+        let (status, output) =
+            run(program, arguments, |_| {}, &(serde_json::to_string(&job)? + "\n"), document).await?;
+        match output.strip_prefix(job::GREETING) {
+            None if status.code().is_some() => {
+                Err(io::Error::other(format!("it could not start, and ended with {status}")))
+            }
+            output => Ok(output.filter(|_| status.success()).map(Vec::from)),
+        }
     }
 }
 
-/// What a command prints for this input. `None` if it fails over it.
-async fn run(command: &[OsString], confine: fn(&Child), header: &str, body: &[u8]) -> io::Result<Option<Vec<u8>>> {
-    let Some((program, arguments)) = command.split_first() else { return Ok(None) };
+/// How a command ends, and what it prints for this input.
+async fn run(
+    program: &OsStr,
+    arguments: &[OsString],
+    confine: fn(&Child),
+    header: &str,
+    body: &[u8],
+) -> io::Result<(ExitStatus, Vec<u8>)> {
     let mut child = Command::new(program)
         .args(arguments)
         .env_clear()
+        .envs(LOADER_VARIABLES.iter().filter_map(|name| Some((name, std::env::var_os(name)?))))
         // Tesseract's own threads spin while they wait, and pages are read side by side anyway.
         .env("OMP_THREAD_LIMIT", "1")
         .stdin(Stdio::piped())
@@ -92,7 +108,7 @@ async fn run(command: &[OsString], confine: fn(&Child), header: &str, body: &[u8
         if limits::was_killed(status) {
             return Err(io::Error::other(format!("it ended with {status}")));
         }
-        Ok(status.success().then_some(output))
+        Ok((status, output))
     };
     let mut exchange = std::pin::pin!(exchange);
     // Second by second, so that a pause of this process counts as one, however long it is.

@@ -1,6 +1,5 @@
 //! Has Tesseract read the pages of a PDF that are scans. It never sees the PDF, but only pixels that the sandbox drew.
 
-use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 
@@ -46,8 +45,9 @@ impl Sandbox {
         let width = usize::from(u16::from_le_bytes(width)).max(1);
         // Written here, so that a sandbox that was taken over cannot choose the format.
         let header = format!("P5\n{width} {}\n255\n", pixels.len() / width);
-        let command = [tesseract.as_os_str(), "stdin".as_ref(), "stdout".as_ref()].map(OsString::from);
-        let words = super::run(&command, limits::confine, &header, pixels).await?.unwrap_or_default();
+        let arguments = ["stdin".into(), "stdout".into()];
+        let (status, words) = super::run(tesseract.as_ref(), &arguments, limits::confine, &header, pixels).await?;
+        let words = if status.success() { words } else { Vec::new() };
         Ok(String::from_utf8_lossy(&words).replace('\x0c', "\n"))
     }
 }

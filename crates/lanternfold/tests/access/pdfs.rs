@@ -77,7 +77,11 @@ async fn a_reader_that_is_killed_or_cannot_start_gives_no_verdict_on_the_pdf() {
     assert!(sandbox_after("kill -KILL $$").text(SEED.into()).await.is_err());
     let missing = lanternfold_intake::pdf::Sandbox::new(vec!["/no/such/program".into()], 1);
     assert!(missing.text(SEED.into()).await.is_err());
-    for own in ["ulimit -c 0; kill -ABRT $$", "ulimit -c 0; ulimit -S -t 1; while :; do :; done", "exit 1"] {
+    for unstarted in ["exit 127", "exit 1", "exit 0"] {
+        assert!(sandbox_after(unstarted).text(SEED.into()).await.is_err(), "{unstarted}");
+    }
+    for own in ["ulimit -c 0; kill -ABRT $$", "ulimit -c 0; ulimit -S -t 1; while :; do :; done", "echo ready; exit 1"]
+    {
         assert_eq!(sandbox_after(own).text(SEED.into()).await.unwrap(), None, "{own}");
     }
 }
