@@ -5,16 +5,20 @@
 
 #![warn(missing_docs)]
 
+mod fields;
 mod html;
 mod mail;
-mod numbering;
+mod numerals;
 mod open_document;
 mod package;
+mod pictures;
 mod prose;
 mod rtf;
+mod signs;
 #[cfg(test)]
 mod tests;
 mod word;
+mod xml;
 
 use lanternfold_pdf::Inspection;
 
@@ -25,7 +29,7 @@ use self::prose::Prose;
 pub struct Extract {
     /// A paragraph to a line, with an empty line between two. Notes follow the body.
     pub text: String,
-    /// Whether something was left unread, such as an attachment or the end of a very long text.
+    /// Whether something was left unread, such as an attachment or the end of a very long text. The text says where.
     pub is_partial: bool,
 }
 
@@ -50,10 +54,12 @@ fn reader_of(file: &[u8]) -> Option<Reader> {
         Some(package::read)
     } else if start.starts_with(b"{\\rtf") {
         Some(rtf::read)
+    } else if html::begins(start) {
+        Some(html::read)
     } else if mail::begins(start) {
         Some(mail::read)
     } else {
-        html::begins(start).then_some(html::read)
+        xml::begins(start).then_some(xml::read)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Word's and OpenDocument's files are both ZIP archives of XML.
 
 use std::collections::HashMap;
-use std::io::{BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use quick_xml::events::{BytesStart, Event};
 use rawzip::{CompressionMethod, ZipArchive, ZipArchiveEntryWayfinder, ZipSliceArchive};
@@ -47,8 +47,8 @@ impl Package<'_> {
         self.parts.contains_key(part.as_bytes())
     }
 
-    /// `None` if the part is missing, damaged or too long. No entity that the file defines is followed.
-    pub fn walk(&mut self, part: &str, mut visit: impl FnMut(Step) -> Then) -> Option<()> {
+    /// `None` if the part is missing, damaged or too long.
+    pub fn walk(&mut self, part: &str, visit: impl FnMut(Step) -> Then) -> Option<()> {
         let &(place, method) = self.parts.get(part.as_bytes())?;
         let entry = self.archive.get_entry(place).ok()?;
         let unpacked: Box<dyn Read> = match method {
@@ -57,43 +57,69 @@ impl Package<'_> {
             _ => return None,
         };
         let part = entry.verifying_reader(unpacked).take(MAX_PART_BYTES);
-        let mut xml = quick_xml::Reader::from_reader(BufReader::new(part));
-        xml.config_mut().expand_empty_elements = true;
-        let (mut buffer, mut depth, mut skipped) = (Vec::new(), 0_usize, None);
-        loop {
-            buffer.clear();
-            match xml.read_event_into(&mut buffer).ok()? {
-                Event::Start(start) => {
-                    let step = Step::Open(start.local_name().into_inner(), Element(&start));
-                    skipped = skipped.or_else(|| (visit(step) == Then::Skip).then_some(depth));
-                    depth += 1;
-                }
-                Event::End(end) => {
-                    depth = depth.checked_sub(1)?;
-                    if skipped.is_none() {
-                        visit(Step::Close(end.local_name().into_inner()));
-                    }
-                    skipped.take_if(|at| *at == depth);
-                }
-                Event::Eof => return (depth == 0).then_some(()),
-                _ if skipped.is_some() => {}
-                Event::Text(text) => _ = visit(Step::Text(&text)),
-                Event::CData(text) => _ = visit(Step::Text(&text)),
-                Event::GeneralRef(name) => {
-                    visit(Step::Text(&quick_xml::escape::unescape(&format!("&{};", &*name)).ok()?));
-                }
-                _ => {}
+        walk(BufReader::new(part), visit)
+    }
+}
+
+/// `None` if it is damaged. No entity that it defines is followed.
+pub fn walk(source: impl BufRead, mut visit: impl FnMut(Step) -> Then) -> Option<()> {
+    let mut xml = quick_xml::Reader::from_reader(source);
+    xml.config_mut().expand_empty_elements = true;
+    let (mut buffer, mut depth, mut skipped) = (Vec::new(), 0_usize, None);
+    loop {
+        buffer.clear();
+        match xml.read_event_into(&mut buffer).ok()? {
+            Event::Start(start) => {
+                let step = Step::Open(start.local_name().into_inner(), Element(&start));
+                skipped = skipped.or_else(|| (visit(step) == Then::Skip).then_some(depth));
+                depth += 1;
             }
+            Event::End(end) => {
+                depth = depth.checked_sub(1)?;
+                if skipped.is_none() {
+                    visit(Step::Close(end.local_name().into_inner()));
+                }
+                skipped.take_if(|at| *at == depth);
+            }
+            Event::Eof => return (depth == 0).then_some(()),
+            _ if skipped.is_some() => {}
+            Event::Text(text) => _ = visit(Step::Text(&text)),
+            Event::CData(text) => _ = visit(Step::Text(&text)),
+            Event::GeneralRef(name) => {
+                visit(Step::Text(&quick_xml::escape::unescape(&format!("&{};", &*name)).ok()?));
+            }
+            _ => {}
         }
     }
 }
 
+fn unescaped(value: &str) -> String {
+    quick_xml::escape::unescape(value).unwrap_or(value.into()).into()
+}
+
 impl Element<'_> {
-    /// As it is written.
     pub fn get(&self, name: &str) -> Option<String> {
         let mut attributes = self.0.attributes();
         let found = attributes.with_checks(false).flatten().find(|it| it.key.local_name().into_inner() == name)?;
-        Some(found.value.into())
+        Some(unescaped(&found.value))
+    }
+
+    /// Empty if it has no such attribute.
+    pub fn text(&self, name: &str) -> String {
+        self.get(name).unwrap_or_default()
+    }
+
+    pub fn flag(&self, name: &str) -> Option<bool> {
+        self.get(name).map(|value| !matches!(&*value, "0" | "false" | "off"))
+    }
+
+    pub fn values(&self) -> Vec<String> {
+        self.0.attributes().with_checks(false).flatten().map(|it| unescaped(&it.value)).collect()
+    }
+
+    /// For the few names that mean two things. Programs keep to the usual prefixes.
+    pub fn has_prefix(&self, prefix: &str) -> bool {
+        self.0.name().prefix().is_some_and(|own| own.into_inner() == prefix)
     }
 
     pub fn number(&self, name: &str) -> Option<u32> {

@@ -1,6 +1,11 @@
 //! Lays out the text of every format in one way.
 
+use std::borrow::Cow;
+
+use lanternfold_text::Decoded;
+
 use crate::Extract;
+use crate::signs::SignFont;
 
 /// Some 5,000 pages. A small file can unpack to any length.
 pub const MAX_BYTES: usize = 15 << 20;
@@ -16,15 +21,21 @@ pub struct Prose {
     /// Of the letters to come, and of the last one.
     pub look: Look,
     last_look: Look,
-    pub is_partial: bool,
+    /// Nothing more of this paragraph is shown.
+    is_paragraph_hidden: bool,
+    /// Whether the encoding of some of it had to be guessed.
+    is_guessed: bool,
+    is_partial: bool,
 }
 
 /// As much of the formatting as changes what the words say.
 #[derive(Clone, Copy, Default)]
 pub struct Look {
+    pub is_hidden: bool,
     pub is_struck: bool,
     /// A footnote's mark must not lengthen the number before it, though `9th` is one word.
     pub is_raised: bool,
+    pub font: Option<SignFont>,
 }
 
 /// Of several gaps together, the widest counts.
@@ -42,13 +53,36 @@ impl Prose {
     /// A run of white space is one space. A soft hyphen is not seen, and would split its word.
     pub fn words(&mut self, text: &str) {
         for letter in text.chars() {
+            let letter = self.look.font.map_or(letter, |font| font.sign(letter));
             match letter {
+                _ if self.look.is_hidden || self.is_paragraph_hidden => {}
                 _ if letter.is_whitespace() => self.gap(Gap::Space),
                 '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}' => {}
                 _ if letter.is_control() => {}
                 _ => self.letter(letter),
             }
         }
+    }
+
+    /// The same, whatever the font.
+    pub fn plain_words(&mut self, text: &str) {
+        let font = self.look.font.take();
+        self.words(text);
+        self.look.font = font;
+    }
+
+    /// Stands for something that the file's own program shows here, and marks the file as partly read.
+    pub fn unread(&mut self, what: &str) {
+        self.is_partial |= !self.look.is_hidden && !self.is_paragraph_hidden;
+        self.plain_words(&format!(" [unread: {what}] "));
+    }
+
+    /// The text of a file or of a part of it, which may name its encoding.
+    pub fn decode<'a>(&mut self, bytes: &'a [u8], encoding: Option<&str>) -> Option<Cow<'a, str>> {
+        let decoded = lanternfold_text::decode_declared(bytes, encoding)?;
+        // A letter that could not be read speaks for itself, if it is shown at all.
+        self.is_guessed |= decoded.assumed.is_some_and(|assumed| assumed != "UTF-8");
+        Some(decoded.text)
     }
 
     /// Text that keeps its lines.
@@ -69,6 +103,16 @@ impl Prose {
 
     pub fn gap(&mut self, gap: Gap) {
         self.gap = self.gap.max(gap);
+        self.is_paragraph_hidden &= gap < Gap::Paragraph;
+    }
+
+    /// Takes back what there is of it, and leaves out the rest.
+    pub fn hide_paragraph(&mut self) {
+        if self.gap < Gap::Tab {
+            self.text.truncate(self.text.rfind("\n\n").unwrap_or(0));
+            (self.gap, self.last_look) = (Gap::Paragraph, Look::default());
+        }
+        self.is_paragraph_hidden = true;
     }
 
     /// Two in a row end a paragraph.
@@ -76,9 +120,24 @@ impl Prose {
         self.gap = if self.gap >= Gap::Line { Gap::Paragraph } else { Gap::Line };
     }
 
-    /// The mark of a footnote, both where it is called and before the note.
-    pub fn mark(&mut self, label: &str) {
-        self.words(&format!("[{label}]"));
+    /// The mark of a note, both where it is called and before the note. `None` if it cannot be worked out.
+    pub fn mark(&mut self, label: Option<&str>) {
+        match label {
+            None => self.unread("number"),
+            Some("") => {}
+            // Or it would be taken for a quotation's change to its word, as in `impose[d]`.
+            Some(label) if label.starts_with(char::is_alphabetic) => self.plain_words(&format!(" [{label}]")),
+            Some(label) => self.plain_words(&format!("[{label}]")),
+        }
+    }
+
+    /// Likewise what stands before a paragraph of a list.
+    pub fn number(&mut self, label: Option<&str>) {
+        match label {
+            None => self.unread("number"),
+            Some("") => {}
+            Some(label) => self.plain_words(&format!("{label} ")),
+        }
     }
 
     /// At either end of a table's row.
@@ -100,8 +159,26 @@ impl Prose {
     }
 
     pub fn finish(mut self) -> Extract {
+        if self.is_guessed && (Decoded { text: (&self.text).into(), assumed: Some("") }).garbled_word().is_some() {
+            self.look = Look::default();
+            self.gap(Gap::Paragraph);
+            self.unread("some letters, in an unknown encoding");
+        }
         self.text += if self.last_look.is_struck { "]" } else { "" };
         Extract { text: if self.text.is_empty() { self.text } else { self.text + "\n" }, is_partial: self.is_partial }
+    }
+
+    /// Whether a letter that is the first to be raised, or the first after those, begins another word. It does in
+    /// `Acme TM`, and does not in `9th` or `McKay`.
+    fn is_parted(&self, letter: char) -> bool {
+        let follows_digit = self.text.ends_with(|last: char| last.is_ascii_digit());
+        if !self.look.is_raised {
+            return follows_digit && letter.is_alphanumeric();
+        }
+        let follows_word = self.text.chars().rev().take_while(|last| last.is_alphabetic()).nth(2).is_some();
+        let is_ordinal = follows_digit && "stnrdeoSTNRD".contains(letter);
+        letter.is_ascii_digit()
+            || letter.is_alphabetic() && !is_ordinal && (follows_digit || follows_word || letter.is_uppercase())
     }
 
     fn letter(&mut self, letter: char) {
@@ -109,7 +186,8 @@ impl Prose {
             return self.is_partial = true;
         }
         let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
-        if look.is_raised && !last.is_raised && letter.is_ascii_digit() {
+        self.is_partial |= letter == char::REPLACEMENT_CHARACTER;
+        if look.is_raised != last.is_raised && self.is_parted(letter) {
             self.gap(Gap::Space);
         }
         let gap = std::mem::take(&mut self.gap);

@@ -24,11 +24,17 @@ pub fn lengths(words: &[Word]) -> Vec<u8> {
                     || is_small && !word.starts_line() && word.before == " " && notes.contains(&number)
                     || is_small && before.last().is_some_and(|last| is_mark(last, word, rest.get(1)))
             });
-            lengths.push(if word.is_raised || is_number { 1 } else { markup(rest) as u8 });
+            lengths.push(if word.is_raised || is_number || is_endnote(word) { 1 } else { markup(rest) as u8 });
         }
     }
     line_numbers(words).for_each(|at| lengths[at] = 1);
     lengths
+}
+
+/// As in `laches [iv]`, and not in `[i]t`.
+fn is_endnote(word: &Word) -> bool {
+    let is_bracketed = word.before.ends_with('[') && word.gap.starts_with(']') && word.gap != "]";
+    is_bracketed && word.text.bytes().all(|letter| b"ivxlc".contains(&letter))
 }
 
 /// As in `counsel,2` and `1984.2 Then`, and not a part of a number, as in `1,000` and `1.5 acres`.

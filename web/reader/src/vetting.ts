@@ -3,11 +3,13 @@
 import { inModule, wasm } from "./module.ts";
 import type { Caution, Details, PutOptions } from "./types.ts";
 
-/** What could be read of a PDF's first four pages. */
+/** What could be read of a PDF's pages, of which the first four give its heading. */
 export interface FirstPages {
   title?: string;
   pages: string[];
   areScans: boolean[];
+  isPartial?: boolean;
+  isTooLong?: boolean;
 }
 
 /** The `heading` to put a file with, and what its writer should be told. */

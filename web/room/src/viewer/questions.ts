@@ -30,6 +30,10 @@ export interface Inspection {
   pages: string[];
   /** For each page, whether it is a picture whose words have not been read. */
   areScans: boolean[];
+  /** Whether something beside its pages is not read, such as an attached file. */
+  isPartial: boolean;
+  /** Whether it has more pages than are searched. */
+  isTooLong: boolean;
 }
 
 /** Where a baseline starts, in points from the page's top left corner, and its angle in radians. */

@@ -68,7 +68,10 @@ async function store(library: Library, viewer: Viewer, file: File, change: Chang
   if (holder && !mayBeSame(holder)) return { is: "taken", by: holder };
 
   const bytes = new Uint8Array(await file.arrayBuffer());
-  const pdf = await viewer.inspect(bytes, HEADING_PAGES);
+  let pdf = await viewer.inspect(bytes, HEADING_PAGES);
+  // Apart from the first pages, since a later one that is too hard to read does not make the file useless.
+  if (pdf?.pages.length === HEADING_PAGES)
+    pdf = (await viewer.inspect(bytes, Infinity).catch(() => undefined)) ?? { ...pdf, isPartial: true };
   const { heading, caution } = vet(name, bytes, pdf);
   if (caution?.isDefect && !isInsisted && !holder) return { is: "defective", caution };
   const text = async () => {

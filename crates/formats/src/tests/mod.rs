@@ -1,3 +1,9 @@
+mod choices;
+mod letters;
+mod numbers;
+mod unread;
+mod unseen;
+
 use std::io::{Cursor, Write};
 
 use zip::write::SimpleFileOptions;
@@ -32,6 +38,30 @@ fn text(file: impl AsRef<[u8]>) -> String {
     let extract = read(file.as_ref()).unwrap();
     assert!(!extract.is_partial, "{extract:?}");
     extract.text
+}
+
+/// On one line.
+#[track_caller]
+fn line(file: impl AsRef<[u8]>) -> String {
+    Vec::from_iter(text(file).split_whitespace()).join(" ")
+}
+
+/// Likewise, of a file that must count as partly read.
+#[track_caller]
+fn partial(file: impl AsRef<[u8]>) -> String {
+    let extract = read(file.as_ref()).unwrap();
+    assert!(extract.is_partial, "{extract:?}");
+    Vec::from_iter(extract.text.split_whitespace()).join(" ")
+}
+
+fn run(words: &str) -> String {
+    format!("<r><t>{words}</t></r>")
+}
+
+/// A mail with no words but those of this part, which begins with its headers.
+fn mail(part: impl AsRef<[u8]>) -> Vec<u8> {
+    let start = b"MIME-Version: 1.0\nContent-Type: multipart/mixed; boundary=a\n\n--a\n";
+    [start, part.as_ref(), b"\n--a--\n"].concat()
 }
 
 #[test]
@@ -139,12 +169,16 @@ fn words_that_are_struck_out_or_raised_are_not_read_as_ordinary_ones() {
 
 #[test]
 fn a_form_shows_which_boxes_are_ticked() {
-    let field = |state| format!("<r><fldChar><ffData><checkBox>{state}</checkBox></ffData></fldChar></r>");
+    let field = |state| {
+        format!(
+            r#"<r><fldChar><ffData><checkBox>{state}</checkBox></ffData></fldChar><fldChar fldCharType="end"/></r>"#
+        )
+    };
     let fields =
         [r#"<default val="0"/><checked/>"#, r#"<default val="1"/><checked val="0"/>"#, r#"<default val="1"/>"#];
     let symbols =
         r#"<r><sym font="Wingdings" char="F0A8"/><sym font="Wingdings" char="F0FE"/><sym font="X" char="41"/></r>"#;
-    assert_eq!(text(docx(&(fields.map(field).concat() + symbols), "")), "☒☐☒☐☒\u{fffd}\n");
+    assert_eq!(partial(docx(&(fields.map(field).concat() + symbols), "")), "☒☐☒☐☒\u{fffd}");
 }
 
 #[test]
@@ -214,8 +248,7 @@ fn no_edit_of_a_byte_makes_a_reader_panic() {
 }
 
 #[test]
-#[should_panic(expected = "it is not as in print")]
-fn known_bug_notes_that_start_at_seven_and_a_line_from_a_style_sheet_are_read_as_they_print() {
+fn notes_that_start_at_seven_and_a_line_from_a_style_sheet_are_read_as_they_print() {
     let read = [r"{\rtf1\ftnstart7 Void.\chftn}", "<style>i { text-decoration: line-through }</style><i>granted</i>"];
     assert_eq!(read.map(text), ["Void.[7]\n", "[struck out: granted]\n"], "it is not as in print");
 }

@@ -1,0 +1,272 @@
+//! Web pages, and the fragments of them that courts' sites and mail programs save.
+
+mod elements;
+
+use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
+use mail_parser::decoders::base64::base64_decode;
+
+pub use self::elements::declarations;
+use self::elements::{Element, Elements};
+use crate::prose::{Gap, Look, Prose};
+use crate::{numerals, pictures, signs};
+
+const BLOCKS: &str = "address article aside blockquote body caption center dd details div dl dt fieldset figcaption \
+    figure footer form h1 h2 h3 h4 h5 h6 header hr html legend li main nav ol p pre section summary table ul";
+/// A page may begin with one of these too.
+const OTHER_STARTS: &str = "a b br em font head i img link meta script span strong style title u";
+/// A picture of unknown size is taken for an ornament if it is called one of these.
+const ORNAMENTS: &str = "arrow avatar badge banner bullet button crest icon logo pixel seal signature spacer .svg";
+
+struct Reader<'a> {
+    prose: &'a mut Prose,
+    elements: Elements<'a>,
+    /// A mail's pictures are judged as its attachments.
+    is_mail: bool,
+    /// What stands before the next words, which may be in a paragraph within their item.
+    number: Option<Option<String>>,
+    /// The entries of the open list of choices, each with whether it is chosen.
+    options: Vec<(String, bool)>,
+}
+
+pub fn is_one_of(names: &str, name: &str) -> bool {
+    names.split(' ').any(|one| one.eq_ignore_ascii_case(name))
+}
+
+/// Whether the first thing in it is one of HTML's tags.
+pub fn begins(start: &[u8]) -> bool {
+    // Word saves pages as UTF-16 too.
+    if !matches!(start, [b'<', ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
+        return false;
+    }
+    let start = encoding_rs::UTF_8.decode(&start[..start.len().min(4096)]).0.to_ascii_lowercase();
+    let mut rest = start.trim_start();
+    while let Some((_, end)) = [("<?", "?>"), ("<!--", "-->")].iter().find(|(opening, _)| rest.starts_with(opening)) {
+        rest = rest.split_once(end).map_or("", |(_, after)| after.trim_start());
+    }
+    let mut words = rest.strip_prefix('<').unwrap_or_default().split([' ', '\t', '\r', '\n', '/', '>']);
+    match words.next().unwrap_or_default() {
+        "!doctype" => words.next() == Some("html"),
+        name => is_one_of(BLOCKS, name) || is_one_of(OTHER_STARTS, name),
+    }
+}
+
+/// The name that XML's declaration or a `<meta>` gives.
+pub fn declared_encoding(file: &[u8]) -> Option<String> {
+    let after = |text: &[u8], key: &str| {
+        let text = String::from_utf8_lossy(text).to_ascii_lowercase();
+        let mut words = text.split_once(key)?.1.split(['=', '"', '\'', ' ', ';', '?']);
+        words.find(|word| !word.is_empty()).map(String::from)
+    };
+    tokens(&String::from_utf8_lossy(&file[..file.len().min(64 << 10)])).find_map(|token| match token {
+        Token::Comment(declaration) if declaration.starts_with(b"?xml") => after(&declaration, "encoding"),
+        Token::StartTag(tag) if *tag.name == b"meta" => {
+            let named = tag.attributes.get(&b"charset"[..]).and_then(|name| after(name, ""));
+            named.or_else(|| after(tag.attributes.get(&b"content"[..])?, "charset"))
+        }
+        _ => None,
+    })
+}
+
+pub fn read(file: &[u8], prose: &mut Prose) -> Option<()> {
+    prose.decode(file, declared_encoding(file).as_deref()).map(|page| read_text(&page, prose, false))
+}
+
+fn tokens(page: &str) -> impl Iterator<Item = Token> {
+    let mut emitter = DefaultEmitter::default();
+    emitter.naively_switch_states(true);
+    Tokenizer::new_with_emitter(page, emitter).flatten()
+}
+
+/// Those of all its style sheets, wherever they stand.
+fn rules_of(page: &str) -> String {
+    let (mut rules, mut is_in_sheet) = (String::new(), false);
+    for token in tokens(page) {
+        match token {
+            Token::StartTag(tag) => {
+                is_in_sheet =
+                    *tag.name == b"style" && tag.attributes.get(&b"media"[..]).is_none_or(|it| ***it != b"print");
+            }
+            Token::String(sheet) if is_in_sheet => rules += &elements::plain_rules(&String::from_utf8_lossy(&sheet)),
+            _ => is_in_sheet = false,
+        }
+    }
+    rules
+}
+
+pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
+    let rules = rules_of(page);
+    let mut reader = Reader { prose, elements: Elements::new(&rules), is_mail, number: None, options: Vec::new() };
+    for token in tokens(page) {
+        match token {
+            Token::String(text) => reader.text(&String::from_utf8_lossy(&text)),
+            Token::StartTag(tag) => reader.start(&tag),
+            Token::EndTag(tag) => reader.end(&String::from_utf8_lossy(&tag.name)),
+            _ => {}
+        }
+    }
+    // Where it was never closed, a browser may have guessed at its end.
+    let is_cut =
+        reader.elements.open.iter().find(|open| open.is_gone).is_some_and(|it| !is_one_of("p li dd dt", &it.name));
+    prose.look = Look::default();
+    if is_cut {
+        prose.unread("the rest");
+    }
+}
+
+impl Reader<'_> {
+    fn text(&mut self, text: &str) {
+        let within = self.elements.find("select iframe pre textarea", "").map(|at| &*self.elements.open[at].name);
+        match (within, self.options.last_mut()) {
+            (Some("select"), Some((entry, _))) => *entry += text,
+            (Some("select" | "iframe"), _) => {}
+            (None, _) if text.trim().is_empty() => self.prose.words(text),
+            (None, _) => self.write(|prose| prose.words(text)),
+            (Some(_), _) => self.write(|prose| prose.lines(text)),
+        }
+    }
+
+    fn write(&mut self, write: impl FnOnce(&mut Prose)) {
+        if !self.prose.look.is_hidden {
+            self.number.take().inspect(|label| self.prose.number(label.as_deref()));
+            write(self.prose);
+        }
+    }
+
+    fn start(&mut self, tag: &StartTag<()>) {
+        self.close_to(self.elements.depth_before(&String::from_utf8_lossy(&tag.name)));
+        let depth = self.elements.open.len();
+        let joint = self.elements.open.last().map(|parent| match (&*parent.name, parent.children) {
+            ("mfrac", 0) => " ",
+            ("mfrac", 1) => "/",
+            ("msub" | "msubsup", 1) => "_",
+            ("msup", 1) | ("msubsup", 2) => "^",
+            ("msqrt", 0) => "√",
+            _ => "",
+        });
+        self.prose.plain_words(joint.unwrap_or_default());
+        self.elements.push(tag);
+        self.prose.look = self.elements.look();
+        if !self.elements.is_gone() {
+            self.show(depth);
+        }
+        if tag.self_closing || self.elements.open[depth].is_empty() {
+            self.close_to(depth);
+        }
+    }
+
+    /// Whatever the element at this place shows of its own.
+    fn show(&mut self, at: usize) {
+        let element = &self.elements.open[at];
+        match &*element.name {
+            "br" => self.prose.break_line(),
+            "tr" => self.prose.break_row(),
+            "td" | "th" => self.prose.break_cell(),
+            "rt" | "text" | "textarea" | "button" => self.prose.gap(Gap::Space),
+            "option" => self.options.push((String::new(), element.get("selected").is_some())),
+            "input" => {
+                let shown = match &*element.get("type").unwrap_or_default().to_ascii_lowercase() {
+                    "checkbox" | "radio" => signs::check_box(element.get("checked").is_some()),
+                    "hidden" | "password" | "image" | "file" => return,
+                    _ => element.get("value").unwrap_or_default(),
+                };
+                let shown = format!(" {shown} ");
+                self.write(|prose| prose.plain_words(&shown));
+            }
+            name @ ("img" | "iframe" | "frame" | "embed" | "object") if self.may_have_words(element) => {
+                let what = if name == "img" { "picture" } else { "embedded file" };
+                self.write(|prose| prose.unread(what));
+            }
+            name if is_block(element) => {
+                self.prose.gap(Gap::Paragraph);
+                if name == "li" {
+                    self.number = self.count_item(at);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn may_have_words(&self, element: &Element) -> bool {
+        let Some(source) = ["src", "data", "srcdoc"].into_iter().find_map(|key| element.get(key)) else { return false };
+        let given =
+            ["width", "height"].map(|side| element.style(side).or(element.get(side)).and_then(pictures::points));
+        let data = source.split_once(";base64,").and_then(|(_, data)| base64_decode(data.as_bytes()));
+        match (given, data.as_deref().and_then(pictures::size_of)) {
+            _ if self.is_mail && data.is_none() => false,
+            ([Some(width), Some(height)], _) | ([None, None], Some([width, height])) => {
+                pictures::is_large(width, height)
+            }
+            ([Some(shown), None], Some([width, height])) => pictures::is_large(shown, shown * height / width),
+            ([None, Some(shown)], Some([width, height])) => pictures::is_large(shown * width / height, shown),
+            ([Some(side), None] | [None, Some(side)], None) => pictures::is_large(side, side),
+            ([None, None], None) => {
+                let names = ["src", "alt", "class", "id"].map(|key| element.get(key).unwrap_or_default()).join(" ");
+                let names = names.to_ascii_lowercase().replace("sealed", "");
+                !ORNAMENTS.split(' ').any(|ornament| names.contains(ornament))
+            }
+        }
+    }
+
+    /// `None` unless it is in a numbered list. Within that, `None` if its number cannot be worked out.
+    fn count_item(&mut self, at: usize) -> Option<Option<String>> {
+        let list = self.elements.find("ol", "ul menu")?;
+        let [list, item] = self.elements.open.get_disjoint_mut([list, at]).ok()?;
+        let number = |element: &Element, key| element.get(key).and_then(|value| value.trim().parse::<u32>().ok());
+        let step = if list.get("reversed").is_some() { -1 } else { 1 };
+        let first = number(list, "start").or((step == 1).then_some(1));
+        list.count = number(item, "value").or(list.count.map_or(first, |last| last.checked_add_signed(step)));
+        let style = [&*item, list].into_iter().find_map(|it| it.style("list-style").or(it.get("type")));
+        let style = style.and_then(|style| style.split(' ').find(|word| !word.ends_with("side"))).unwrap_or("1");
+        if is_one_of("none disc circle square", style) || item.style("display").is_some_and(|it| it != "list-item") {
+            return None;
+        }
+        Some(
+            list.count
+                .and_then(|count| Some(numerals::spelled_in_columns(count, numerals::beginning_with(style))? + ".")),
+        )
+    }
+
+    fn end(&mut self, name: &str) {
+        let bounds = if is_one_of("table template", name) { "" } else { "table" };
+        match self.elements.find(name, bounds) {
+            _ if is_one_of("body html", name) => {}
+            // As in `<b><p></b>`, where the paragraph goes on.
+            Some(at) if is_one_of(OTHER_STARTS, name) && self.elements.open[at + 1..].iter().any(is_block) => {
+                self.elements.remove(at);
+                self.prose.look = self.elements.look();
+            }
+            Some(at) => self.close_to(at),
+            None if name == "br" && !self.elements.is_gone() => self.prose.break_line(),
+            None if is_one_of(BLOCKS, name) && !self.elements.is_gone() => self.prose.gap(Gap::Paragraph),
+            None => {}
+        }
+    }
+
+    fn close_to(&mut self, depth: usize) {
+        for element in self.elements.open.split_off(depth).iter().rev().filter(|element| !element.is_gone) {
+            self.prose.look = element.look;
+            match &*element.name {
+                "tr" => self.prose.break_row(),
+                "rt" | "textarea" | "button" => self.prose.gap(Gap::Space),
+                "select" => {
+                    let options = std::mem::take(&mut self.options);
+                    let usual =
+                        options.first().filter(|_| options.iter().all(|it| !it.1) && element.get("multiple").is_none());
+                    for (entry, _) in options.iter().filter(|(_, is_chosen)| *is_chosen).chain(usual) {
+                        self.write(|prose| prose.plain_words(&format!(" {entry} ")));
+                    }
+                }
+                name if is_block(element) => {
+                    self.number.take_if(|_| name == "li");
+                    self.prose.gap(Gap::Paragraph);
+                }
+                _ => {}
+            }
+        }
+        self.prose.look = self.elements.look();
+    }
+}
+
+fn is_block(element: &Element) -> bool {
+    is_one_of(BLOCKS, &element.name) || element.style("display") == Some("block")
+}

@@ -1,0 +1,60 @@
+//! Words that are deleted, hidden or struck out, and those that only seem so.
+
+use super::*;
+
+#[test]
+fn a_note_goes_with_the_words_that_call_it() {
+    let note = format!(r#"<footnote id="1"><p>{}</p></footnote>"#, run("Secret."));
+    let word = |call: &str| docx(&format!("<p>{}{call}</p>", run("Valid.")), &note);
+    let hidden = r#"<style name="H"><text-properties display="none"/></style>"#;
+    for file in [
+        word(r#"<del><r><footnoteReference id="1"/></r></del>"#),
+        word(r#"<r><rPr><vanish/></rPr><footnoteReference id="1"/></r>"#),
+        word(&format!("<r><rPr><vanish/></rPr><txbxContent><p>{}</p></txbxContent></r>", run("Secret."))),
+        docx_with(&run("Valid."), "comments", &note.replace("footnote", "comment")),
+        r"{\rtf1 Valid.{\deleted\chftn{\*\footnote\plain\chftn Secret.}}{\v{\footnote\plain Too.}}}".into(),
+        odt(
+            hidden,
+            r#"<p>Valid.<span style-name="H">No.<note><note-body><p>Secret.</p></note-body></note></span></p>"#,
+        ),
+    ] {
+        assert_eq!(line(file), "Valid.");
+    }
+}
+
+#[test]
+fn styles_hide_and_strike_as_they_are_inherited() {
+    let styles = r#"<style styleId="H"><rPr><vanish/></rPr></style><style styleId="G"><basedOn val="H"/></style>
+        <style styleId="S"><rPr><strike/></rPr></style>"#;
+    let body = r#"<p><pPr><pStyle val="G"/></pPr><r><t>x</t></r><r><rPr><vanish val="0"/></rPr><t>Live</t></r></p>
+        <p><pPr><pStyle val="S"/></pPr><r><t>old</t></r><r><rPr><rStyle val="G"/></rPr><t>x</t></r></p>
+        <tbl><tr><trPr><del/></trPr><tc><p><r><t>x</t></r></p></tc></tr>
+        <tr><tc><tcPr><cellDel/></tcPr><p><r><t>x</t></r></p></tc><tc><p><r><t>new</t></r></p></tc></tr></tbl>"#;
+    let open_document = odt(
+        r#"<style name="T" parent-style-name="S"/><style name="S"><text-properties text-line-through-style="solid"/></style>"#,
+        r#"<p>Live</p><section display="none"><p>x</p></section><p style-name="T">old</p>
+        <p>x<hidden-paragraph is-hidden="true"/>x</p><p>new<hidden-text is-hidden="true">x</hidden-text></p>"#,
+    );
+    let html = "<style><!-- .h, .wide { font: 9px/1 serif; display: none } ul b { text-decoration: line-through }
+        @media (min-width: 9em) { .wide { display: block } } @media print { li { display: none } } --></style>
+        <ul><li hidden>x<li class=wide>Live<li><b>old</b></ul><p class='a h'>x<p style='text-line-through:none'>new";
+    for file in [docx_with(body, "styles", styles), open_document, html.into()] {
+        assert_eq!(line(file), "Live [struck out: old] new");
+    }
+}
+
+#[test]
+fn a_first_pages_header_is_read_only_if_it_is_switched_on() {
+    for (is_on, expected) in [(true, "Draft"), (false, "")] {
+        let section = format!(r#"<sectPr><headerReference type="first"/><titlePg val="{is_on}"/></sectPr>"#);
+        let page =
+            format!(r#"<master-page name="Standard"><header-first display="{is_on}"><p>Draft</p></header-first>"#);
+        for file in [
+            docx_with(&section, "header", &run("Draft")),
+            odt(&(page + r#"</master-page><master-page name="Spare"><header><p>x</p></header></master-page>"#), "<p/>"),
+            format!(r"{{\rtf1{}{{\headerf Draft}}}}", if is_on { r"\titlepg" } else { "" }).into(),
+        ] {
+            assert_eq!(line(file), expected);
+        }
+    }
+}
