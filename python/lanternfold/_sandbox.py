@@ -1,4 +1,4 @@
-"""The process in which an upload is parsed. It is run as a script, with no site and no environment."""
+"""The process in which an upload is parsed. It is run as a script, with no site and almost no environment."""
 
 import importlib.machinery
 import importlib.util

@@ -11,7 +11,7 @@ use crate::signs::SignFont;
 use crate::{numerals, pictures};
 
 /// Groups with no words of the document's. So is any other that is marked with `\*` and is not known here.
-const UNSEEN: &str = "colortbl filetbl info listoverridetable listtable nonesttables nonshppict pntxta pntxtb revtbl \
+const UNSEEN: &str = "filetbl info listoverridetable listtable nonesttables nonshppict pntxta pntxtb revtbl \
     rsidtbl shprslt stylesheet tc xe";
 /// Groups whose own text is data, though what is within them may be shown.
 const WRAPPERS: &str = "do formfield pict shpinst shppict sp upr";
@@ -39,6 +39,7 @@ enum Purpose {
     Unseen,
     Data,
     FontNames,
+    Colours,
     FieldCode,
     Entry,
 }
@@ -66,6 +67,8 @@ struct Group {
     is_deleted: bool,
     look: Look,
     font: Option<i32>,
+    /// The places in the table of colours of its letters, their shading and their highlight.
+    colours: [Option<u32>; 3],
     /// How many characters follow a Unicode one, for readers that cannot show it. Usually one.
     stand_ins: Option<usize>,
 }
@@ -85,6 +88,8 @@ struct Reader {
     follows_star: bool,
     font_names: HashMap<i32, String>,
     usual_font: Option<i32>,
+    /// Red, green and blue, or nothing for the automatic colour. The last is still being read.
+    colours: Vec<[Option<u32>; 3]>,
     /// Its code page is one that browsers do not know, such as that of MS-DOS.
     is_code_page_unknown: bool,
     notes: [Notes; 2],
@@ -219,8 +224,18 @@ impl Reader {
             "uc" => self.group.stand_ins = number.and_then(|count| count.try_into().ok()),
             "v" => self.group.look.is_hidden = is_on,
             "deleted" | "mvf" => self.group.is_deleted = is_on,
-            "plain" => self.group = Group { is_deleted: false, look: Look::default(), font: None, ..self.group },
+            "plain" => {
+                self.group =
+                    Group { is_deleted: false, look: Look::default(), font: None, colours: [None; 3], ..self.group }
+            }
             "f" => self.group.font = number,
+            "cf" => self.group.colours[0] = count,
+            "chcbpat" => self.group.colours[1] = count.filter(|_| is_on),
+            "highlight" => self.group.colours[2] = count.filter(|_| is_on),
+            "colortbl" => (self.group.purpose, self.colours) = (Purpose::Colours, vec![[None; 3]]),
+            "red" | "green" | "blue" if let Some(colour) = self.colours.last_mut() => {
+                colour[usize::from(word != "red") + usize::from(word == "blue")] = count;
+            }
             "deff" => self.usual_font = number,
             "fonttbl" => self.group.purpose = Purpose::FontNames,
             "cpg" => self.fonts.extend(self.group.font.zip(number.and_then(|page| codepage::to_encoding(page as u16)))),
@@ -334,11 +349,17 @@ impl Reader {
                 let name = self.font_names.entry(font.unwrap_or_default()).or_default();
                 name.extend(text.chars().take(LONGEST_FONT_NAME.saturating_sub(name.len())));
             }
+            (Purpose::Colours, _) => self.colours.extend(text.matches(';').map(|_| [None; 3])),
             (Purpose::FieldCode, Some(field)) => field.code += &text,
             (Purpose::Entry, Some(field)) => field.entries.last_mut().into_iter().for_each(|entry| *entry += &text),
             (_, field) => {
                 field.into_iter().for_each(|field| field.has_result |= !text.trim().is_empty());
-                self.write(|prose| prose.words(&text));
+                let colour = |place: Option<u32>| {
+                    self.colours.get(place? as usize)?.iter().try_fold(0, |all, &part| Some(all << 8 | part?))
+                };
+                let [ink, shade, marker] = self.group.colours.map(colour);
+                let is_blacked_out = marker.map_or(ink.is_some() && ink == shade, |marker| marker == ink.unwrap_or(0));
+                self.write(|prose| prose.words(if is_blacked_out { " " } else { &text }));
             }
         }
     }

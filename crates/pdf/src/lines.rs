@@ -49,7 +49,7 @@ fn goes_on(last: &Glyph, next: &Glyph) -> bool {
 
 impl Line {
     fn of(mut glyphs: Vec<Glyph>) -> Option<Self> {
-        raise_marks(&mut glyphs);
+        let marks = raise_marks(&mut glyphs);
         mark_struck(&mut glyphs);
         let spacings = spacings(&glyphs);
         let mut words: Vec<Word> = Vec::new();
@@ -60,7 +60,7 @@ impl Line {
                 glyph.direction.dot(glyph.start - word.end) <= glyph.size * (WORD_GAP + spacings[at])
             };
             let text = spelling(glyph, at == last);
-            match words.last_mut().filter(|word| !is_parted && is_near(word)) {
+            match words.last_mut().filter(|word| !is_parted && marks.binary_search(&at).is_err() && is_near(word)) {
                 _ if glyph.is_blank() => {}
                 Some(word) => (word.end, _) = (glyph.end, word.text.push_str(&text)),
                 None => words.push(Word { text, start: glyph.start, end: glyph.end }),
@@ -139,8 +139,10 @@ fn spelling(glyph: &Glyph, ends_line: bool) -> String {
     spelled.replace(char::is_control, "")
 }
 
-/// As plain digits, a footnote's mark would become a part of the word or the number that it touches.
-fn raise_marks(line: &mut [Glyph]) {
+/// As plain digits, a footnote's mark would become a part of the word or the number that it touches. Returns where
+/// raised letters follow a word, as a trade mark's or an endnote's do.
+fn raise_marks(line: &mut [Glyph]) -> Vec<usize> {
+    let mut marks = Vec::new();
     let digit = |glyph: &Glyph| glyph.text.parse::<usize>().ok().filter(|_| glyph.text.len() == 1);
     // The mark that begins a note has nothing before it.
     let mut beside = line.iter().position(|glyph| !glyph.is_blank() && digit(glyph).is_none()).unwrap_or(0);
@@ -148,10 +150,15 @@ fn raise_marks(line: &mut [Glyph]) {
         let (glyph, other) = (&line[at], &line[beside]);
         let is_raised = glyph.size <= other.size * MARK_SIZE
             && other.direction.cross(other.start - glyph.start) >= other.size * MARK_RISE;
+        let are_letters = |glyphs: &[Glyph]| glyphs.iter().all(|glyph| glyph.text.contains(char::is_alphabetic));
+        if is_raised && beside + 1 == at && at >= 3 && are_letters(&line[at - 3..=at]) {
+            marks.push(at);
+        }
         match digit(glyph) {
             Some(digit) if is_raised => line[at].text = RAISED_DIGITS[digit].into(),
             _ if is_raised || glyph.is_blank() => {}
             _ => beside = at,
         }
     }
+    marks
 }

@@ -291,6 +291,7 @@ fn a_word_is_spelled_as_it_looks_however_its_letters_are_placed() {
         (r"[(B\302) 444 (eranger) -300 (Pen) 444 (\304) -111 (a)] TJ", "Béranger Peña"),
         ("(bene) Tj /Span<</ActualText(fi)>> BDC (X) Tj EMC (t) Tj", "benefit"),
         ("/Span<</ActualText(an office key)>> BDC (an oXce key) Tj EMC", "an office key"),
+        ("(Acme) Tj /F 7 Tf 4 Ts (TM) Tj /F 11 Tf 0 Ts ( 9) Tj /F 7 Tf 4 Ts (th) Tj", "Acme TM 9th"),
         ("2 Tc (MEMORANDUM OF LAW) Tj", "MEMORANDUM OF LAW"),
         ("3 Tc [(FINAL) -300 (ORDER)] TJ", "FINAL ORDER"),
         ("[(so) -300 (I) -300 (a) -300 (.) -300 (.) -300 (.) -300 (am)] TJ", "so I a . . . am"),

@@ -37,6 +37,8 @@ pub struct Element {
     /// Neither it nor anything within it is laid out.
     pub is_gone: bool,
     pub look: Look,
+    /// The colour of its letters, as it is written.
+    ink: Option<String>,
     /// How many elements it has so far.
     pub children: usize,
     is_first_child: bool,
@@ -99,14 +101,21 @@ impl Element {
         is_one_of(EMPTY, &self.name)
     }
 
-    fn inherit(&mut self, is_outer_gone: bool, outer: Look) {
+    fn inherit(&mut self, parent: Option<&Self>) {
+        let (is_outer_gone, outer) = parent.map(|parent| (parent.is_gone, parent.look)).unwrap_or_default();
         // A page that hides all of itself shows it by a script.
         let can_hide = !is_one_of("html body", &self.name);
         let is_closed = self.get("hidden").is_some() || self.name == "dialog" && self.get("open").is_none();
         let is_gone = self.style("display").map_or(is_closed, |display| display == "none");
         self.is_gone = is_outer_gone || is_one_of(UNSEEN, &self.name) || is_gone && can_hide;
         let is_invisible = self.style("visibility").filter(|_| can_hide).map(|it| is_one_of("hidden collapse", it));
-        let ink = self.style("color").filter(|ink| !is_one_of("inherit initial unset", ink));
+        // Only for a highlight on a few words. What is within a block may well have another colour.
+        let inherited = parent.filter(|it| is_one_of("font span", &it.name)).and_then(|it| it.ink.as_deref());
+        self.ink = self.style("color").or(self.get("color")).or(inherited).map(String::from);
+        let ink = self
+            .ink
+            .as_deref()
+            .filter(|ink| is_one_of("font mark span", &self.name) && !is_one_of("inherit initial unset", ink));
         let has_line = self.style("text-decoration").map(|lines| lines.split(' ').any(|line| line == "line-through"));
         self.look = Look {
             is_hidden: self.is_gone
@@ -148,8 +157,13 @@ impl<'a> Elements<'a> {
 
     /// Closes one, and leaves those within it open.
     pub fn remove(&mut self, at: usize) {
-        for mut inner in self.open.split_off(at).into_iter().skip(1) {
-            inner.inherit(self.is_gone(), self.look());
+        let inner = self.open.split_off(at).into_iter().skip(1);
+        self.reopen(inner);
+    }
+
+    pub fn reopen(&mut self, elements: impl Iterator<Item = Element>) {
+        for mut inner in elements {
+            inner.inherit(self.open.last());
             self.open.push(inner);
         }
     }
@@ -157,7 +171,6 @@ impl<'a> Elements<'a> {
     pub fn push(&mut self, tag: &StartTag<()>) {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let attributes = tag.attributes.iter().map(|(name, value)| (text(name), text(value))).collect();
-        let (is_outer_gone, outer) = (self.is_gone(), self.look());
         let is_first_child = self.open.last().is_none_or(|parent| parent.children == 0);
         self.open.last_mut().into_iter().for_each(|parent| parent.children += 1);
         self.open.push(Element { name: text(&tag.name), attributes, is_first_child, ..Element::default() });
@@ -178,7 +191,8 @@ impl<'a> Elements<'a> {
             (short.into(), value.to_ascii_lowercase())
         });
         self.open[at].style = style.collect();
-        self.open[at].inherit(is_outer_gone, outer);
+        let (outer, own) = self.open.split_at_mut(at);
+        own[0].inherit(outer.last());
     }
 }
 

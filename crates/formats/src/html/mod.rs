@@ -243,7 +243,9 @@ impl Reader<'_> {
     }
 
     fn close_to(&mut self, depth: usize) {
-        for element in self.elements.open.split_off(depth).iter().rev().filter(|element| !element.is_gone) {
+        let closed = self.elements.open.split_off(depth);
+        let is_cell = closed.iter().any(|it| is_one_of("td th", &it.name));
+        for element in closed.iter().rev().filter(|element| !element.is_gone) {
             self.prose.look = element.look;
             match &*element.name {
                 "tr" => self.prose.break_row(),
@@ -263,6 +265,9 @@ impl Reader<'_> {
                 _ => {}
             }
         }
+        // A browser draws their line on into the next paragraph.
+        self.elements
+            .reopen(closed.into_iter().skip(1).filter(|it| is_one_of("s strike", &it.name) && !is_cell).take(1));
         self.prose.look = self.elements.look();
     }
 }

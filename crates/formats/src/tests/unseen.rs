@@ -58,3 +58,24 @@ fn a_first_pages_header_is_read_only_if_it_is_switched_on() {
         }
     }
 }
+
+#[test]
+fn words_on_their_own_colour_are_hidden() {
+    let style = r##"<style name="B"><text-properties color="#000000" background-color="#000000"/></style>"##;
+    for file in [
+        docx(
+            r#"<r><rPr><highlight val="black"/></rPr><t>x</t></r><r><rPr><shd fill="000000"/></rPr><t>Seen</t></r>"#,
+            "",
+        ),
+        odt(style, r#"<p><span style-name="B">x</span>Seen</p>"#),
+        r"{\rtf1{\colortbl;\red0\green0\blue0;\red255\green0\blue0;}{\highlight1 x\cf2 Seen}\cf2\chcbpat2 x}".into(),
+        "<font color=black><span style='background: black'>x</span><span style='background: red'>Seen".into(),
+    ] {
+        assert_eq!(line(file), "Seen");
+    }
+}
+
+#[test]
+fn a_line_goes_on_past_a_paragraph_but_not_past_a_cell() {
+    assert_eq!(line("<table><td><p><s>a<p>b<td>c"), "[struck out: a] [struck out: b] c");
+}
