@@ -1,6 +1,7 @@
 # Bug 1117: whole parts of a file were not searched, and nothing said so
 
 **Partly fixed.** A PDF's font that maps letters to another alphabet is noticed only in some cases.
+`import` and Python still do not say when a long PDF's text was not stored since its name is taken.
 
 A review of ordinary files, made within the project, found it. Charts, pictures, attached files, a mailbox's later messages, pages of outlines and the end of a cut-off PDF were neither searched nor listed.
 

@@ -63,9 +63,15 @@ fn has_line_end(gap: &str) -> bool {
     gap.bytes().any(|byte| matches!(byte, b'\n' | b'\r' | b'\x0c'))
 }
 
+/// Chinese and Japanese have no spaces. So each of their letters counts as a word, and their words are found as phrases.
+fn is_unspaced(letter: char) -> bool {
+    matches!(letter, '\u{3040}'..='\u{30ff}' | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
+}
+
 /// The words as they stand. A soft hyphen within a word is ignored.
 pub fn split(text: &str) -> Vec<Word<'_>> {
     let (mut words, mut is_open, mut length) = (Vec::<Word>::new(), false, 0);
+    let mut was_unspaced = false;
     for (at, written) in text.char_indices().filter(|&(_, written)| written != SOFT_HYPHEN) {
         let (end, is_raised) = (at + written.len_utf8(), !written.is_ascii() && RAISED.contains(&written));
         decompose_compatible(written, |character| {
@@ -74,7 +80,8 @@ pub fn split(text: &str) -> Vec<Word<'_>> {
             } else if !character.is_alphanumeric() || !character.is_ascii() && APOSTROPHES.contains(&character) {
                 return is_open = false;
             }
-            if !(is_open && words.last().is_some_and(|word| word.is_raised == is_raised)) {
+            let is_alone = std::mem::replace(&mut was_unspaced, is_unspaced(character)) || was_unspaced;
+            if is_alone || !(is_open && words.last().is_some_and(|word| word.is_raised == is_raised)) {
                 let before = &text[words.last().map_or(0, |word| word.range.end.min(at))..at];
                 words.last_mut().into_iter().for_each(|word| word.gap = before);
                 words.push(Word { text: String::new(), range: at..end, before, gap: "", capital_at: None, is_raised });

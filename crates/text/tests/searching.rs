@@ -174,6 +174,9 @@ fn a_phrase_is_found_across_a_running_head_and_a_mark_that_looks_like_a_decimal(
         ("It ended in 1984.2 Nobody objected.", "1984. Nobody objected"),
         ("It ended in 1984,112 but nobody objected.", "1984, but nobody objected"),
         ("The Acme™ boiler failed.", "Acme boiler"),
+        ("被告Veltrano应支付违约金五万元。", "违约金"),
+        ("原告Quillon公司", "Quillon"),
+        ("賃貸借契約をガイドに従って解除した。", "ガイド"),
         ("It showed reckless [iv] indifference.", "reckless indifference"),
     ]);
     assert!(missed.is_empty(), "missed {missed:?}");
