@@ -46,7 +46,8 @@ fn briefs_and_mail_are_found_by_their_words_and_not_by_their_markup() {
 fn scan(user: &User, lines: &[&str]) -> Vec<u8> {
     let mut drawing = user.command(&["inspect-pdf"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     write!(drawing.stdin.take().unwrap(), "{{\"Draw\": 0}}\n{}", pdf("", lines)).unwrap();
-    let drawn = drawing.wait_with_output().unwrap().stdout;
+    let output = drawing.wait_with_output().unwrap().stdout;
+    let drawn = output.strip_prefix(b"ready\n").unwrap();
     let (width, pixels) = (usize::from(u16::from_le_bytes([drawn[0], drawn[1]])), &drawn[2..]);
     let start = format!(
         "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj\n2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj\n\
