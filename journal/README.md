@@ -202,7 +202,7 @@ Every review and audit here was made within the project, by someone who had not 
 
 ## Bugs
 
-Reviews made within the project, apart from the code, found bugs 1 to 69 at `d7075b0`. Those from 100 on were found while these were being fixed. Each entry says how
+Reviews made within the project, apart from the code, found bugs 1 to 69 at `d7075b0`. Those from 100 on were found while these were being fixed, and those from 1000 on at `28db192e` or since. Each entry says how
 the bug showed, its cause, its fix, its test and what the fix cost. [The known issues](../docs/known-issues.md) say what to do about those that are open,
 and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw them.
 
@@ -214,12 +214,135 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
 | 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
-| 831 | [Nobody rebuilds a checkpoint that every server has lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Open |
+| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Partly fixed |
+| 831 | [Nobody rebuilt a checkpoint that every server had lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Partly fixed |
+| 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Open |
+| 1015 | [`replace-root` went back to replaced servers, or left some serving old versions](bugs/bug-1015-back-to-replaced-servers.md) | Partly fixed |
+| 1031 | [No server started if all had lost the newest checkpoint](bugs/bug-1031-a-checkpoint-on-no-disk.md) | Partly fixed |
+| 1057 | [A search found a PDF's blacked-out words](bugs/bug-1057-blacked-out-words-are-found.md) | Partly fixed |
+| 1064 | [A removed member could fetch earlier documents](bugs/bug-1064-earlier-documents-for-a-removed-member.md) | Partly fixed |
+| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Partly fixed |
+| 1108 | [`--citing` missed citers in silence](bugs/bug-1108-citers-were-missed-in-silence.md) | Partly fixed |
+| 1109 | [`--citing` and citations' links gave another case](bugs/bug-1109-citers-of-another-case.md) | Partly fixed |
+| 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Open |
+| 1117 | [Whole parts of a file were not searched, and nothing said so](bugs/bug-1117-parts-are-not-searched.md) | Partly fixed |
+| 1118 | [Names were garbled in silence](bugs/bug-1118-names-are-garbled.md) | Partly fixed |
+| 1123 | [The page's smaller untruths](bugs/bug-1123-the-pages-smaller-untruths.md) | Partly fixed |
+| 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
+| 1301 | [If every node goes back to one backup, a new device reads replaced versions](bugs/bug-1301-every-node-goes-back-to-one-backup.md) | Open |
+| 1308 | [After going back, the next migration was called a fork](bugs/bug-1308-a-second-migration-was-called-a-fork.md) | Partly fixed |
+| 1310 | [A purged version came back as `older` from old copies](bugs/bug-1310-a-purged-version-returns-from-copies.md) | Partly fixed |
+| 1314 | [One upload gets old copies served, although a relay or a librarian ran on](bugs/bug-1314-one-upload-releases-old-copies.md) | Open |
+| 1315 | [A pilot with four empty disks and one server down does not rebuild](bugs/bug-1315-a-pilot-with-empty-and-silent-servers-is-stuck.md) | Open |
+| 1320 | [`--readmit` let in somebody who was revoked before the backup](bugs/bug-1320-readmit-let-in-an-earlier-leaver.md) | Partly fixed |
+| 1321 | [After a restore and a declared loss, a device kept given-up keys](bugs/bug-1321-a-device-kept-given-up-keys.md) | Partly fixed |
+| 1322 | [One `get` stopped a library that was restored with its tenant's folder](bugs/bug-1322-one-reader-stopped-a-restored-library.md) | Partly fixed |
+| 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Open |
+| 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Open |
+| 1352 | [400 puts of one name at once take over a minute](bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md) | Open |
+| 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Partly fixed |
+| 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Open |
+| 1363 | [Under about 870 kbit/s up, a document of over 6 MB can never be stored](bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md) | Open |
+| 1364 | [Once the relays are newer than a profile, each command shows its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Open |
+| 1365 | [The browser kept catalogs that nothing renewed](bugs/bug-1365-the-browser-kept-catalogs-that-nothing-renewed.md) | Partly fixed |
+| 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Open |
+| 1368 | [A long upload is refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Open |
+| 1373 | [A library does not start if most servers have their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Open |
 
 ### Closed
 
 | Bug | What happened | State |
 | --- | --- | --- |
+| 1000 | [A test of hints failed two times in five](bugs/bug-1000-tidying-ended-a-tests-hints.md) | Fixed |
+| 1001 | [A forked job got another job's receipt](bugs/bug-1001-a-forked-job-got-another-jobs-receipt.md) | Fixed |
+| 1002 | [A file that was being saved was stored cut short, or as a mixture](bugs/bug-1002-a-half-saved-file.md) | Fixed |
+| 1003 | [The page overwrote a colleague's replacement or field](bugs/bug-1003-the-page-overwrote-a-colleagues-work.md) | Fixed |
+| 1004 | [The page deleted another collection's document, or replaced one unasked](bugs/bug-1004-the-page-changed-another-collections-document.md) | Fixed |
+| 1005 | [`give-up` deleted documents that were intact on all 40 disks](bugs/bug-1005-give-up-deleted-what-every-disk-held.md) | Fixed |
+| 1006 | [With workers, a passing disk error stopped all reads until a restart](bugs/bug-1006-workers-never-read-the-disk-again.md) | Fixed |
+| 1007 | [`give-up` erased documents that 30 disks held unchanged](bugs/bug-1007-give-up-erased-what-old-copies-held.md) | Fixed |
+| 1008 | [Migrating again after going back deleted the old library](bugs/bug-1008-migrating-again-deleted-the-old-library.md) | Fixed |
+| 1009 | [`put` and `restore` acknowledged what was on only 23 servers](bugs/bug-1009-a-receipt-for-what-was-on-23-servers.md) | Fixed |
+| 1010 | [`sync --delete` deleted a colleague's new upload, or a file that was being saved](bugs/bug-1010-sync-deleted-what-it-had-not-seen.md) | Fixed |
+| 1011 | [`If-Match` overwrote a version that its sender never saw](bugs/bug-1011-if-match-passed-for-an-unseen-version.md) | Fixed |
+| 1012 | [`sync` kept another file's bytes under a name, and called them unchanged](bugs/bug-1012-a-stamp-that-two-files-shared.md) | Fixed |
+| 1013 | [`replace-root` lost an acknowledged upload](bugs/bug-1013-a-new-root-forgot-a-secret.md) | Fixed |
+| 1014 | [`replace-root --stolen` forgot a declared loss](bugs/bug-1014-a-new-root-forgot-a-loss.md) | Fixed |
+| 1016 | [`salvage` lost an acknowledged write, and said "verified"](bugs/bug-1016-salvage-took-a-forgotten-head.md) | Fixed |
+| 1017 | [A restore or a migration shortened `restore_days`, and erased kept versions](bugs/bug-1017-a-restore-or-migration-erased-versions.md) | Fixed |
+| 1018 | [`give-up` promised the older version of a long document, and destroyed it](bugs/bug-1018-give-up-destroyed-an-older-long-version.md) | Fixed |
+| 1019 | [A surviving version was called lost if its replacement was long](bugs/bug-1019-a-surviving-version-was-called-lost.md) | Fixed |
+| 1020 | [A new device got a replaced version, although a librarian knew better](bugs/bug-1020-a-restarted-librarian-vouched-for-old-copies.md) | Fixed |
+| 1021 | [A repeated `sync --delete` exited with 0 while the document could still be read](bugs/bug-1021-a-repeated-sync-settled-nothing.md) | Fixed |
+| 1022 | [One bad `settle` made a sound one return at once](bugs/bug-1022-a-bad-settle-ended-a-sound-one.md) | Fixed |
+| 1023 | [A client lost its state folder when the program changed its directory](bugs/bug-1023-a-client-lost-its-state-folder-at-chdir.md) | Fixed |
+| 1024 | [Syncing an unchanged file undid a clerk's correction](bugs/bug-1024-guesses-undid-a-correction.md) | Fixed |
+| 1025 | [A repeated `import` exited with 0, and left somebody else's bytes](bugs/bug-1025-a-repeated-import-skipped-a-replacement.md) | Fixed |
+| 1026 | [`import` stored other texts than it was given](bugs/bug-1026-import-stored-other-texts.md) | Fixed |
+| 1027 | [One bad CSV row took all the unquoted rows after it](bugs/bug-1027-a-bad-row-took-the-rest.md) | Fixed |
+| 1028 | [The page ticked a correction that it had not saved, and replaced more or less than it said](bugs/bug-1028-the-page-ticked-what-it-had-not-saved.md) | Fixed |
+| 1029 | [A forged brief in a backup passed the hash that was kept elsewhere](bugs/bug-1029-a-forged-backup-passed-its-hash.md) | Fixed |
+| 1030 | [A pilot with 5 empty disks of 10 was stuck](bugs/bug-1030-a-pilot-never-rebuilt-five-disks.md) | Fixed |
+| 1032 | [A head file that had grown was never mended](bugs/bug-1032-a-grown-head-was-never-mended.md) | Fixed |
+| 1051 | [After `locate`, a missing name sent one more set of queries](bugs/bug-1051-a-missing-name-had-no-hint.md) | Fixed |
+| 1052 | [After a reload, the page sent a collection's files to everybody](bugs/bug-1052-a-reload-sent-files-to-everybody.md) | Fixed |
+| 1053 | [Node ignored the collection of a write](bugs/bug-1053-node-ignored-the-collection-of-a-write.md) | Fixed |
+| 1054 | [The next `sync`, `import` or `put` of a folder undid a sealing order](bugs/bug-1054-a-sync-undid-a-purge.md) | Fixed |
+| 1055 | [`put` of an export published deleted documents, the log, or collections](bugs/bug-1055-uploading-an-export-published-it.md) | Fixed |
+| 1056 | [`--exclude` missed accented letters, and published or deleted those files](bugs/bug-1056-exclude-missed-accented-letters.md) | Fixed |
+| 1058 | [A correction copied a private document's details to a public one](bugs/bug-1058-a-correction-copied-private-details.md) | Fixed |
+| 1059 | [Two rosters of one version undid a revocation](bugs/bug-1059-twin-rosters.md) | Fixed |
+| 1060 | [A librarian that woke sealed for a removed member](bugs/bug-1060-a-woken-librarian.md) | Fixed |
+| 1061 | [A removal or a revocation from a restored folder was dropped](bugs/bug-1061-a-removal-from-a-backup.md) | Fixed |
+| 1062 | [A library that was restored from an export let revoked people in](bugs/bug-1062-a-restore-let-revoked-people-in.md) | Fixed |
+| 1063 | [`replace-root` undid a revocation or a removal](bugs/bug-1063-a-new-root-let-leavers-back-in.md) | Fixed |
+| 1065 | [After a restore the same keys came again](bugs/bug-1065-the-same-keys-twice.md) | Fixed |
+| 1069 | [Ctrl-C in `get -o` left a hidden part of the document, which `sync` then published](bugs/bug-1069-an-interrupted-get-left-a-part.md) | Fixed |
+| 1073 | [`get -o` let more people read a file than could before](bugs/bug-1073-get-widened-who-may-read.md) | Fixed |
+| 1074 | [A file's name reached the terminal with its escape codes](bugs/bug-1074-file-names-steered-the-terminal.md) | Fixed |
+| 1101 | [A form's choices were dropped, and the sentence read on](bugs/bug-1101-choices-are-dropped.md) | Fixed |
+| 1102 | [Deleted, hidden and struck-out words were live, and live ones struck out](bugs/bug-1102-hidden-words-are-live.md) | Fixed |
+| 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
+| 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
+| 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
+| 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
+| 1112 | [A redacted document was found by its old words, unmarked](bugs/bug-1112-found-by-its-old-words.md) | Fixed |
+| 1113 | [A search by name ended early, and looked complete](bugs/bug-1113-a-search-ended-early.md) | Fixed |
+| 1114 | [Paging skipped documents in a large library](bugs/bug-1114-paging-skipped-documents.md) | Fixed |
+| 1115 | [A large library missed citations of no known form, and words such as Wal-Mart](bugs/bug-1115-words-without-labels.md) | Fixed |
+| 1119 | [Words were joined, split or misspelled](bugs/bug-1119-words-are-joined-or-split.md) | Fixed |
+| 1121 | [A hint changed the outcome of `orText`](bugs/bug-1121-a-hint-missed-a-new-text.md) | Fixed |
+| 1122 | [A sound PDF was called damaged](bugs/bug-1122-sound-pdf-called-damaged.md) | Fixed |
+| 1156 | [One damaged hint stalled the Node reader](bugs/bug-1156-a-damaged-hint-stalled-the-reader.md) | Fixed |
+| 1165 | [Commands aborted half way when standard error was full or closed](bugs/bug-1165-a-full-log-aborted-the-command.md) | Fixed |
+| 1169 | [One JSON record of 100 MB took over 2 GiB, and ended an import](bugs/bug-1169-one-json-record-took-gigabytes.md) | Fixed |
+| 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
+| 1184 | [An excluded link to an unreadable folder failed every sync](bugs/bug-1184-an-excluded-link-failed-every-sync.md) | Fixed |
+| 1302 | [An open client's search by name missed documents, and could abort](bugs/bug-1302-a-search-missed-the-end-of-many-changes.md) | Fixed |
+| 1303 | [Node did not know what the command on the same device had seen](bugs/bug-1303-node-kept-its-marks-apart.md) | Fixed |
+| 1304 | [In a large library, a failed look-up led a correction to erase the details](bugs/bug-1304-a-failed-look-up-erased-details.md) | Fixed |
+| 1305 | [In a large library, the page called the same file a different one, of 0 bytes](bugs/bug-1305-the-same-file-was-called-another.md) | Fixed |
+| 1306 | [A credential that was issued during a migration outlived `revoke`](bugs/bug-1306-a-credential-issued-during-a-migration.md) | Fixed |
+| 1307 | [An export into a folder that existed was readable by every user of the machine](bugs/bug-1307-an-export-was-readable-by-all.md) | Fixed |
+| 1309 | [A server that missed a purge kept the pieces for an export](bugs/bug-1309-a-late-server-held-purged-pieces.md) | Fixed |
+| 1311 | [`sync` uploaded an excluded folder through a link to its parent](bugs/bug-1311-a-link-to-its-parent-uploaded-an-excluded-folder.md) | Fixed |
+| 1312 | [`import` refused a JSON record for a field that it did not need](bugs/bug-1312-import-refused-json-for-an-unneeded-field.md) | Fixed |
+| 1313 | [The Node package passed over `isOneOfMany` beside `keepDetails`, and so undid a purge](bugs/bug-1313-node-keep-details-undid-a-purge.md) | Fixed |
+| 1330 | [`sync` into a closed pipe exited with 0 though files had failed](bugs/bug-1330-a-closed-pipe-hid-a-failed-sync.md) | Fixed |
+| 1331 | [A given citation lost its opening bracket](bugs/bug-1331-a-citation-lost-its-bracket.md) | Fixed |
+| 1334 | [`import` took a sound row for the heading of a joined table](bugs/bug-1334-import-took-a-row-for-a-heading.md) | Fixed |
+| 1335 | [`sync --delete` deleted a document whose file had moved to a purged name](bugs/bug-1335-sync-deleted-what-a-purge-kept-from-moving.md) | Fixed |
+| 1337 | [A backup came back without a redacted copy, with exit code 0](bugs/bug-1337-a-backup-came-back-without-a-redacted-copy.md) | Fixed |
+| 1338 | [`put --keep-details` of the same file brought back guesses that were corrected away](bugs/bug-1338-keep-details-brought-guesses-back.md) | Fixed |
+| 1350 | [An ordinary folder was taken for an export, and `sync --delete` deleted its documents](bugs/bug-1350-a-folder-was-taken-for-an-export.md) | Fixed |
+| 1351 | [`put --details` took a forged collection whose folder was a link](bugs/bug-1351-a-forged-collection-passed-behind-a-link.md) | Fixed |
+| 1360 | [`salvage` saved nothing if it was also given older copies](bugs/bug-1360-salvage-preferred-an-older-copy.md) | Fixed |
+| 1366 | [A hint overrode the collection that `get` was given](bugs/bug-1366-a-hint-overrode-the-collection.md) | Fixed |
+| 1369 | [A misspelled purge exited with 0](bugs/bug-1369-a-misspelled-purge-passed.md) | Fixed |
+| 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
+| 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
+| 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
+| 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
@@ -361,7 +484,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 448 | [`restore --writer` dropped the text of a long PDF whose own name ends in `.txt`](bugs/bug-448-a-text-restored-before-its-pdf.md) | Fixed |
 | 449 | [A slow upload was refused while somebody imported small files](bugs/bug-449-a-slow-upload-beside-an-import.md) | Fixed |
 | 450 | [After a blackout, a reader on a slow line was refused for 8 s](bugs/bug-450-a-slow-line-after-a-blackout.md) | Fixed |
-| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Fixed |
 | 452 | [An import passes over a text in silence if a document has taken its name](bugs/bug-452-an-import-passes-over-a-taken-name.md) | Fixed |
 | 460 | [Plain reads starved a long one in the TypeScript reader](bugs/bug-460-plain-reads-starved-a-long-one.md) | Fixed |
 | 461 | [A revoked librarian that was left running made writes fail](bugs/bug-461-a-revoked-librarian-failed-writes.md) | Fixed |

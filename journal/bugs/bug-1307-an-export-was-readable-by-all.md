@@ -1,6 +1,6 @@
 # Bug 1307: an export into a folder that existed was readable by every user of the machine
 
-**Fixed.** Found by a tester of the operator's tools, within the project, on real processes. After `mkdir backup`, any user could read the collections and the deleted documents in it.
+**Fixed.** Found by a review of the operator's tools, made within the project, on real processes. After `mkdir backup`, any user could read the collections and the deleted documents in it.
 
 **Cause.** Only the top folder was private, and only if the export made it.
 

@@ -1,6 +1,6 @@
 # Bug 1308: after going back, the next migration was called a fork
 
-**Partly fixed.** Found by a tester of the operator's tools, within the project, on real processes. A device read a migrated library, all nodes went back, the old library took a write, and it was migrated again.
+**Partly fixed.** Found by a review of the operator's tools, made within the project, on real processes. A device read a migrated library, all nodes went back, the old library took a write, and it was migrated again.
 The device then exited with 5 for good. Meanwhile its updated profile was of no use to the old program.
 
 **Cause.** Both tries have one roster version and a snapshot 1, so the device compared them as one history. `profile update` kept no copy.

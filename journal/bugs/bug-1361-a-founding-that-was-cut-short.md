@@ -1,6 +1,6 @@
 # Bug 1361: a founding that was cut short could not be repeated
 
-**Partly fixed.** Found by a tester of the operator's tools, within the project, on real processes. `node join --genesis` took a folder of `shards` whose copying had been cut short. The library never served,
+**Partly fixed.** Found by a review of the operator's tools, made within the project, on real processes. `node join --genesis` took a folder of `shards` whose copying had been cut short. The library never served,
 and a second join with the whole folder copied nothing.
 
 **Cause.** It saw only that the folder was there, and then stored a head, which marks a server as begun.

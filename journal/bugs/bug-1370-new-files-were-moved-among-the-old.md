@@ -1,6 +1,6 @@
 # Bug 1370: a server that ran after an interrupted `migrate node` had its new files moved in among the old
 
-**Fixed.** Found by a tester of the operator's tools, within the project, on real processes. It is a relative of bug 1008.
+**Fixed.** Found by a review of the operator's tools, made within the project, on real processes. It is a relative of bug 1008.
 
 **Cause.** A repeated run moved whatever was stored, of either format. A start in between could also have taken old pieces for leftovers, had their heads been moved first.
 

@@ -1,6 +1,6 @@
 # Bug 1371: an interrupted `up --from` resumed as an empty library
 
-**Fixed.** Found by a tester of the operator's tools, within the project, on real processes. After a kill, `up` with the same `--dir` said that it was ready, and held no document.
+**Fixed.** Found by a review of the operator's tools, made within the project, on real processes. After a kill, `up` with the same `--dir` said that it was ready, and held no document.
 
 **Cause.** The mark of an unfinished start did not say what had been begun.
 
