@@ -56,7 +56,8 @@ pub fn has_unread_parts(pdf: &Pdf) -> bool {
         let contents = page.raw().get_ref("Contents");
         contents.is_some_and(|contents| pdf.xref().get::<object::Object<'_>>(contents.into()).is_none())
     };
-    last(b"%%EOF") < last(b" obj")
+    // No object comes after the last trailer, so a file that has got so far has lost no words.
+    last(b"%%EOF").max(last(b"trailer")) < last(b" obj")
         || has_any(&attached, "Names")
         || has_any(&attached, "Kids")
         || form.contains_key("XFA") && (catalog.get("NeedsRendering") == Some(true) || !has_any(&form, "Fields"))

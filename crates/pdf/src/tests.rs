@@ -341,8 +341,8 @@ fn a_pdf_says_when_there_is_more_to_it_than_its_pages_words() {
         (whole("/Names<</EmbeddedFiles<</Names[(a) 6 0 R]>>>>", ""), true),
         (whole("", "/Annots[<</Subtype/FileAttachment>>]"), true),
         (whole("", "/Annots[<</Subtype/Text/Contents(Sure?)>>]"), true),
-        // It has no end.
-        (pdf(SENTENCE, ""), true),
+        (pdf(SENTENCE, ""), false),
+        (Pdf::new([whole("", "").data().as_ref(), b"7 0 obj <</Cut"].concat()).unwrap(), true),
     ] {
         assert_eq!(Inspection::of(&pdf, 1).is_partial, is_partial, "{}", pdf.data().as_ref().escape_ascii());
     }
