@@ -17,9 +17,12 @@ export const encode = (kind: string, value: unknown): Buffer => turn(JSON.string
 export const rosterIn = (config: { roster: string }) => decode("Roster", Buffer.from(config.roster, "base64"));
 
 /** The roster as the root key of the test library in `home` signs it. */
-export function signRoster(home: string, roster: unknown): Buffer {
+export function signRoster(home: string, roster: object): Buffer {
   const [, key] = /signing = "(\w+)"/.exec(readFileSync(join(home, "tenant.toml"), "utf8"))!;
-  return turn(JSON.stringify(roster), "Roster", "--key", key);
+  // The JSON leaves an empty annex out, but is not read back without one.
+  const ancestors = { versions: { start: 0, end: 0 }, followed: [], overruled: [] };
+  const [mark, empty] = [1, { ancestors, dismissed: {}, untold: [] }];
+  return turn(JSON.stringify({ annex: [mark, empty], ...roster }), "Roster", "--key", key);
 }
 
 export const hex = (bytes: Uint8Array | number[]) => Buffer.from(bytes).toString("hex");
