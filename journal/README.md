@@ -342,6 +342,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
 | 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
 | 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
+| 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
 | 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |

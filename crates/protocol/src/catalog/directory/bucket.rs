@@ -36,7 +36,10 @@ impl Bucket {
     /// One bucket with these entries if they fit, and otherwise several that have room to grow.
     pub fn holding(scheme: &Scheme, keys: RangeInclusive<u64>, mut entries: &[(u64, Fact)]) -> Vec<Self> {
         let most = (scheme.bucket_bytes() - HEADER_BYTES) / ENTRY_BYTES;
-        let parts = if entries.len() <= most { 1 } else { entries.len().div_ceil(most * 3 / 4) };
+        if entries.len() <= most {
+            return vec![Self::new(keys, entries)];
+        }
+        let parts = entries.len().div_ceil(most * 3 / 4);
         let (mut lowest, mut buckets) = (*keys.start(), Vec::new());
         for left in (2..=parts).rev() {
             let next = entries[entries.len() / left].0;
@@ -44,10 +47,11 @@ impl Bucket {
             // The roundest number between the two. It is short, and does not keep a purged name's key.
             let zeros = (next ^ own[own.len() - 1].0).ilog2();
             let fence = next >> zeros << zeros;
-            buckets.push(Self::new(lowest..=fence - 1, own));
+            // A name's entries stay together, which can leave the later parts too many.
+            buckets.extend(Self::holding(scheme, lowest..=fence - 1, own));
             (lowest, entries) = (fence, rest);
         }
-        buckets.push(Self::new(lowest..=*keys.end(), entries));
+        buckets.extend(Self::holding(scheme, lowest..=*keys.end(), entries));
         buckets
     }
 

@@ -122,3 +122,16 @@ fn updates_keep_a_finding_true_or_else_void_them_all() {
     assert_eq!(after(2000..3000, Some(60)), [None, None], "it may have brought a name that was found absent");
     assert_eq!(after(10..90, Some(80)), [None, None]);
 }
+
+#[test]
+fn a_split_overfills_no_small_bucket_although_each_name_has_four_entries() {
+    let scheme = Scheme::try_from(lanternfold_scheme::Settings { slot_bytes: 1280, ..*Scheme::default() }).unwrap();
+    let [upper, lower] = Fact::berth(1, 0);
+    for names in 1..3000u64 {
+        let facts = |key| [Fact::redescribed(1), Fact::slot(Slot(0)), upper, lower].map(|fact| (key, fact));
+        let entries = Vec::from_iter((1..=names).flat_map(facts));
+        let buckets = Bucket::holding(&scheme, 0..=u64::MAX, &entries);
+        assert!(buckets.iter().all(|bucket| bucket.bytes().len() <= scheme.bucket_bytes()), "{names} names");
+        assert!(buckets.iter().flat_map(Bucket::entries).eq(entries));
+    }
+}
