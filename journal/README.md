@@ -248,6 +248,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Open |
 | 1368 | [A long upload is refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Open |
 | 1373 | [A library does not start if most servers have their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Open |
+| 1382 | [In a large library, `found` on a later page counts earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Open |
 
 ### Closed
 
@@ -343,6 +344,8 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
 | 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
 | 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
+| 1380 | [A web page's visible words were dropped in silence](bugs/bug-1380-shown-words-were-taken-for-hidden.md) | Fixed |
+| 1381 | [A stamp's frame took letters out of a PDF's words](bugs/bug-1381-a-line-took-letters-from-words.md) | Fixed |
 | 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |

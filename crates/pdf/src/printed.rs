@@ -28,7 +28,8 @@ use crate::{fields, notes};
 const GLYPH_UNITS: f64 = 1000.0;
 /// In points: what hides nothing since it is so short, or drawn with so thin a pen, and how thick a rule may be.
 const SHORTEST_COAT: f64 = 3.0;
-const THINNEST_PEN: f64 = 1.0;
+/// In points. Words can be read across a thinner line, such as a stamp's frame.
+const THINNEST_PEN: f64 = 5.0;
 const THICKEST_RULE: f64 = 2.0;
 /// A path with more steps is a drawing, whose strokes would take long to outline.
 const MOST_STROKES: usize = 2000;

@@ -263,6 +263,7 @@ fn words_are_left_out_however_they_were_blacked_out() {
 fn words_that_are_only_framed_crossed_or_marked_are_kept() {
     for drawn in [
         format!("{SENTENCE} 1.5 w 60 690 200 30 re 100 600 m 100 750 l S"),
+        format!("{SENTENCE} 4 w 97 600 m 97 750 l 104 600 m 104 750 l 112 600 m 112 750 l S"),
         format!("{SENTENCE} /Marker gs 1 1 0 RG 12 w 93 703 m 129 703 l S"),
         format!("60 690 200 30 re f 1 g 62 692 196 26 re f 0 g {SENTENCE}"),
         format!("0.8 g 60 690 200 30 re f 0 g {SENTENCE}"),

@@ -71,21 +71,44 @@ pub fn plain_rules(sheet: &str) -> String {
     for piece in sheet.split_inclusive(['{', '}']) {
         if let Some(head) = piece.strip_suffix('{') {
             let head = head.rsplit(';').next().unwrap_or_default().trim();
-            let is_for_screen = head.starts_with("@media")
-                && (head.contains("screen") || !head.contains("print"))
-                && !["max-", "prefers-", "not "].iter().any(|word| head.contains(word));
+            let is_for_screen = head.strip_prefix("@media").is_some_and(holds_on_a_wide_screen);
             let outer_holds = open.last().is_none_or(|(outer, holds)| *holds && outer.starts_with('@'));
             open.push((head, outer_holds && (is_for_screen || !head.starts_with('@'))));
         } else if let Some((selectors, true)) = open.pop() {
             let kept = piece.split([';', '}']).filter(|one| declarations(one).any(|it| is_one_of(PROPERTIES, it.name)));
             let kept = Vec::from_iter(kept).join(";");
+            let selectors = match declarations(&kept).any(shows) {
+                true => &Vec::from_iter(selectors.split(',').filter_map(widened)).join(","),
+                false => selectors,
+            };
             // What a function such as `:not(a, b)` selects is not known.
-            if !kept.is_empty() && !selectors.contains('(') {
+            if !kept.is_empty() && !selectors.is_empty() && !selectors.contains('(') {
                 rules.extend([selectors, "{", &kept, "}"]);
             }
         }
     }
     rules
+}
+
+/// Whether a list of media queries is known to.
+pub fn holds_on_a_wide_screen(queries: &str) -> bool {
+    let holds = |term: &str| matches!(term, "" | "all" | "screen" | "only screen") || term.starts_with("(min-");
+    queries.to_ascii_lowercase().split(',').any(|query| query.split(" and ").map(str::trim).all(holds))
+}
+
+fn shows(declaration: Declaration) -> bool {
+    is_one_of("display visibility", declaration.name) && !is_one_of("none hidden collapse", declaration.value)
+}
+
+/// One that simplecss can match, and that selects no less. To skip a rule that shows words again would lose them.
+fn widened(selector: &str) -> Option<String> {
+    let plain = selector.split(":not(").next()?;
+    let plain = if plain.contains('[') { plain } else { plain.rsplit(['+', '~']).next()? }.trim();
+    match plain.strip_prefix('.').filter(|class| class.contains('\\') && !class.contains([' ', '"'])) {
+        _ if plain.is_empty() || plain.contains(['(', ')']) => None,
+        Some(class) => Some(format!("[class~=\"{}\"]", class.replace('\\', ""))),
+        None => Some(plain.into()),
+    }
 }
 
 impl Element {

@@ -79,12 +79,14 @@ fn tokens(page: &str) -> impl Iterator<Item = Token> {
 
 /// Those of all its style sheets, wherever they stand.
 fn rules_of(page: &str) -> String {
-    let (mut rules, mut is_in_sheet) = (String::new(), false);
+    let (mut rules, mut is_in_sheet, mut templates) = (String::new(), false, 0_usize);
     for token in tokens(page) {
         match token {
+            Token::StartTag(tag) if *tag.name == b"template" => templates += 1,
+            Token::EndTag(tag) if *tag.name == b"template" => templates = templates.saturating_sub(1),
             Token::StartTag(tag) => {
-                is_in_sheet =
-                    *tag.name == b"style" && tag.attributes.get(&b"media"[..]).is_none_or(|it| ***it != b"print");
+                let media = tag.attributes.get(&b"media"[..]).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
+                is_in_sheet = *tag.name == b"style" && templates == 0 && elements::holds_on_a_wide_screen(&media);
             }
             Token::String(sheet) if is_in_sheet => rules += &elements::plain_rules(&String::from_utf8_lossy(&sheet)),
             _ => is_in_sheet = false,

@@ -79,3 +79,19 @@ fn words_on_their_own_colour_are_hidden() {
 fn a_line_goes_on_past_a_paragraph_but_not_past_a_cell() {
     assert_eq!(line("<table><td><p><s>a<p>b<td>c"), "[struck out: a] [struck out: b] c");
 }
+
+#[test]
+fn words_stay_that_a_sheet_hides_only_elsewhere_or_shows_again() {
+    for sheet in [
+        r"<style>.a{display:none}@media (min-width:768px){.md\:block{display:block}}</style>",
+        "<style media='screen and (max-width:600px)'>.a{display:none}</style>",
+        "<style media='only print'>.a{display:none}</style>",
+        "<style>@media (width < 600px){.a{display:none}} @media handheld{.a{display:none}}</style>",
+        "<style>.a{display:none} h4 + .a{display:block}</style>",
+        "<style>.a{display:none} .a:not(.closed, .gone){display:block}</style>",
+        "<template><style>div{display:none}</style></template>",
+    ] {
+        let page = format!("<html><head>{sheet}</head><h4>Soto</h4><div class='a md:block'>Deposit</div>");
+        assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Soto\n\nDeposit\n", "{sheet}");
+    }
+}
