@@ -192,9 +192,10 @@ export function hostile(trap) {
     "page.html": Buffer.from(`<!doctype html><meta http-equiv="refresh" content="0;url=${trap}/refresh">${markup}`),
     "drawing.svg": Buffer.from(`<svg xmlns="http://www.w3.org/2000/svg" onload="alert(4)"><image href="${trap}/svg"/></svg>`),
     "disguised.pdf": Buffer.from(`<html>${markup}`),
-    // These two have neither words nor a picture to mark, so their sources are shown.
-    "source.html": Buffer.from(`<html><meta http-equiv="refresh" content="0;url=${trap}/refresh">${markup.replace("<img", "<img width=1 height=1")}`),
+    // These are shown as their sources.
+    "source.html": Buffer.from(`<html><meta http-equiv="refresh" content="0;url=${trap}/refresh">${markup.split("<img")[0]}`),
     "source.svg": Buffer.from(`<svg xmlns="http://www.w3.org/2000/svg" onload="alert(4)"><image href="${trap}/svg"/>`),
+    "markup.txt": Buffer.from(`Quoted: ${markup}`),
     "<img src=x onerror=alert(5)>.txt": Buffer.from(markup),
   };
 }
