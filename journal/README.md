@@ -240,7 +240,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Open |
 | 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Open |
 | 1352 | [400 puts of one name at once take over a minute](bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md) | Open |
-| 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Partly fixed |
 | 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Open |
 | 1363 | [Under about 870 kbit/s up, a document of over 6 MB can never be stored](bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md) | Open |
 | 1364 | [Once the relays are newer than a profile, each command shows its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Open |
@@ -248,6 +247,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Open |
 | 1368 | [A long upload is refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Open |
 | 1373 | [A library does not start if most servers have their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Open |
+| 1380 | [A web page's visible words were dropped in silence](bugs/bug-1380-shown-words-were-taken-for-hidden.md) | Partly fixed |
 | 1382 | [In a large library, `found` on a later page counts earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Open |
 
 ### Closed
@@ -338,13 +338,13 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1350 | [An ordinary folder was taken for an export, and `sync --delete` deleted its documents](bugs/bug-1350-a-folder-was-taken-for-an-export.md) | Fixed |
 | 1351 | [`put --details` took a forged collection whose folder was a link](bugs/bug-1351-a-forged-collection-passed-behind-a-link.md) | Fixed |
 | 1360 | [`salvage` saved nothing if it was also given older copies](bugs/bug-1360-salvage-preferred-an-older-copy.md) | Fixed |
+| 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Fixed |
 | 1366 | [A hint overrode the collection that `get` was given](bugs/bug-1366-a-hint-overrode-the-collection.md) | Fixed |
 | 1369 | [A misspelled purge exited with 0](bugs/bug-1369-a-misspelled-purge-passed.md) | Fixed |
 | 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
 | 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
 | 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
 | 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
-| 1380 | [A web page's visible words were dropped in silence](bugs/bug-1380-shown-words-were-taken-for-hidden.md) | Fixed |
 | 1381 | [A stamp's frame took letters out of a PDF's words](bugs/bug-1381-a-line-took-letters-from-words.md) | Fixed |
 | 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |

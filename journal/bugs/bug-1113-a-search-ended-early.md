@@ -6,3 +6,5 @@ The search assumed that nothing matches after a record that does not. Now each l
 A page is `cut_short` unless the lists were read whole, every label had a block, and the end was reached. The thousandth result is no end, in a small library's text either.
 
 The test is in `crates/lanternfold/tests/commands/whole_answers.rs`.
+
+The test that compares a small and a large library with a plain scan failed 4 of 8 runs with eight libraries on four cores, each time on a refused write. Its set-up now repeats those, and a second reader found no assertion changed.

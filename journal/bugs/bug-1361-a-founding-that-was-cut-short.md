@@ -1,6 +1,6 @@
 # Bug 1361: a founding that was cut short could not be repeated
 
-**Partly fixed.** Found by a review of the operator's tools, made within the project, on real processes. `node join --genesis` took a folder of `shards` whose copying had been cut short. The library never served,
+**Fixed.** Found by a review of the operator's tools, made within the project, on real processes. `node join --genesis` took a folder of `shards` whose copying had been cut short. The library never served,
 and a second join with the whole folder copied nothing.
 
 **Cause.** It saw only that the folder was there, and then stored a head, which marks a server as begun.
@@ -12,4 +12,4 @@ A server that migrates after the library has gone on needs no such folder (a par
 
 **Cost.** The folder is read once more by `node join`, and twice by `migrate node`.
 
-**What remains.** A first `tenant sign` that is killed between its last two renames leaves no `tenant/roster`. Copy `published/roster-1` there.
+A first `tenant sign` that was killed between its last two renames left no `tenant/roster`. The fix of bug 1059 mended that too, as the case `1361-killed-…` shows.
