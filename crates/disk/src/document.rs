@@ -16,31 +16,32 @@ pub fn save_document(path: &Path, bytes: &[u8]) -> io::Result<()> {
         file.sync_data()
     };
     #[cfg(target_os = "linux")]
-    if let Some(draft) = nameless_until_filled(folder, mode, fill)? {
-        return draft.finish_durably(path);
+    if save_nameless_until_filled(path, mode, fill)? {
+        return crate::sync_folder(folder);
     }
     let draft = Draft::new(folder, &[], mode)?;
     fill(&draft.file)?;
     draft.finish_durably(path)
 }
 
-/// `None` if the file system has no such files.
+/// `false` if the file system has no such files.
 #[cfg(target_os = "linux")]
-fn nameless_until_filled(
-    folder: &Path,
-    mode: u32,
-    fill: impl Fn(&File) -> io::Result<()>,
-) -> io::Result<Option<Draft>> {
+fn save_nameless_until_filled(path: &Path, mode: u32, fill: impl Fn(&File) -> io::Result<()>) -> io::Result<bool> {
     use std::os::fd::AsRawFd;
 
     use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
 
-    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-    let Ok(file) = open(folder, flags, Mode::from_raw_mode(mode)).map(File::from) else { return Ok(None) };
+    let (folder, flags) = (folder_of(path), OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC);
+    let Ok(file) = open(folder, flags, Mode::from_raw_mode(mode)).map(File::from) else { return Ok(false) };
     fill(&file)?;
-    let path = folder.join(format!("{}{:016x}", crate::DRAFT_PREFIX, rustix::fs::fstat(&file)?.st_ino));
-    let named = linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, &path, AtFlags::SYMLINK_FOLLOW);
-    Ok(named.ok().map(|()| Draft { file, path }))
+    let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let name = |path: &Path| linkat(CWD, &nameless, CWD, path, AtFlags::SYMLINK_FOLLOW).is_ok();
+    if name(path) {
+        return Ok(true);
+    }
+    // Only a renaming replaces a file.
+    let draft = folder.join(format!("{}{:016x}", crate::DRAFT_PREFIX, rustix::fs::fstat(&file)?.st_ino));
+    if name(&draft) { Draft { file, path: draft }.finish(path).map(|()| true) } else { Ok(false) }
 }
 
 /// Lets those read `new` who may read what is at `old`. If it cannot have the same group, it stays its owner's alone.
@@ -97,8 +98,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let count = || fs::read_dir(folder.path()).unwrap().count();
         let fill = |_: &File| if count() == 0 { Ok(()) } else { Err(io::Error::other("it has a name")) };
-        let draft = nameless_until_filled(folder.path(), 0o600, fill).unwrap();
-        assert_eq!(count(), usize::from(draft.is_some()));
+        let path = folder.path().join("advice");
+        let is_saved = save_nameless_until_filled(&path, 0o600, fill).unwrap();
+        assert_eq!((count(), path.exists()), (usize::from(is_saved), is_saved));
     }
 
     #[test]
