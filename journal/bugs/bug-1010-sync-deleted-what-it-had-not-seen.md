@@ -12,3 +12,6 @@ Looking at each file's own path instead would be cheaper. But a name does not gi
 **Tests.** `what_comes_back_or_is_corrected_while_it_runs_is_not_deleted`, `sync-deletes-a-colleagues-new-upload.py` and `sync-deletes-a-file-that-is-there.py`.
 
 **Cost.** A run that deletes reads the folder's entries twice, and takes at least a second.
+
+**What is left.** A file that is away during both readings is deleted, and can be restored. The case failed so once on busy cores: by the code, it had missed the first reading and paused the second. It now gives no verdict if its pause comes that late.
+A last look at each path would narrow the window, but would never delete a name whose file changed only its case, where the file system ignores case.

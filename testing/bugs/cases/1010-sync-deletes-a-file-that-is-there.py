@@ -24,6 +24,7 @@ write(path + ".new", "brief 7, corrected")
 os.rename(path, path + ".bak")
 if CONTROL:
     os.rename(path + ".new", path)
+began = time.monotonic()
 sync = spawn([NEW, "--profile", "library/writer.toml", "--state", "library.writer", *words], "sync.log")
 while not any("/briefs/matters" in file for file in open_files(sync)):
     if sync.poll() is not None:
@@ -31,6 +32,9 @@ while not any("/briefs/matters" in file for file in open_files(sync)):
 sync.send_signal(signal.SIGSTOP)
 if not CONTROL:
     os.rename(path + ".new", path)
+# The second reading begins a second after the first has ended.
+if time.monotonic() - began >= 1:
+    missed_the_moment("the pause may have come after the first reading")
 time.sleep(1)
 sync.send_signal(signal.SIGCONT)
 print(f"sync exited with {sync.wait()}:", text_of("sync.log").strip())
