@@ -136,6 +136,11 @@ async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that
     fs::write(&register, &old).unwrap();
 
     scene.strike(Resume, &[FIRST]).await;
+    // It may count as blocked before its swap, since it has heard from no server.
+    let (began, pause) = (std::time::Instant::now(), std::time::Duration::from_millis(50));
+    while fs::read(&register).unwrap() == old && began.elapsed() < 200 * pause {
+        tokio::time::sleep(pause).await;
+    }
     scene.until_in_state(&[FIRST], "blocked").await;
     let settings = NodeSettings::load(&scene.process(FIRST).settings).unwrap();
     let keys = settings.load_keys().unwrap();
