@@ -67,7 +67,7 @@ class Client:
         after: str | None = None,
     ) -> Page:
         """Finds documents by name, title, citation or docket number. `year` may be a span, such as `2010-2014`."""
-        return _result(Page, json.loads(self._client.search(_request(words, court, year, limit, after))))
+        return self._client.search(_request(words, court, year, limit, after), _page)
 
     def search_text(
         self,
@@ -80,7 +80,7 @@ class Client:
     ) -> TextPage:
         """Searches the documents' text privately, for words, quoted phrases and citations."""
         request = _request(words, court, year, limit, after)
-        return _result(TextPage, json.loads(self._client.search_text(request, None, False)))
+        return self._client.search_text(request, None, False, _text_page)
 
     def cited_by(
         self,
@@ -94,7 +94,7 @@ class Client:
     ) -> TextPage:
         """Searches privately for the documents that cite this one, which is the collection's unless `everybodys`."""
         request = _request("", court, year, limit, after)
-        return _result(TextPage, json.loads(self._client.search_text(request, name, everybodys)))
+        return self._client.search_text(request, name, everybodys, _text_page)
 
     def put(self, name: str, document: bytes, details: Details | None = None, *, keep_details: bool = False) -> Receipt:
         """Stores or replaces a document. Details that are not given are guessed from it.
@@ -147,6 +147,14 @@ def _result(kind: type[Result], given: Mapping[str, Any]) -> Result:
     if "documents" in known:
         known["documents"] = [_result(Hit, hit) for hit in known["documents"]]
     return kind(**known)
+
+
+def _page(found: str) -> Page:
+    return _result(Page, json.loads(found))
+
+
+def _text_page(found: str) -> TextPage:
+    return _result(TextPage, json.loads(found))
 
 
 def _of_existing(reply: str) -> Receipt:

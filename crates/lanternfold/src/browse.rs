@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
-use lanternfold_client::{About, Client, Error, FixedDelay, Listed, Listing, Name, TextDelivery};
+use lanternfold_client::{About, Client, Error, FixedDelay, Form, Listed, Listing, Name, TextDelivery};
 use serde::Serialize;
 
-use crate::exit::{Code, Failure};
+use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
@@ -72,20 +72,28 @@ impl Ls {
             client.steps().disconnect();
             client.keyring().sealer(client.scope()).map_err(Error::from)?;
             return listing.pages(&client.keyring(), client.scope()).try_for_each(|page| {
-                print(page?.iter().filter(is_shown).map(|listed| listed.name).filter(|name| name.starts_with(&*prefix)))
+                let page = page?;
+                let (delay, names) = (for_printing(page.len()), page.iter().filter(is_shown).map(|listed| listed.name));
+                print(names.filter(|name| name.starts_with(&*prefix))).map(|()| std::thread::sleep(delay.rest()))
             });
         };
         let (catalog, refreshed) = kept_catalog(&client, refreshed, |client| client.listing_of(client.scope()))?;
+        exit::after(for_printing(catalog.iter().count()), &client);
         print(catalog.starting_with(&prefix).filter(is_shown).map(|listed| listed.name))?;
         refreshed
     }
 }
 
+/// It hides how many of these names have the prefix.
+fn for_printing(names: usize) -> FixedDelay {
+    FixedDelay::for_passing_on().with_results(usize::MAX, names, Form::Name)
+}
+
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
         let Self { words, text, citing, everybodys, court, year: years, near, limit, offset, after, json } = self;
-        let query =
-            SearchRequest { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
+        let limit = limit.unwrap_or(usize::MAX);
+        let query = SearchRequest { text: words.join(" "), court, years, after, offset, limit };
         let client = session.reader(false)?;
         let about =
             citing.map_or(if text { About::Words } else { About::Names }, |name| About::citing(name, everybodys));
@@ -94,9 +102,9 @@ impl Search {
             online(with_catalog_bar(&client, both))??;
             let before = traffic(&client);
             let delivery = online(with_catalog_bar(&client, client.steps().fetch_text(about.clone(), query)))??;
-            return show(&client, delivery, about, Showing { offset, near, json, before });
+            return show(&client, delivery, about, Showing { offset, limit, near, json, before });
         }
-        let showing = Showing { offset, near, json, before: (0, 0) };
+        let showing = Showing { offset, limit, near, json, before: (0, 0) };
         let refreshed = match online(with_catalog_bar(&client, client.refresh_listing_unless_large()))?.transpose() {
             Some(refreshed) => refreshed,
             None => match online(client.steps().fetch_text(About::Names, query.clone()))?? {
@@ -111,12 +119,11 @@ impl Search {
         };
         let (catalog, refreshed) = kept_catalog(&client, refreshed, Client::searched_listing)?;
         let index = NameSearch::new(catalog);
-        // A script's next command would show when this one ended, and so how long its words took to find.
-        let delay = FixedDelay::for_search_by_name(index.documents());
+        let names = index.documents();
+        exit::after(FixedDelay::for_search_by_name(names).with_results(limit, names, showing.form()), &client);
         let shown = showing.page(&client, &index.search(&query));
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
-        std::thread::sleep(delay.rest());
         shown.and(refreshed)
     }
 }
@@ -130,6 +137,7 @@ fn warn_of_unknown_citations(page: &Page) {
 /// How results are printed.
 struct Showing {
     offset: usize,
+    limit: usize,
     near: bool,
     json: bool,
     /// The bytes sent and received that do not count as the search's.
@@ -137,6 +145,10 @@ struct Showing {
 }
 
 impl Showing {
+    fn form(&self) -> Form {
+        if self.json { Form::Json } else { Form::Line }
+    }
+
     fn page(&self, client: &Client, page: &Page) -> Result<()> {
         warn_of_unknown_citations(page);
         if self.json {
@@ -171,9 +183,8 @@ fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing)
     online(client.steps().tidy())?;
     client.steps().disconnect();
 
-    // A script's next command would show when this one ended, so that is settled now.
-    let delay = delivery.delay();
-    let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
+    exit::after(delivery.delay().with_text_results(showing.limit, showing.form()), client);
+    delivery.open().map_err(Into::into).and_then(|found| match about {
         About::Names => showing.page(client, &found.page),
         _ if found.lacks_cited => Err(Failure::not_found()),
         _ => {
@@ -184,9 +195,7 @@ fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing)
                 print_found(&found, showing.offset, showing.near)
             }
         }
-    });
-    std::thread::sleep(delay.rest());
-    shown
+    })
 }
 
 fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
-use lanternfold_client::{Cause, Error, Mismatch, NameError, ProfileError};
+use lanternfold_client::{Cause, Client, Error, FixedDelay, Mismatch, NameError, ProfileError};
 use lanternfold_front::site::SiteError;
 use lanternfold_node::BadInput;
 use lanternfold_scheme::SettingsError;
@@ -57,7 +58,23 @@ impl Failure {
 #[error("{0}")]
 pub struct Outage(pub String);
 
+/// The client is kept, since freeing a large catalog would use the pause up.
+static LAST_PAUSE: OnceLock<(FixedDelay, Client)> = OnceLock::new();
+
+/// A script's next command shows when this one ended. So all that follows, its last words too, hides in this pause.
+pub fn after(delay: FixedDelay, client: &Client) {
+    _ = LAST_PAUSE.set((delay, client.clone()));
+}
+
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
+    let code = tell(outcome);
+    if let Some((delay, _)) = LAST_PAUSE.get() {
+        std::thread::sleep(delay.rest());
+    }
+    code
+}
+
+fn tell(outcome: anyhow::Result<()>) -> ExitCode {
     let lost = lanternfold_node::printing::lost_output();
     match outcome.and(lost.map_or(Ok(()), |why| Err(anyhow::anyhow!("it is done, but its output was lost: {why}")))) {
         Ok(()) => ExitCode::SUCCESS,

@@ -77,22 +77,22 @@ impl Get {
         let client = session.reader(self.direct)?;
         // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
         // size, or whether liars had spoiled it.
-        let fetching = with_catalog_bar(&client, fetch_all(&client, &names, self.long.unwrap_or_default()));
+        let class = self.long.unwrap_or_default();
+        let fetching = with_catalog_bar(&client, fetch_all(&client, &names, class));
         let fetched =
             online(with_bar("Fetching", "{bytes} of {total_bytes}", || client.download_progress(), fetching))?;
         online(client.steps().tidy())?;
         client.steps().disconnect();
 
-        // A script's next `get` would show when this one ended, so that is settled now.
         let deliveries: Vec<_> = fetched.iter().filter_map(|fetched| fetched.outcome.as_ref().ok()).collect();
         let delay = FixedDelay::for_own_work(&deliveries, SAVING);
+        exit::after(delay.with_documents(deliveries.len(), class, client.limits()), &client);
         let mut outcomes: Vec<_> = names
             .iter()
             .zip(paths)
             .zip(fetched)
             .map(|((name, path), fetched)| self.deliver(&client, name, path, fetched))
             .collect();
-        std::thread::sleep(delay.rest());
         if outcomes.len() == 1 {
             return outcomes.remove(0);
         }

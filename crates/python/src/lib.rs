@@ -1,4 +1,6 @@
 //! `lanternfold._native`, which `lanternfold/client.py` wraps. Requests and results cross as JSON, and documents as bytes.
+//!
+//! A peer can time the program's next step, so whatever a read returns is made within a pause that was set beforehand.
 
 mod errors;
 
@@ -8,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::{NameSearch, SearchRequest};
+use lanternfold_client::search::{NameSearch, SearchRequest, TextPage};
 use lanternfold_client::vetting::Vetted;
-use lanternfold_client::{About, Class, Details, FixedDelay, Listing, Name, Options, Profile, Retrieved};
+use lanternfold_client::{About, Class, Details, FixedDelay, Form, Listing, Name, Options, Profile, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -77,50 +79,52 @@ impl Client {
             Ok(_) => raised_as("NotFound", "no such document").into_value(py).into_any(),
             Err(error) => raised(error).into_value(py).into_any(),
         };
-        Ok(outcomes.into_iter().map(value).collect())
+        let delay = FixedDelay::for_passing_on().with_documents(names.len(), class, self.client.limits());
+        within(py, delay, || Ok(outcomes.into_iter().map(value).collect()))
     }
 
-    fn names(&self, py: Python, prefix: &str) -> PyResult<Vec<String>> {
+    fn names(&self, py: Python, prefix: &str) -> PyResult<Py<PyList>> {
         let listing =
             async { self.client.refresh_listing().await.and_then(|_| self.client.listing_of(self.client.scope())) };
-        Ok(present(self.wait(py, listing)?)?
-            .starting_with(&Name::composed(prefix))
-            .map(|listed| listed.name.into())
-            .collect())
+        let (listing, prefix) = (present(self.wait(py, listing)?)?, Name::composed(prefix));
+        let delay = FixedDelay::for_passing_on().with_results(usize::MAX, listing.iter().count(), Form::Name);
+        let names = || Vec::from_iter(listing.starting_with(&prefix).map(|listed| listed.name));
+        within(py, delay, || Ok(PyList::new(py, names())?.unbind()))
     }
 
-    fn search(&self, py: Python, request: &str) -> PyResult<String> {
+    /// What `page_of` makes of the results' JSON.
+    fn search(&self, py: Python, request: &str, page_of: Py<PyAny>) -> PyResult<Py<PyAny>> {
         let request: SearchRequest = parse(request)?;
         if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
-            let found = self.wait(py, self.client.search_text(About::Names, request))?;
             let unindexed = || raised_as("Refused", "this large library's names have not been indexed yet");
-            return found.indexed.map(|_| json!(found.page).to_string()).ok_or_else(unindexed);
+            return self.search_index(py, About::Names, request, |found| {
+                page_of.call1(py, (text_of(&found.indexed.map(|_| found.page).ok_or_else(unindexed)?),))
+            });
         }
         let listing = present(py.detach(|| self.client.searched_listing()).map_err(raised)?)?;
-        Ok(py.detach(|| {
+        let index = py.detach(|| {
             let mut names = self.names.lock();
             let index = match names.take() {
                 Some(old) if old.is_of(&listing) => old,
                 Some(old) => old.updated(listing).into(),
                 None => NameSearch::new(listing).into(),
             };
-            *names = Some(index.clone());
-            drop(names);
-            // The caller's next request would show when this ended, and so how long its words took to find.
-            let delay = FixedDelay::for_search_by_name(index.documents());
-            let page = json!(index.search(&request)).to_string();
-            std::thread::sleep(delay.rest());
-            page
-        }))
+            names.insert(index).clone()
+        });
+        let names = index.documents();
+        let delay = FixedDelay::for_search_by_name(names).with_results(request.limit, names, Form::Object);
+        within(py, delay, || page_of.call1(py, (py.detach(|| text_of(&index.search(&request))),)))
     }
 
-    fn search_text(&self, py: Python, request: &str, citing: Option<&str>, everybodys: bool) -> PyResult<String> {
+    fn search_text(&self, py: Python, request: &str, citing: Option<&str>, everybodys: bool, page_of: Py<PyAny>) -> PyResult<Py<PyAny>> {
         let about = citing.map(name).transpose()?.map_or(About::Words, |name| About::citing(name, everybodys));
         let request = parse(request)?;
         // So that it sees an index that was stored a moment ago.
         self.wait(py, self.client.refresh())?;
-        let found = self.wait(py, self.client.search_text(about, request))?;
-        if found.lacks_cited { Err(raised_as("NotFound", "no such document")) } else { Ok(json!(found).to_string()) }
+        self.search_index(py, about, request, |found| match found.lacks_cited {
+            true => Err(raised_as("NotFound", "no such document")),
+            false => page_of.call1(py, (text_of(&found),)),
+        })
     }
 
     fn put(&self, py: Python, text: &str, document: &[u8], given: &str, earlier: &str) -> PyResult<String> {
@@ -151,6 +155,18 @@ impl Client {
 }
 
 impl Client {
+    fn search_index(
+        &self,
+        py: Python,
+        about: About,
+        request: SearchRequest,
+        pass_on: impl FnOnce(TextPage) -> PyResult<Py<PyAny>>,
+    ) -> PyResult<Py<PyAny>> {
+        let (limit, found) = (request.limit, self.wait(py, async { Ok(self.client.search_text(about, request).await) })?);
+        let delay = FixedDelay::for_passing_on().with_text_results(limit, Form::Object);
+        within(py, delay, || pass_on(found.map_err(raised)?))
+    }
+
     /// Lets Python's other threads run meanwhile, and ends at Ctrl-C.
     fn wait<T: Send>(
         &self,
@@ -166,6 +182,16 @@ impl Client {
             }
         }
     }
+}
+
+fn within<T>(py: Python, delay: FixedDelay, work: impl FnOnce() -> T) -> T {
+    let outcome = work();
+    py.detach(|| std::thread::sleep(delay.rest()));
+    outcome
+}
+
+fn text_of(page: &impl serde::Serialize) -> String {
+    serde_json::to_string(page).expect("a page is plain data")
 }
 
 fn present(listing: Option<Arc<Listing>>) -> PyResult<Arc<Listing>> {

@@ -13,7 +13,7 @@ use axum::{Extension, Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use lanternfold_client::search::{Cursor, SearchRequest, Years};
-use lanternfold_client::{About, Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
+use lanternfold_client::{About, Class, Date, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Retrieved};
 use lanternfold_text::split_citations;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -21,7 +21,7 @@ use serde_json::json;
 use crate::backend::Backend;
 use crate::exact::{IfMatch, NoParameters, Parameters, WholeBody, one_name, several_names};
 use crate::problem::{Kind, Problem};
-use crate::tag;
+use crate::{pace, tag};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
 const MAX_RESULTS: usize = 1000;
@@ -59,6 +59,7 @@ pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
         .fold(Router::new(), add)
         .layer(DefaultBodyLimit::max(body_bytes))
         .route_layer(axum::middleware::from_fn_with_state(backend, crate::scope::choose))
+        .route_layer(axum::middleware::from_fn_with_state(pace::Quiet::default(), pace::keep))
 }
 
 type Body = Result<Bytes, BytesRejection>;
@@ -67,11 +68,21 @@ type Reply = Result<Response, Problem>;
 async fn search(Extension(backend): Extension<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
     let mut query = query.0;
     query.limit = query.limit.min(MAX_RESULTS);
-    Ok(Json(backend.search(query).await?).into_response())
+    let (delay, page) = backend.search(query).await?;
+    Ok(pace::within(delay, Json(page)))
 }
 
 async fn search_text(Extension(backend): Extension<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
-    Ok(Json(backend.search_text(About::Words, query.0).await??).into_response())
+    search_index(backend, About::Words, query.0).await
+}
+
+async fn search_index(backend: Arc<Backend>, about: About, query: SearchRequest) -> Reply {
+    let (limit, found) = (query.limit, backend.search_text(about, query).await?);
+    let reply = match found {
+        Ok(found) if found.lacks_cited => Err(missing(found.page.snapshot)),
+        found => found.map(Json).map_err(Problem::from),
+    };
+    Ok(pace::within(FixedDelay::for_passing_on().with_text_results(limit, Form::Json), reply))
 }
 
 #[derive(Deserialize)]
@@ -93,8 +104,7 @@ async fn search_citing(Extension(backend): Extension<Arc<Backend>>, cited: Param
     let (Cited { name, everybodys, court, year: years, after, offset, limit }, usual) =
         (cited.0, SearchRequest::default());
     let query = SearchRequest { court, years, after, offset, limit: limit.unwrap_or(usual.limit), ..usual };
-    let found = backend.search_text(About::citing(name, everybodys), query).await??;
-    if found.lacks_cited { Err(missing(found.page.snapshot)) } else { Ok(Json(found).into_response()) }
+    search_index(backend, About::citing(name, everybodys), query).await
 }
 
 /// A stray parameter may be the rest of a name whose `&` was not escaped.
@@ -112,9 +122,12 @@ async fn get(Extension(backend): Extension<Arc<Backend>>, document: Parameters<D
     let Document { name, long, .. } = document.0;
     let class = long.map_or(Some(Class::Plain), Class::long);
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, Class::CHOICES))?;
-    let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
+    let (delay, mut outcomes) = backend.get_all(vec![name], class).await?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
-    Ok((headers, tag::header(backend.just_seen(snapshot)), [("lanternfold-snapshot", snapshot)], bytes).into_response())
+    let reply = found(outcomes.remove(0)).map(|(snapshot, bytes)| {
+        (headers, tag::header(backend.just_seen(snapshot)), [("lanternfold-snapshot", snapshot)], bytes)
+    });
+    Ok(pace::within(delay, reply))
 }
 
 fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
@@ -161,9 +174,9 @@ async fn get_several(
         Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
         Err(problem) => Outcome::Failed { name, problem },
     };
-    let outcomes: Vec<_> =
-        backend.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
-    Ok(Json(json!({ "documents": outcomes })).into_response())
+    let (delay, outcomes) = backend.get_all(names.clone(), Class::Plain).await?;
+    let outcomes = Vec::from_iter(outcomes.into_iter().zip(names).map(outcome));
+    Ok(pace::within(delay, Json(json!({ "documents": outcomes }))))
 }
 
 #[derive(Deserialize)]

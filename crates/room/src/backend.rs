@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_client::search::{Page, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved, Seen};
+use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Receipt, Retrieved, Seen};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -148,12 +148,15 @@ impl Backend {
         }
     }
 
-    pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<Page, Problem> {
+    /// With the pause in which the page is to be passed on.
+    pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, Page), Problem> {
         if self.library.is_large() {
+            let limit = query.limit;
             // It runs to its end even if the caller leaves.
             let found = tokio::spawn(async move { self.library.search_text(About::Names, query).await }).await??;
+            let delay = FixedDelay::for_passing_on().with_text_results(limit, Form::Json);
             let why = "This large library's names have not been indexed yet.";
-            return found.indexed.map(|_| found.page).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
+            return found.indexed.map(|_| (delay, found.page)).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
         }
         self.library.require_member()?;
         let (least, seen) = (self.least_snapshot(), self.library.newest_seen());
@@ -206,19 +209,19 @@ impl Backend {
     }
 
     /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
-    /// network may cut one short.
-    pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
+    /// network may cut one short. They come with the pause in which they are to be passed on.
+    pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<(FixedDelay, Vec<Result<Retrieved, Error>>)> {
         let backend = self.clone();
         tokio::spawn(async move {
             let outcomes = backend.library.get_all(&names, class).await;
+            let snapshot = backend.library.snapshot();
+            backend.library.level_listing().await;
             // Refusals come before any decoding, and the index is the same whatever was asked for.
             if outcomes.iter().any(|outcome| !matches!(outcome, Err(Error::Refused(_) | Error::NotAuthorised(_)))) {
-                let snapshot = backend.library.snapshot();
-                backend.library.level_listing().await;
                 let mut retrieved_at = backend.shared.retrieved_at.lock();
                 *retrieved_at = snapshot.max(*retrieved_at).min(backend.library.snapshot());
             }
-            outcomes
+            (FixedDelay::for_passing_on().with_documents(names.len(), class, backend.library.limits()), outcomes)
         })
     }
 

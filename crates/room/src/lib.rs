@@ -12,6 +12,7 @@ mod exact;
 pub mod forward;
 mod guard;
 mod library;
+mod pace;
 mod problem;
 mod scope;
 mod search_index;
@@ -112,6 +113,8 @@ async fn accept(mut listener: TcpListener, router: Router) -> Infallible {
     http.timer(TokioTimer::new()).header_read_timeout(Duration::from_secs(30));
     loop {
         let (stream, _) = Listener::accept(&mut listener).await;
+        // Or a reply's last byte could wait for the others to be acknowledged.
+        _ = stream.set_nodelay(true);
         tokio::spawn(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone())));
     }
 }

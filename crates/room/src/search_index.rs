@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternfold_client::Listing;
+use lanternfold_client::{FixedDelay, Form, Listing};
 use lanternfold_client::search::{NameSearch, Page, SearchRequest};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -40,9 +40,11 @@ impl SearchIndex {
         *self.index.lock() = Some(Arc::new(new));
     }
 
-    /// `None` until there is a catalog. Blocks.
-    pub fn search(&self, query: &SearchRequest) -> Option<Page> {
-        Some(self.index()?.search(query))
+    /// With a pause that began before the search. `None` until there is a catalog. Blocks.
+    pub fn search(&self, query: &SearchRequest) -> Option<(FixedDelay, Page)> {
+        let index = self.index()?;
+        let names = index.documents();
+        Some((FixedDelay::for_search_by_name(names).with_results(query.limit, names, Form::Json), index.search(query)))
     }
 
     fn index(&self) -> Option<Arc<NameSearch>> {

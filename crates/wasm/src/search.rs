@@ -1,5 +1,6 @@
 //! The steps of a search of the library's index. Nothing here sends anything.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use js_sys::{Array, Function, Uint8Array};
@@ -20,6 +21,18 @@ thread_local! {
 
 #[wasm_bindgen]
 pub struct Search(TextSearch);
+
+/// What a caller's filter makes of each document of a listing, by its serial. Those for which it throws are left out.
+#[wasm_bindgen]
+pub struct Verdicts(BTreeMap<(CollectionId, u64), bool>);
+
+#[wasm_bindgen]
+impl Verdicts {
+    #[wasm_bindgen(constructor)]
+    pub fn of(listing: &Listing, filter: &Function) -> Self {
+        Self(listing.0.iter().filter_map(|it| Some(((it.collection, it.serial), verdict(filter, it)?))).collect())
+    }
+}
 
 /// The `Subject` of `types.ts`.
 #[derive(Deserialize)]
@@ -91,11 +104,12 @@ impl Search {
         Ok(with_field(&json!({ "places": places }), "ranked", with_scores(&page)))
     }
 
-    /// The same from a listing, for a new search with the subject of one that has fetched these blocks.
-    pub fn rank(mut self, blocks: Vec<Uint8Array>, listing: &Listing, filter: Option<Function>) -> Outcome<JsValue> {
+    /// The same from a listing, for a new search with the subject of one that has fetched these blocks. The `filter` is
+    /// asked only about documents that have no verdict.
+    pub fn rank(mut self, blocks: Vec<Uint8Array>, listing: &Listing, filter: Option<Function>, verdicts: Option<Verdicts>) -> Outcome<JsValue> {
         let is_wanted = |listed: &Listed| {
-            let passes = |filter: &Function| filter.call1(&JsValue::NULL, &to_js(&plain(*listed)));
-            filter.as_ref().is_none_or(|filter| passes(filter).is_ok_and(|passes| passes.is_truthy()))
+            let known = verdicts.as_ref().and_then(|all| all.0.get(&(listed.collection, listed.serial)).copied());
+            filter.as_ref().is_none_or(|filter| known.or_else(|| verdict(filter, *listed)) == Some(true))
         };
         self.0.step(Ok(Vec::new()));
         self.0.check()?;
@@ -108,6 +122,10 @@ impl Search {
     pub fn without_index(snapshot: f64) -> JsValue {
         with_scores(&TextPage::without_index(snapshot as u64))
     }
+}
+
+fn verdict(filter: &Function, listed: Listed) -> Option<bool> {
+    Some(filter.call1(&JsValue::NULL, &to_js(&plain(listed))).ok()?.is_truthy())
 }
 
 fn brought(blocks: Option<Vec<Uint8Array>>) -> Result<Blocks, Error> {

@@ -10,7 +10,7 @@ import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import { sleep, withinPause } from "./network/waiting.ts";
 import { type Commit, type DetailsAt, type ListedAt, RecentCommits } from "./recent.ts";
-import { rankText, type SearchRequest, type TextDelivery } from "./search.ts";
+import { ranking, type SearchRequest, type TextDelivery } from "./search.ts";
 import type { SecretHalf } from "./secret.ts";
 import type { Session } from "./session/session.ts";
 import { connect, type Remote } from "./threads.ts";
@@ -40,9 +40,8 @@ import type {
 
 /** The first choosing of blocks, whose code is not yet compiled, takes 4 to 11 ms (journal/measurements/attacking-the-search.md). */
 const CHOOSING_MS = 50;
-/** The pause that hides a search's ranking. journal/decisions/text-index.md has what that takes. */
+/** The pause that hides the making of a large library's page of results. */
 const RANKING_MS = 25;
-const RANKING_A_DOCUMENT_MS = 0.001;
 /** An index stays for many times as long as a search takes, so more than this would not be chance. */
 const MOST_SEARCH_TRIES = 3;
 /** A call to settle waits no longer than this for the one before. */
@@ -280,12 +279,12 @@ export class Reader {
   /**
    * Searches the documents' text privately: peers see that a search was made, and nothing of its subject. Documents that
    * `listing` lacks are left out, so keep it current. The promise settles at a moment that was set before ranking began.
-   * A large library needs no listing, so there `Listing.empty` will do.
+   * `filter` is asked about every document of the listing. A large library needs no listing, so there `Listing.empty` will do.
    */
   async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
     const delivery = await this.fetchText(subject);
     // Step 6 of a search.
-    return withinPause(RANKING_MS + RANKING_A_DOCUMENT_MS * listing.size, () => rankText(delivery, listing, filter));
+    return withinPause(...ranking(delivery, listing, filter));
   }
 
   /**

@@ -3,10 +3,19 @@
 import type { Bytes } from "./bytes.ts";
 import { Listing, type ListingUpdate } from "./listing.ts";
 import { inModule, wasm } from "./module.ts";
+import { hidden } from "./network/waiting.ts";
 import type { Details, Hint, Listed, Subject, TextResults } from "./types.ts";
 
 /** Nobody reads further. */
 const MOST_RESULTS = 1000;
+/** The pause that hides a search: so much, and more for each document and result. It is several times what one needs. */
+const SEARCHING_MS = 50;
+const A_DOCUMENT_MS = 0.003;
+const A_RESULT_MS = 0.05;
+/** A listing counts as having a multiple of this many documents, so that no pause shows its exact length. */
+const DOCUMENTS_IN_A_STEP = 4096;
+
+type Filter = (listed: Listed) => boolean;
 
 /** What came back for a search. It is plain data, fit for `postMessage`, and as secret as the words and the reader's keys. */
 export interface TextDelivery {
@@ -70,11 +79,29 @@ export interface SearchTextPage extends SearchPage {
 }
 
 /**
- * Ranks on this thread, for a time that depends on the words. It can be called again with another filter or a newer
- * listing, and sends nothing.
+ * Ranks on this thread, whose next call to the library waits until a moment that was set before. It can be called again
+ * with another filter or a newer listing, and sends nothing.
  */
-export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
-  const { page, scores, hints } = rank(delivery, listing, { limit: MOST_RESULTS }, filter);
+export function rankText(delivery: TextDelivery, listing: Listing, filter?: Filter): TextResults {
+  return hidden(...ranking(delivery, listing, filter));
+}
+
+/**
+ * @internal How long a pause the ranking needs, and the ranking. No pause could allow for a caller's filter, so that is
+ * asked here, about every document, whatever was found.
+ */
+export function ranking(delivery: TextDelivery, listing: Listing, filter?: Filter): [number, () => TextResults] {
+  const verdicts = filter && delivery.fetched && new wasm.Verdicts(listing.held, filter);
+  const ranked = () => rank(delivery, listing, { limit: MOST_RESULTS }, filter, verdicts);
+  return [allowance(listing, delivery.fetched ? MOST_RESULTS : 0), () => resultsOf(ranked(), delivery, listing, filter)];
+}
+
+function allowance({ size }: Listing, limit = 50): number {
+  const documents = Math.ceil(size / DOCUMENTS_IN_A_STEP) * DOCUMENTS_IN_A_STEP;
+  return SEARCHING_MS + A_DOCUMENT_MS * documents + A_RESULT_MS * (limit > 0 ? Math.min(limit, documents) : 0);
+}
+
+function resultsOf({ page, scores, hints }: Ranked, delivery: TextDelivery, listing: Listing, filter?: Filter): TextResults {
   const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
   const [documents, near]: TextResults["documents"][] = [[], []];
   page.documents.forEach((hit, at) => {
@@ -111,7 +138,8 @@ function rank(
   { fetched, found, subject }: TextDelivery,
   { held, snapshot }: Listing,
   request: SearchRequest,
-  filter?: (listed: Listed) => boolean,
+  filter?: Filter,
+  verdicts?: wasm.Verdicts,
 ): Ranked {
   if (!fetched) return found ?? wasm.Search.withoutIndex(snapshot);
   const search = inModule(() => new wasm.Search(fetched.searchable, fetched.directories, subject, request));
@@ -124,7 +152,7 @@ function rank(
       return void thrown.push(error);
     }
   };
-  const ranked = inModule(() => search.rank(fetched.blocks, held, filter && passes));
+  const ranked = inModule(() => search.rank(fetched.blocks, held, filter && passes, verdicts));
   if (thrown.length > 0) throw thrown[0];
   return ranked;
 }
@@ -207,11 +235,12 @@ export class Finder {
 
   /** By name, title, citation and docket number. With `isOwnOnly`, everybody's documents are left out. */
   search(request: SearchRequest, isOwnOnly = false): SearchPage {
-    return inModule(() => (this.#names ??= new wasm.Names(this.#listing.held)).search(request, isOwnOnly));
+    const names = inModule(() => (this.#names ??= new wasm.Names(this.#listing.held)));
+    return hidden(allowance(this.#listing, request?.limit), () => inModule(() => names.search(request, isOwnOnly)));
   }
 
   /** A page of what a search of the text has found. */
   rank(delivery: TextDelivery, request: SearchRequest): SearchTextPage {
-    return rank(delivery, this.#listing, request).page;
+    return hidden(allowance(this.#listing, MOST_RESULTS), () => rank(delivery, this.#listing, request).page);
   }
 }

@@ -1,6 +1,7 @@
 /** Calls to an object in another thread, over a `MessagePort`. */
 
 import { errorOf, type Problem, problemOf } from "./error.ts";
+import { endOfHiding } from "./network/waiting.ts";
 
 /** The object's methods, as its caller sees them. */
 export type Remote<T> = {
@@ -54,7 +55,8 @@ export function connect<T, News = never>(
   return new Proxy({} as Remote<T>, {
     get:
       (_, method) =>
-      (...args: unknown[]) =>
-        call(method, args),
+      async (...args: unknown[]) =>
+        // The caller may change its arguments meanwhile.
+        endOfHiding()?.then(call.bind(null, method, structuredClone(args))) ?? call(method, args),
   });
 }

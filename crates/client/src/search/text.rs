@@ -15,7 +15,7 @@ use super::{Cursor, Hit, Near, Page, SearchRequest, Years};
 use crate::{Listed, Listing};
 
 /// Bounds the work that depends on the words. Nobody reads further.
-pub(super) const MOST_RESULTS: usize = 1000;
+pub(crate) const MOST_RESULTS: usize = 1000;
 /// So much of the hash of its name stands for a result in a cursor.
 pub(super) const MARK_DIGITS: usize = 12;
 

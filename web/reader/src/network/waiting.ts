@@ -13,8 +13,38 @@ export async function withinPause<T>(allowance: number, work: () => T): Promise<
   try {
     return work();
   } finally {
-    let enough = allowance;
-    while (enough < now() - began) enough *= 2;
+    const enough = doubled(allowance, began);
     await (enough === allowance ? pause : sleep(began + enough - now()));
   }
 }
+
+function doubled(allowance: number, began: number): number {
+  while (allowance < now() - began) allowance *= 2;
+  return allowance;
+}
+
+/** After thousands of searches in a row, waiting as long again would hide nothing more. */
+const LONGEST_OVERTIME_MS = 2000;
+
+/** The pause of this thread's `hidden` work, while there is one. */
+let hiding: { began: number; allowance: number; end: number; over: Promise<void> } | undefined;
+
+/** For work that must return at once. Its pause holds up this thread's next call to the library instead. */
+export function hidden<T>(allowance: number, work: () => T): T {
+  // Work that follows other work joins its pause, since its own beginning depends on how long that took.
+  const pause = (hiding ??= { began: now(), allowance, end: 0, over: waitOutHiding(allowance) });
+  pause.allowance = Math.max(pause.allowance, allowance);
+  try {
+    return work();
+  } finally {
+    const latest = now() + Math.max(LONGEST_OVERTIME_MS, 2 * pause.allowance);
+    pause.end = Math.min(pause.began + doubled(pause.allowance, pause.began), latest);
+  }
+}
+
+async function waitOutHiding(allowance: number) {
+  for (await sleep(allowance); now() < hiding!.end; ) await sleep(hiding!.end - now());
+  hiding = undefined;
+}
+
+export const endOfHiding = () => hiding?.over;
