@@ -19,6 +19,10 @@ impl Drop for Cancel {
 }
 
 impl Threads {
+    pub fn have_real_clocks(&self) -> bool {
+        true
+    }
+
     pub fn on_network<T: 'static>(&self, work: impl Future<Output = T> + 'static) -> Task<T> {
         Task(spawn(work))
     }

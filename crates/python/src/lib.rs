@@ -116,7 +116,14 @@ impl Client {
         within(py, delay, || page_of.call1(py, (py.detach(|| text_of(&index.search(&request))),)))
     }
 
-    fn search_text(&self, py: Python, request: &str, citing: Option<&str>, everybodys: bool, page_of: Py<PyAny>) -> PyResult<Py<PyAny>> {
+    fn search_text(
+        &self,
+        py: Python,
+        request: &str,
+        citing: Option<&str>,
+        everybodys: bool,
+        page_of: Py<PyAny>,
+    ) -> PyResult<Py<PyAny>> {
         let about = citing.map(name).transpose()?.map_or(About::Words, |name| About::citing(name, everybodys));
         let request = parse(request)?;
         // So that it sees an index that was stored a moment ago.
@@ -162,7 +169,8 @@ impl Client {
         request: SearchRequest,
         pass_on: impl FnOnce(TextPage) -> PyResult<Py<PyAny>>,
     ) -> PyResult<Py<PyAny>> {
-        let (limit, found) = (request.limit, self.wait(py, async { Ok(self.client.search_text(about, request).await) })?);
+        let (limit, found) =
+            (request.limit, self.wait(py, async { Ok(self.client.search_text(about, request).await) })?);
         let delay = FixedDelay::for_passing_on().with_text_results(limit, Form::Object);
         within(py, delay, || pass_on(found.map_err(raised)?))
     }

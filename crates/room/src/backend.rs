@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_client::search::{Page, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Receipt, Retrieved, Seen};
+use lanternfold_client::{
+    About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Receipt, Retrieved, Seen,
+};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -210,7 +212,11 @@ impl Backend {
 
     /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
     /// network may cut one short. They come with the pause in which they are to be passed on.
-    pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<(FixedDelay, Vec<Result<Retrieved, Error>>)> {
+    pub fn get_all(
+        self: &Arc<Self>,
+        names: Vec<Name>,
+        class: Class,
+    ) -> JoinHandle<(FixedDelay, Vec<Result<Retrieved, Error>>)> {
         let backend = self.clone();
         tokio::spawn(async move {
             let outcomes = backend.library.get_all(&names, class).await;

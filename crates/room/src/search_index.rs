@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lanternfold_client::{FixedDelay, Form, Listing};
 use lanternfold_client::search::{NameSearch, Page, SearchRequest};
+use lanternfold_client::{FixedDelay, Form, Listing};
 use parking_lot::Mutex;
 use serde::Serialize;
 

@@ -106,7 +106,13 @@ impl Search {
 
     /// The same from a listing, for a new search with the subject of one that has fetched these blocks. The `filter` is
     /// asked only about documents that have no verdict.
-    pub fn rank(mut self, blocks: Vec<Uint8Array>, listing: &Listing, filter: Option<Function>, verdicts: Option<Verdicts>) -> Outcome<JsValue> {
+    pub fn rank(
+        mut self,
+        blocks: Vec<Uint8Array>,
+        listing: &Listing,
+        filter: Option<Function>,
+        verdicts: Option<Verdicts>,
+    ) -> Outcome<JsValue> {
         let is_wanted = |listed: &Listed| {
             let known = verdicts.as_ref().and_then(|all| all.0.get(&(listed.collection, listed.serial)).copied());
             filter.as_ref().is_none_or(|filter| known.or_else(|| verdict(filter, *listed)) == Some(true))

@@ -7,6 +7,7 @@
 //! for the next.
 
 mod admission;
+mod continuity;
 mod failover;
 mod first_catch_up;
 mod following;

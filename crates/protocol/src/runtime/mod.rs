@@ -7,7 +7,7 @@ mod page;
 pub use page::*;
 #[cfg(not(target_family = "wasm"))]
 pub use {
-    std::time::SystemTime,
+    std::time::{Instant as Uptime, SystemTime},
     tokio::task::{AbortHandle, JoinHandle, spawn},
-    tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    tokio::time::{Instant, sleep, sleep as sleep_unheld, sleep_until, timeout, timeout_at},
 };

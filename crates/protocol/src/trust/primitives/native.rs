@@ -6,7 +6,7 @@ use aws_lc_rs::digest::{Context, SHA256};
 use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
-use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey};
 
 pub fn sha256<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> [u8; 32] {
     let mut context = Context::new(&SHA256);
@@ -67,12 +67,6 @@ impl HpkeSecret {
     pub fn open(&self, sender: &[u8; 32], info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         HPKE.open(&EncapsulatedSecret(sender.into()), info, b"", sealed, &self.0).ok()
     }
-}
-
-/// The sender's key, and then the ciphertext.
-pub fn hpke_seal(key: &[u8; 32], info: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
-    let (sender, sealed) = HPKE.seal(info, b"", plain, &HpkePublicKey(key.into())).ok()?;
-    Some([sender.0, sealed].concat())
 }
 
 /// AES-128-CTR, for a key that serves this once. The counter starts at 2, as GCM's does.

@@ -7,7 +7,7 @@ use hmac::{KeyInit, Mac};
 use hpke::aead::AesGcm128;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as X25519;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use hpke::{Deserializable, Kem, OpModeR, Serializable};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
@@ -68,14 +68,6 @@ impl HpkeSecret {
         hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519>(&OpModeR::Base, &secret, &sender, info, sealed, b"")
             .ok()
     }
-}
-
-/// The sender's key, and then the ciphertext.
-pub fn hpke_seal(key: &[u8; 32], info: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
-    let key = Deserializable::from_bytes(key).ok()?;
-    let (sender, sealed) =
-        hpke::single_shot_seal::<AesGcm128, HkdfSha256, X25519>(&OpModeS::Base, &key, info, plain, b"").ok()?;
-    Some([&sender.to_bytes()[..], &sealed].concat())
 }
 
 /// AES-128-CTR, for a key that serves this once. The counter starts at 2, as GCM's does.
