@@ -1,7 +1,8 @@
 """The tenant replaces its relay. A caseworker's device has learned that, and the new relay serves it well. Its later
-reads must call no server. It needs strace. With `control` the relay stays."""
+reads must call no server. It needs strace. With `control` the relay stays, and with `servers` 13 of those are replaced."""
 
 import re
+import sys
 import time
 
 from harness.programs import Person, must, run, until
@@ -13,7 +14,11 @@ library.put("ruling.txt", "Reversed.")
 must(run("tenant", "issue", "ada", "--role", "reader", "-o", "ada.toml"))
 ada = Person("ada.toml", "state-ada")
 must(until(lambda: ada("get", "ruling.txt")))
-if not CONTROL:
+if "servers" in sys.argv:
+    library.replace_all(13)
+    # Then no pin is without 9 of the others.
+    library.stop(*library.servers[:13], "new-0")
+elif not CONTROL:
     library.init(
         "relay-2",
         95,

@@ -36,7 +36,7 @@ def room(person):
 
 def node_program(person, source):
     """The words that run JavaScript which finds `reader` open, and its arguments in `words`."""
-    head = f"""import {{ Listing, loadProfile, openReader }} from {json.dumps(REPO + "/web/reader/dist/node.js")};
+    head = f"""import {{ Finder, Listing, loadProfile, openReader }} from {json.dumps(REPO + "/web/reader/dist/node.js")};
 const words = process.argv.slice(2);
 const reader = await openReader({{ ...(await loadProfile({json.dumps(person.profile)})), state: "state-node" }});"""
     return ["node", write("program.mjs", f"{head}\n{source}\nawait reader.close();")]

@@ -11,7 +11,7 @@ import threading
 import time
 
 from .programs import must, run
-from .scene import PORT, edit, write
+from .scene import PORT, edit, wait_for, write
 
 SLOW_GROUP = 4242
 
@@ -40,11 +40,16 @@ class Line:
 
     def gap_ms(self, awaited, visit):
         """From the last large reply of a visit to the first event of the `awaited` kind after it."""
-        self.events.clear()
-        visit()
+
+        def replies():
+            self.events.clear()
+            visit()
+            return [at for at, kind, length in self.events if kind == "down" and length > 8000]
+
+        replied = max(wait_for(replies, 60))
+        later = wait_for(lambda: [at for at, kind, _ in self.events if kind == awaited and at > replied], 30, 0.01)
         time.sleep(0.05)
-        replied = max(at for at, kind, length in self.events if kind == "down" and length > 8000)
-        return 1000 * (min(at for at, kind, _ in self.events if kind == awaited and at > replied) - replied)
+        return 1000 * (min(later) - replied)
 
     def _accept(self, listener, onward):
         while True:

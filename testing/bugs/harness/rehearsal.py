@@ -88,9 +88,9 @@ class Rehearsal(Nodes):
     def put(self, name, content, *options):
         return self.writer.store(name, content, *options)
 
-    def replace_all(self):
-        """Gives every share a new server, as docs/machines.md says. The old ones are left as they are."""
-        count, step = len(self.servers), 6 if len(self.servers) == 40 else 2
+    def replace_all(self, count=None):
+        """Gives every share, or the first so many, a new server, as docs/machines.md says. The old ones are left as they are."""
+        count, step = count or len(self.servers), 6 if len(self.servers) == 40 else 2
         new = [f"new-{share}" for share in range(count)]
         for first in range(0, count, step):
             nodes = new[first : first + step]

@@ -249,6 +249,62 @@ fn a_relay_that_keeps_no_queries_is_not_sent_them_again_and_again() {
     });
 }
 
+/// A reader whose requests for news come to what `sign` makes of them, for one second. So would those of a machine's copy.
+async fn resumed(load: &Load, sign: fn(Reply) -> Reply) -> Reader {
+    let second = Arc::new(Mutex::new(Instant::now()..Instant::now()));
+    let during = second.clone();
+    let reader = Reader::open(load, move |request, reply| match request {
+        Request::GetNews(_) if during.lock().contains(&Instant::now()) => sign(reply),
+        _ => reply,
+    });
+    let reader = reader.await;
+    assert_eq!(reader.count("Prepare"), 1);
+    *second.lock() = Instant::now()..Instant::now() + SECOND;
+    reader
+}
+
+fn without_the_set(reply: Reply) -> Reply {
+    reply.map(|reply| GetNews::reply(Ok(News { is_parked: false, ..decode(&reply?).unwrap() }))).boxed()
+}
+
+#[test]
+fn a_set_is_given_up_once_the_relay_is_lost_or_no_longer_has_it() {
+    for sign in [without_the_set, |_| ready(Err(Refusal::Broken)).boxed()] {
+        holds(shape(1), async |load| {
+            let reader = resumed(load, sign).await;
+            sleep(10 * SECOND).await;
+            let set_in = |call: &Request| if let Request::Prepare(it) = call { Some(it.sealed.clone()) } else { None };
+            assert_eq!(BTreeSet::from_iter(reader.calls.lock().iter().filter_map(set_in)).len(), 2);
+            reader.assert_one_round_trip(load).await;
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_loses_every_set_is_not_sent_new_ones_again_and_again() {
+    holds(shape(1), async |load| {
+        let lose = |request, reply| if let Request::GetNews(_) = request { without_the_set(reply) } else { reply };
+        let reader = Reader::open(load, lose).await;
+        sleep(20 * SECOND).await;
+        assert!((2..=5).contains(&reader.count("Prepare")));
+    });
+}
+
+#[test]
+#[should_panic(expected = "it aims the set that every copy has")]
+fn known_bug_1470_a_copy_that_reads_before_it_has_had_any_sign_makes_a_new_set() {
+    let mut is_old = false;
+    let report = crate::run::run(
+        1,
+        || shape(1),
+        async |load| {
+            is_old = resumed(load, without_the_set).await.get(load).await.0.sent_ahead;
+        },
+    );
+    assert!(report.violations.is_empty());
+    assert!(!is_old, "it aims the set that every copy has");
+}
+
 #[test]
 fn queries_are_prepared_anew_when_the_library_outgrows_them_or_its_roster_changes() {
     holds(shape(1), async |load| {
