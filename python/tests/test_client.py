@@ -155,6 +155,10 @@ class Package(unittest.TestCase):
         self.assertEqual(printed, "moreau.txt Moreau v. Tilden\nThe judgment is reversed.\n")
         self.assertTrue(Path(lanternfold.__file__).with_name("py.typed").exists())
 
+    def test_the_wiretap_sees_the_same_requests_for_every_target_and_catches_a_planted_retry(self) -> None:
+        errand = [sys.executable, "-I", str(ROOT / "python/tests/errand.py")]
+        subprocess.run([Path(PROGRAM).with_name("lanternfold-trial"), "transcripts", "--", *errand], check=True)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -149,6 +149,8 @@ pub const UNCHECKED_BUCKET_FILLER: &str = "unchecked-bucket-filler";
 pub const LOOK_UP_IF_STALE: &str = "look-up-if-stale";
 /// A reader asks for its keys again when a document does not open.
 pub const KEYS_ON_DEMAND: &str = "keys-on-demand";
+/// A device that lets go of a collection asks a librarian for the keys once more.
+pub const LEAVER_ASKS_AGAIN: &str = "leaver-asks-again";
 /// A librarian's reply is only as long as the keys in it.
 pub const UNPADDED_KEYS: &str = "unpadded-keys";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.

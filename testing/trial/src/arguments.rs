@@ -41,6 +41,9 @@ pub enum Command {
     /// Turns a message into JSON or back, for the tests in `web/reader`
     #[command(hide = true)]
     Message(crate::message::Message),
+    /// Compares what another program sends for different targets, for the tests in `python/tests`
+    #[command(hide = true)]
+    Transcripts(crate::privacy::Transcripts),
     /// Runs a node, so that `--program` can name this program itself
     #[command(hide = true)]
     Serve { settings: PathBuf },

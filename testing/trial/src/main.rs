@@ -12,6 +12,7 @@ fn main() -> ExitCode {
         Command::Run(run) => run::run(*run),
         Command::Check(check) => report::check_files(check),
         Command::Privacy(privacy) => privacy.run(),
+        Command::Transcripts(transcripts) => transcripts.run(),
         Command::Follow(follow) => follow.run().map(|()| true),
         Command::Cluster(cluster) => cluster.run().map(|()| true),
         Command::Lines(lines) => lines.run().map(|()| true).map_err(Into::into),

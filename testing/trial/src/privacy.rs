@@ -1,8 +1,10 @@
-//! The `privacy` command: the wiretap, pointed at a library of its own.
+//! The `privacy` and `transcripts` commands: the wiretap, pointed at a library of its own.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Result, ensure};
+use lanternfold_wiretap::transcripts::{Errand, GROUPS, differences};
 use lanternfold_wiretap::{Experiment, Stage};
 
 #[derive(clap::Args)]
@@ -34,5 +36,36 @@ impl Privacy {
         let is_private = report.alarms().is_empty();
         ensure!(!is_private || report.is_conclusive(), "too few rounds to find any leak; give more --rounds");
         Ok(is_private)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Transcripts {
+    /// It is given a profile, a state folder, and `get NAME SLOTS` or `search WORDS`, and prints a length or a total if it has one.
+    /// If LANTERNFOLD_PLANT is not empty it must leak
+    #[arg(required = true, last = true)]
+    program: Vec<String>,
+}
+
+impl Transcripts {
+    /// Whether the targets could not be told apart.
+    pub fn run(self) -> Result<bool> {
+        let stage = Stage::start_with_everything(&std::env::current_exe()?)?;
+        let compare =
+            |rounds, bug| differences(&stage, rounds, &|profile, state, it| self.visit([profile, state], it, bug));
+        let found = compare(12, "")?;
+        found.iter().for_each(|transcripts| println!("LEAK {transcripts}"));
+        ensure!(compare(1, "leak")?.len() == GROUPS, "the planted leak went unnoticed");
+        Ok(found.is_empty())
+    }
+
+    fn visit(&self, device: [&Path; 2], errand: &Errand, bug: &str) -> Option<usize> {
+        let mut command = Command::new(&self.program[0]);
+        command.args(&self.program[1..]).args(device).env("LANTERNFOLD_PLANT", bug).stderr(std::io::stderr());
+        match errand {
+            Errand::Get(name, class) => command.args(["get", name.as_str(), &class.slots().to_string()]),
+            Errand::Search(words) => command.args(["search", words]),
+        };
+        String::from_utf8_lossy(&command.output().ok()?.stdout).trim().parse().ok()
     }
 }

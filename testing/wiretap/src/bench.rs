@@ -1,6 +1,7 @@
 //! One reader's way into the library, through taps and a relay of its own. So everything that the taps see belongs to
 //! that reader's present visit, and many benches can work side by side.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -215,9 +216,7 @@ impl<'a> Bench<'a> {
         class: Class,
         script: Script,
     ) -> Result<(Vec<Event>, bool)> {
-        let folder = tempfile::tempdir_in(self.stage.folder())?;
-        let profile = folder.path().join("reader.toml");
-        lanternfold_node::settings::write(&profile, self.profile.to_toml().as_bytes())?;
+        let (folder, profile) = self.written_profile()?;
         let get = program.arg("get");
         get.args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
         get.args((class != Class::Plain).then(|| format!("--long={}", class.slots())));
@@ -236,6 +235,21 @@ impl<'a> Bench<'a> {
             _ => bail!("the reader broke down: {}", String::from_utf8_lossy(&output.stderr)),
         };
         Ok((self.events()?, failed))
+    }
+
+    /// Runs any program, which is given a profile and a state folder. The taps pass everything on.
+    pub(crate) fn run_any<T>(&self, program: impl FnOnce(&Path, &Path) -> T) -> Result<(Vec<Event>, T)> {
+        let (_folder, profile) = self.written_profile()?;
+        *self.pool.notes.lock() = Notes::starting_with(Arc::new(|_, request, _| Move::pass(request)));
+        let outcome = program(&profile, self.state.path());
+        Ok((self.events()?, outcome))
+    }
+
+    fn written_profile(&self) -> Result<(TempDir, PathBuf)> {
+        let folder = tempfile::tempdir_in(self.stage.folder())?;
+        let path = folder.path().join("reader.toml");
+        lanternfold_node::settings::write(&path, self.profile.to_toml().as_bytes())?;
+        Ok((folder, path))
     }
 
     /// Ends a visit, once the taps have seen the reader leave.

@@ -101,6 +101,11 @@ impl Stage {
         Self::start_as(program, 8192, false, true, KEY_PERIOD)?.with_text()
     }
 
+    /// With texts, and with long and compressed documents.
+    pub fn start_with_everything(program: &Path) -> Result<Self> {
+        Self::start_with(program, 8192, true)?.with_text()
+    }
+
     fn with_text(self) -> Result<Self> {
         self.runtime.block_on(crate::words::put_and_index(&self.writer, &self.folder().join("library")))?;
         Ok(Self { has_text: true, ..self })

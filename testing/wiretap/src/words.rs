@@ -10,7 +10,7 @@ use lanternfold_client::{Client, Error, Options, Profile};
 use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
 
-const TEXTS: usize = 50;
+pub(crate) const TEXTS: usize = 50;
 /// Each text has so many words of its own, so that the index has several stripes of small blocks.
 const OWN_WORDS: usize = 1000;
 

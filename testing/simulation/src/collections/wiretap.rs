@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lanternfold_client::Options;
+use lanternfold_client::{Client, Options};
 use lanternfold_operations::tenant::People;
 use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::keyring::Right;
 use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Node, Role};
+use lanternfold_protocol::trust::{Node, PublicKey, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -26,32 +26,37 @@ use crate::wide_rows::name;
 /// When, to whom, what, and how many bytes.
 type Seen = Vec<(Duration, String, &'static str, usize)>;
 
+fn tapped_reader(library: &Arc<Library>, began: Instant, notes: Arc<Mutex<Seen>>) -> (Client, PublicKey) {
+    let (profile, network) = library.network_of(Role::Reader);
+    let tap = Taps(
+        network,
+        Arc::new(move |node: &Node, request: Request, reply| {
+            let (notes, address, is_for_keys) = (notes.clone(), node.address.clone(), request.name() == "GetKeys");
+            let note = move |what, bytes| notes.lock().push((began.elapsed(), address.clone(), what, bytes));
+            // A ticket is random, and so is the length of its encoding.
+            let request = if let Request::Ask(ask) = request { Ask { ticket: 0, ..ask }.into() } else { request };
+            note(request.name(), encode(&request).len());
+            reply
+                .inspect(move |reply| reply.iter().filter(|_| is_for_keys).for_each(|it| note("keys", it.len())))
+                .boxed()
+        }),
+    );
+    let reader = library.open(&profile, Options { follow: false, ..Options::default() }, Arc::new(tap));
+    (reader, profile.secret_key.public())
+}
+
 /// A reader gets its keys, they are turned, no librarian hands over the new ones, and it twice asks for `wanted` in the
 /// collection. Returns its calls, and whether it read anything. The dice fall the same in every visit.
 fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
     let (seen, mut has_read) = (Arc::<Mutex<Seen>>::default(), false);
     let report = run(1, Shape::small, async |load| {
-        let (library, began, notes) = (&load.library, Instant::now(), seen.clone());
+        let (library, began) = (&load.library, Instant::now());
         sleep(Duration::from_secs(1)).await;
-        let (profile, network) = library.network_of(Role::Reader);
         let ((writer, writers), (_, other)) = (person(library, Role::Writer), person(library, Role::Reader));
-        let tap = Taps(
-            network,
-            Arc::new(move |node: &Node, request: Request, reply| {
-                let (notes, address, is_for_keys) = (notes.clone(), node.address.clone(), request.name() == "GetKeys");
-                let note = move |what, bytes| notes.lock().push((began.elapsed(), address.clone(), what, bytes));
-                // A ticket is random, and so is the length of its encoding.
-                let request = if let Request::Ask(ask) = request { Ask { ticket: 0, ..ask }.into() } else { request };
-                note(request.name(), encode(&request).len());
-                reply
-                    .inspect(move |reply| reply.iter().filter(|_| is_for_keys).for_each(|it| note("keys", it.len())))
-                    .boxed()
-            }),
-        );
-        let reader = library.open(&profile, Options { follow: false, ..Options::default() }, Arc::new(tap));
+        let (reader, readers) = tapped_reader(library, began, seen.clone());
         create(library).await;
         add(library, writers, Right::Write).await;
-        let member = if is_member { profile.secret_key.public() } else { other };
+        let member = if is_member { readers } else { other };
         add(library, member, Right::Read).await;
         writer.put(name("earlier").within(A), "earlier").await.unwrap();
         reader.refresh().await.unwrap();
@@ -104,4 +109,68 @@ fn keys_that_are_fetched_on_demand_or_not_padded_are_caught() {
         let _bug = planted::plant(bug);
         assert!(visits().windows(2).any(|pair| pair[0] != pair[1]), "{bug}");
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Who {
+    Leaver,
+    Stayer,
+    Stranger,
+}
+
+/// Somebody leaves the collection while no librarian hands over keys, so the reader goes by the roster's spares. It twice
+/// asks for `wanted` in the collection, and once more when the librarians are back.
+fn visit_after_a_removal(who: Who, wanted: &'static str) -> Seen {
+    let seen = Arc::<Mutex<Seen>>::default();
+    let report = run(1, Shape::small, async |load| {
+        let (library, began) = (&load.library, Instant::now());
+        sleep(Duration::from_secs(1)).await;
+        let (reader, readers) = tapped_reader(library, began, seen.clone());
+        let (writer, writers) = person(library, Role::Writer);
+        let [leaver, stayer] = [Who::Leaver, Who::Stayer].map(|part| {
+            let (_, other) = person(library, Role::Reader);
+            if part == who { readers } else { other }
+        });
+        create(library).await;
+        for (key, right) in [(writers, Right::Write), (leaver, Right::Read), (stayer, Right::Read)] {
+            add(library, key, right).await;
+        }
+        writer.put(name("earlier").within(A), "earlier").await.unwrap();
+        reader.refresh().await.unwrap();
+        assert_eq!(reader.keyring().holds(A), who != Who::Stranger);
+        let edition = reader.keyring().edition();
+
+        remove(library, leaver).await;
+        let back = Instant::now() + Duration::from_secs(60);
+        for librarian in library.machines_of(&library.roster().librarians) {
+            librarian.misbehave(move |honest, request| match request {
+                Request::GetKeys(_) if Instant::now() < back => std::future::ready(Err(Refusal::Broken)).boxed(),
+                request => honest.handle(request),
+            });
+        }
+        for is_back in [false, false, true] {
+            sleep(Duration::from_secs(if is_back { 60 } else { 0 })).await;
+            let has_read = reader.collection("A").get(&name(wanted)).await.is_ok_and(|it| it.bytes.is_some());
+            assert_eq!(has_read, who == Who::Stayer && wanted == "earlier");
+            let ring = reader.keyring();
+            assert_eq!((ring.holds(A), ring.edition() > edition), (who == Who::Stayer, is_back));
+        }
+    });
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    std::mem::take(&mut *seen.lock())
+}
+
+#[test]
+fn nor_do_they_show_that_the_device_has_let_go_of_a_collection() {
+    let expected = visit_after_a_removal(Who::Stayer, "earlier");
+    for (who, wanted) in [(Who::Leaver, "earlier"), (Who::Leaver, "missing"), (Who::Stranger, "earlier")] {
+        assert_eq!(visit_after_a_removal(who, wanted), expected);
+    }
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn a_device_that_asks_again_because_it_has_let_go_of_a_collection_is_caught() {
+    let _bug = planted::plant(planted::LEAVER_ASKS_AGAIN);
+    assert!(visit_after_a_removal(Who::Leaver, "earlier") != visit_after_a_removal(Who::Stayer, "earlier"));
 }

@@ -2,6 +2,7 @@
 
 mod collections;
 mod history;
+mod interfaces;
 mod long;
 mod look_ups;
 mod planted;
