@@ -93,7 +93,10 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: Filt
 export function ranking(delivery: TextDelivery, listing: Listing, filter?: Filter): [number, () => TextResults] {
   const verdicts = filter && delivery.fetched && new wasm.Verdicts(listing.held, filter);
   const ranked = () => rank(delivery, listing, { limit: MOST_RESULTS }, filter, verdicts);
-  return [allowance(listing, delivery.fetched ? MOST_RESULTS : 0), () => resultsOf(ranked(), delivery, listing, filter)];
+  return [
+    allowance(listing, delivery.fetched ? MOST_RESULTS : 0),
+    () => resultsOf(ranked(), delivery, listing, filter),
+  ];
 }
 
 function allowance({ size }: Listing, limit = 50): number {
@@ -101,7 +104,12 @@ function allowance({ size }: Listing, limit = 50): number {
   return SEARCHING_MS + A_DOCUMENT_MS * documents + A_RESULT_MS * (limit > 0 ? Math.min(limit, documents) : 0);
 }
 
-function resultsOf({ page, scores, hints }: Ranked, delivery: TextDelivery, listing: Listing, filter?: Filter): TextResults {
+function resultsOf(
+  { page, scores, hints }: Ranked,
+  delivery: TextDelivery,
+  listing: Listing,
+  filter?: Filter,
+): TextResults {
   const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
   const [documents, near]: TextResults["documents"][] = [[], []];
   page.documents.forEach((hit, at) => {

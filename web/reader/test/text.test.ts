@@ -49,7 +49,11 @@ test("it finds what the command does, follows a new index, and drops what the li
 });
 
 /** Whether new readers send the same for each subject, in any of so many rounds. A busy machine adds retries to some. */
-async function sendTheSame(subjects: string[], rounds: number, errand: (reader: Reader, subject: string) => Promise<unknown>) {
+async function sendTheSame(
+  subjects: string[],
+  rounds: number,
+  errand: (reader: Reader, subject: string) => Promise<unknown>,
+) {
   const transcripts = subjects.map(() => new Set<string>());
   for (let round = 0; round < rounds; round++) {
     for (const [at, subject] of subjects.entries()) {

@@ -1,5 +1,8 @@
 /** Ways to wait. All times are in milliseconds. */
 
+/** Work that seems to have overrun by more was paused, and waiting as long again would hide nothing. */
+const LONGEST_OVERTIME_MS = 2000;
+
 export const now = () => performance.now();
 
 export const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));
@@ -9,22 +12,26 @@ export const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(r
  * doubled until it is enough, so that no more shows than the number of doublings.
  */
 export async function withinPause<T>(allowance: number, work: () => T): Promise<T> {
-  const [began, pause] = [now(), sleep(allowance)];
+  const began = now();
   try {
     return work();
   } finally {
-    const enough = doubled(allowance, began);
-    await (enough === allowance ? pause : sleep(began + enough - now()));
+    await exactlyUntil(endOf(began, allowance));
   }
 }
 
-function doubled(allowance: number, began: number): number {
-  while (allowance < now() - began) allowance *= 2;
-  return allowance;
+function endOf(began: number, allowance: number): number {
+  let enough = allowance;
+  while (enough < now() - began) enough += Math.min(enough, Math.max(LONGEST_OVERTIME_MS, 2 * allowance));
+  return began + enough;
 }
 
-/** After thousands of searches in a row, waiting as long again would hide nothing more. */
-const LONGEST_OVERTIME_MS = 2000;
+/** A timer counts whole milliseconds from when its thread fell idle, and so would show a fraction of the work's time. */
+async function exactlyUntil(end: number) {
+  do await sleep(Math.max(0, end - now() - 2));
+  while (now() < end - 4);
+  while (now() < end);
+}
 
 /** The pause of this thread's `hidden` work, while there is one. */
 let hiding: { began: number; allowance: number; end: number; over: Promise<void> } | undefined;
@@ -32,18 +39,17 @@ let hiding: { began: number; allowance: number; end: number; over: Promise<void>
 /** For work that must return at once. Its pause holds up this thread's next call to the library instead. */
 export function hidden<T>(allowance: number, work: () => T): T {
   // Work that follows other work joins its pause, since its own beginning depends on how long that took.
-  const pause = (hiding ??= { began: now(), allowance, end: 0, over: waitOutHiding(allowance) });
+  const pause = (hiding ??= { began: now(), allowance, end: 0, over: Promise.resolve().then(waitOutHiding) });
   pause.allowance = Math.max(pause.allowance, allowance);
   try {
     return work();
   } finally {
-    const latest = now() + Math.max(LONGEST_OVERTIME_MS, 2 * pause.allowance);
-    pause.end = Math.min(pause.began + doubled(pause.allowance, pause.began), latest);
+    pause.end = endOf(pause.began, pause.allowance);
   }
 }
 
-async function waitOutHiding(allowance: number) {
-  for (await sleep(allowance); now() < hiding!.end; ) await sleep(hiding!.end - now());
+async function waitOutHiding() {
+  while (now() < hiding!.end) await exactlyUntil(hiding!.end);
   hiding = undefined;
 }
 
