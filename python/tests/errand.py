@@ -12,7 +12,7 @@ profile, state, verb, subject, *slots = sys.argv[1:]
 
 def outcome(library: Client) -> int | None:
     if verb == "search":
-        return library.search_text(subject).total
+        return int(library.search_text(subject).total)
     with contextlib.suppress(NotFound, LongDocument):
         return len(library.get(subject, long=None if slots == ["1"] else int(slots[0])))
     return None
