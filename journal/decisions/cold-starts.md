@@ -22,7 +22,7 @@ A server attests to nothing, answers no query and gives people no piece or check
 The register's snapshot must be the server's *head*, with its manifest. It takes the roster of whoever tells it first, in memory if its disk is full.
 Servers now also pass such an unstored roster on to other nodes, so it outlives a restart in turn, and reaches a relay that was away.
 
-Meanwhile the server applies manifests, repairs itself and takes commits as usual. Only its word is withheld.
+Meanwhile the server applies manifests and repairs itself as usual. Only its word is withheld, also [for a new commit](../bugs/bug-1314-one-upload-releases-old-copies.md).
 
 ## What was considered
 

@@ -51,7 +51,8 @@ impl From<Vec<Piece>> for Parcel {
 }
 
 /// Returns once a write quorum has the manifest and its pieces on disk. `coded` has those of each stripe
-/// and volume. Unless it `is_committed` already, a server with a newer roster refuses it, and we fetch that roster.
+/// and volume. Unless it `is_committed` already, a server that may be an old copy refuses it. So does one with a newer
+/// roster, which we fetch.
 pub async fn stage(
     librarian: &Arc<Librarian>,
     members: &Members,
@@ -96,7 +97,7 @@ async fn stage_one(
     let whole = || Stage { manifest, pieces: pieces.into_iter().map(Patch::from).collect() };
     match call(peer.clone(), stage, STAGING_CALL_LIMIT).await {
         Err(Refusal::Missing | Refusal::Malformed) if has_patches => call(peer, whole(), STAGING_CALL_LIMIT).await,
-        Err(Refusal::Changed) if is_committed => call(peer, Restage(whole()), STAGING_CALL_LIMIT).await,
+        Err(Refusal::Changed | Refusal::Unavailable(_)) if is_committed => call(peer, Restage(whole()), STAGING_CALL_LIMIT).await,
         Err(Refusal::Changed) => {
             _ = librarian.membership.learn_from(&peer).await;
             Err(Refusal::Unavailable("the servers hold a newer roster than this librarian".into()))

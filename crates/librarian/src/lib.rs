@@ -40,6 +40,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use lanternfold_net::gather::Reminders;
 use lanternfold_protocol::catalog::{Person, Receipt, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::messages::{CountersignRuns, GetRun};
@@ -84,8 +85,9 @@ pub struct Librarian {
     proving: Proving,
     register: Arc<dyn Register>,
     readings: Rounds<Option<SnapshotId>>,
-    /// The number of the newest snapshot that any relay shows.
-    seen_elsewhere: Rounds<u64>,
+    /// The snapshots that relays and librarians show.
+    seen_elsewhere: Rounds<Vec<SnapshotId>>,
+    reminders: Reminders,
     stamps: Stamps,
     /// The writes that colleagues have passed on and no commit has yet, by their digests.
     witnessed: Mutex<Recent<Digest, Arc<Witnessed>>>,
@@ -153,6 +155,7 @@ impl Librarian {
             register: register.clone(),
             readings: Rounds::default(),
             seen_elsewhere: Rounds::default(),
+            reminders: Reminders::default(),
             witnessed: Mutex::new(Recent::new(WITNESSED_BYTES)),
             proposals,
             inquiries,

@@ -32,6 +32,7 @@ impl Librarian {
             }
             let status = reply.ok()?;
             self.denied_by.lock().remove(&peer.node.key);
+            self.reminders.see_to(peer, &status).await;
             let memory = status.scan.as_ref().and_then(|scan| scan.memory_kib).or_else(|| status.vitals?.memory_kib);
             self.memories.lock().extend(memory.map(|kib| (peer.node.key, kib)));
             (status.missing_pieces == 0).then_some((peer.node.key, status.applied))

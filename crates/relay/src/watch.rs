@@ -20,7 +20,10 @@ impl Relay {
             let (mut heads, ()) = tokio::join!(biased; self.look_at_servers(&members), sleep(RELAY_WATCH_PAUSE));
 
             let ready = heads.len();
-            heads.sort_by_key(Head::number);
+            heads.sort_by_key(|head| head.id);
+            if let Some(most) = heads.chunk_by(|one, other| one.id == other.id).find(|it| 2 * it.len() > scheme.servers) {
+                most.iter().find(|head| members.verify(head).is_ok()).inspect(|&&head| self.reminders.note(head));
+            }
             // Not the newest, which might be a liar's, or so new that few have applied it.
             let head = heads.get(heads.len() / 2).copied().filter(|head| members.verify(head).is_ok());
             let mut status = self.status.lock();
@@ -51,6 +54,9 @@ impl Relay {
         let members = self.membership.members();
         if let Some(offer) = status.as_ref().and_then(|status| status.sealing_key) {
             _ = self.keys.lock().take(&members, share, offer, KeyOffer::IN_STATUS);
+        }
+        if let Some(status) = status.as_ref().filter(|_| !self.is_personal) {
+            self.reminders.see_to(peer, status).await;
         }
         status.filter(|status| status.state == State::Ready)
     }

@@ -2,7 +2,7 @@
 //!
 //! Nothing on a disk tells a power cut from a restore, and servers that start all at once would only confirm each other. So a
 //! server takes the word of those who cannot have been restored with it: servers that have run on, or the register. Until
-//! then it follows its peers and repairs itself, but attests to nothing and answers no query.
+//! then it follows its peers and repairs itself, but attests to nothing, answers no query and agrees to no new commit.
 
 use std::time::Duration;
 
@@ -34,11 +34,69 @@ pub enum Doubt {
          or see \"If the library goes back to a backup\" in docs/disasters.md"
     )]
     RegisterIsBehind,
+    #[error(
+        "a relay or a librarian has seen a snapshot {0} which its disk lacks; if disks were restored from copies, bring back \
+         newer ones, or see \"If the library goes back to a backup\" in docs/disasters.md"
+    )]
+    Reminded(u64),
 }
 
 impl Server {
+    /// Makes sure once, and doubts again for as long as it lacks something that it is reminded of.
+    pub(crate) async fn stay_current(&self) {
+        self.become_current().await;
+        loop {
+            while let Some(head) = self.unmet_reminder().await {
+                self.inventory.lock().doubt = Some(Doubt::Reminded(head.number()));
+                sleep(RETRY_PAUSE).await;
+            }
+            self.change(|inventory| {
+                if inventory.doubt.take().is_some() {
+                    // Or a pin would still admit the snapshot of an old copy.
+                    inventory.settled = inventory.head.map_or(0, |it| it.number());
+                    tracing::info!("made sure that it is current");
+                }
+            });
+            self.until(|inventory| inventory.reminder).await;
+            // That head may be on its way.
+            sleep(LARGE_CALL).await;
+        }
+    }
+
+    pub(crate) async fn take_reminder(&self, head: Head) -> Result<(), Refusal> {
+        head.is_of(&self.members().library).then_some(()).ok_or(Refusal::Malformed)?;
+        if self.lacks(&head).await.ok_or(Refusal::Behind)? {
+            self.change(|inventory| _ = inventory.reminder.get_or_insert(head));
+            return Err(Refusal::Behind);
+        }
+        Ok(())
+    }
+
+    async fn unmet_reminder(&self) -> Option<Head> {
+        let head = self.inventory.lock().reminder?;
+        let unmet = (self.lacks(&head).await == Some(true)).then_some(head);
+        self.inventory.lock().reminder = unmet;
+        unmet
+    }
+
+    /// Whether `head` should be in our history and is not, if we can tell yet.
+    async fn lacks(&self, head: &Head) -> Option<bool> {
+        let members = self.members();
+        // Its signer may be a librarian that our roster, being as old as our disk, does not list yet.
+        let roster = Some(&members.roster).filter(|it| it.version >= head.roster || members.upholds(head))?;
+        let is_overruled = roster.endorsement.is_some_and(|endorsement| endorsement.since > head.roster);
+        if is_overruled || !members.upholds(head) || head.signer_is_revoked(roster) {
+            return Some(false);
+        }
+        let own = Some(self.inventory.lock()).filter(|inventory| inventory.informed)?.head?;
+        if own.number() <= head.number() {
+            return Some(own.id != head.id);
+        }
+        self.has_in_history(head.id).await.map(|has_it| !has_it)
+    }
+
     /// Returns once this server has every write that was acknowledged before its start, and the roster of those who say so.
-    pub(crate) async fn become_current(&self) {
+    async fn become_current(&self) {
         let of_peers = async {
             let mut round = 0;
             while self.hear_running_peers(&self.members()).await.is_err() {
@@ -56,11 +114,6 @@ impl Server {
             }
         };
         tokio::select! { biased; () = of_peers => {} () = of_register => {} }
-        // Or a pin would still admit the snapshot of an old copy.
-        self.change(|inventory| {
-            (inventory.doubt, inventory.settled) = (None, inventory.head.map_or(0, |it| it.number()))
-        });
-        tracing::info!("made sure that it is current");
     }
 
     /// Succeeds if a pin quorum runs. Every acknowledged head is on more of those than can lie.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanternfold_net::gather::history::Update;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Ancestry, Fork, History, Manifest, Summary, Tile};
+use lanternfold_protocol::catalog::{Ancestry, Fork, History, Manifest, SnapshotId, Summary, Tile};
 use lanternfold_protocol::messages::GetAncestry;
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::Digest;
@@ -79,6 +79,15 @@ impl Server {
         let inventory = self.inventory.lock();
         inventory.applied().filter(|applied| applied.number + 1 >= later.number).ok_or(Refusal::Behind)?;
         inventory.tiles.history.prove(earlier, &manifest, &tiles).ok_or(Refusal::Missing)
+    }
+
+    /// Whether this very snapshot has been applied. `None` if none of its number has yet, or its tile is lacking.
+    pub(crate) async fn has_in_history(&self, id: SnapshotId) -> Option<bool> {
+        let (history, mut tiles) = (self.inventory.lock().tiles.history.clone(), Vec::new());
+        for root in history.tiles_between(id.number, id.number + 1) {
+            tiles.push(self.own_tile(root).await.ok()?);
+        }
+        history.holds(id, &tiles).filter(|_| history.snapshots() >= id.number)
     }
 
     pub(crate) async fn own_tile(&self, root: Digest) -> Result<Tile, Refusal> {

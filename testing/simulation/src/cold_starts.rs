@@ -15,6 +15,7 @@ use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{status, tell};
 use crate::load::Load;
 use crate::machine::{Machine, Step};
+use crate::old_copies::with_a_rollback_in;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -292,6 +293,57 @@ fn a_librarian_that_has_just_started_does_not_vouch_for_a_register_that_a_collea
         start(load, &restarted).await;
         assert_waits(load, "the register is empty or older").await;
     });
+}
+
+/// Everything but the `witness` goes back to before a correction. The witness suffers the `fault` meanwhile.
+async fn go_back_without(load: &Load, witness: &Arc<Machine>, fault: Option<MachineFault>) {
+    let library = &load.library;
+    let rest = Vec::from_iter(library.nodes().into_iter().filter(|node| !Arc::ptr_eq(node, witness)));
+    let (disks, register) = (Vec::from_iter(rest.iter().map(|it| it.drive.files())), library.register.lock().value);
+    correct(load).await;
+    sleep(3 * SECOND).await;
+    fault.into_iter().for_each(|fault| inject(library, witness, fault));
+    kill(load, &rest);
+    rest.iter().zip(disks).for_each(|(node, files)| node.drive.replace(files));
+    library.register.lock().value = register;
+    start(load, &rest).await;
+}
+
+#[test]
+fn no_upload_gets_old_copies_served_while_a_relay_or_a_librarian_has_run_on() {
+    for witness in ["relay-0", "librarian-0"] {
+        with_a_rollback_in(Shape { librarians: 2, ..shape() }, async |load| {
+            go_back_without(load, &load.library.machine(witness), None).await;
+            assert!(load.person(Role::Writer).client.put(load.name(1), vec![8]).await.is_err());
+            sleep(3 * SECOND).await;
+            assert!(!is_served(load).await);
+        });
+    }
+}
+
+#[test]
+fn one_that_was_away_meanwhile_stops_old_copies_however_far_they_have_gone_until_the_loss_is_declared() {
+    for (witness, uploads) in ["relay-0", "librarian-1"].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 3)]) {
+        with_a_rollback_in(Shape { librarians: 2, ..shape() }, async |load| {
+            let (library, witness) = (&load.library, load.library.machine(witness));
+            let upload = async |byte| load.person(Role::Writer).client.put(load.name(1), vec![byte]).await;
+            go_back_without(load, &witness, Some(MachineFault::Pause)).await;
+            for byte in 0..uploads {
+                upload(byte).await.unwrap();
+            }
+            start(load, &[witness]).await;
+            assert!(!is_served(load).await && upload(9).await.is_err());
+            kill(load, &library.servers());
+            start(load, &library.servers()).await;
+            assert!(!is_served(load).await);
+
+            crate::tenant::declare_loss(library).await;
+            recover(library).await.unwrap();
+            sleep(5 * SECOND).await;
+            correct(load).await;
+            assert!(is_served(load).await);
+        });
+    }
 }
 
 #[test]

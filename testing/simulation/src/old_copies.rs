@@ -183,7 +183,11 @@ fn with_a_rollback(story: impl AsyncFnOnce(&Load)) {
 }
 
 fn with_a_rollback_of(librarians: usize, story: impl AsyncFnOnce(&Load)) {
-    let mut violations = run(0, || Shape { librarians, settling_ms: 1000, ..shape() }, story).violations;
+    with_a_rollback_in(Shape { librarians, settling_ms: 1000, ..shape() }, story);
+}
+
+pub fn with_a_rollback_in(shape: Shape, story: impl AsyncFnOnce(&Load)) {
+    let mut violations = run(0, || shape, story).violations;
     violations.retain(|violation| violation.starts_with("Panic"));
     assert!(violations.is_empty(), "{violations:#?}");
 }

@@ -89,6 +89,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::Purge), &[Admin]),
         (write(Change::GiveUp(Vec::new())), &[Admin]),
         (ReadRegister.into(), &[Server]),
+        (Remind(head).into(), &[Relay, Librarian]),
         (Rebuild(GetPiece { root: digest, share: 0 }).into(), &[Server]),
         (GetLacking.into(), &[Admin]),
         (GetUnheld { snapshot: 0, keys: ShortKeys(Vec::new()) }.into(), &[Writer, Admin]),
