@@ -2,16 +2,19 @@
 
 **Partly fixed.** Found by a review of the tenant's work, made within the project. With no librarian in reach, her plain `get` gave a brief that she had never fetched. After a `reseal`, a restored long document was open to her again.
 
-**The cause.** Her device went on with its old keys, and a long version comes back under the key that it had.
+| Cause | Fix |
+| --- | --- |
+| Her device went on with its old keys | It lets go of every collection for which the roster's spares show that it is no member |
+| A long version comes back under the key that it had | `restore` seals it afresh |
+| A copy of her keys opened all until an admin remembered `reseal` | Before it files a roster, the tenant's folder notes each collection that loses a member by it. The command that publishes it then seals those afresh, as an admin whose key is only in memory. The note stays until that is done |
 
-**The fix.** A device lets go of every collection for which the roster's spares show that it is no member. `restore` seals a collection's long document afresh if its key is of an earlier generation.
-
-**What is left.** Somebody who alters her program, or for whom the roster has no room, still opens the earlier documents until an admin runs `reseal`. `collection remove` now says so.
+**What is left.** A removal must succeed while no librarian runs ([bug 1060](../../testing/bugs/cases/1060-woken-librarian-seals-for-a-removed-member.py)), and nothing can be written then. It warns and exits with 0, and the next roster from that folder finishes it.
+Librarians could seal short documents afresh unasked, but long ones and the index pass through a client. That has not been built.
+The tenant does not know a revoked person's groups, and a revoked admin held the whole library, so those still take `reseal`.
 A restored long document is open to her until `restore` has sent it again, and a Rust program must call `reseal_restored`.
-Sealing afresh by itself was thought through and not built. A librarian can do it for short documents only: long ones and the index of the text pass through a client. The tenant's command could be that client,
-but would bring every document to the machine with the root key, and a removal must succeed while no librarian runs.
 
-**The cost.** Somebody who is removed and added again needs a librarian for the earlier documents too. Such a `restore` sends the document once, and keeps one more version.
+**The cost.** A removal takes as long as `reseal`, which reads the whole library if that has an index, and does so on the tenant's machine. It first lets go of the root key and of the folder, so a revocation need not wait.
+Somebody who is removed and added again needs a librarian for the earlier documents too. So does a member for whom the roster has no spare.
 
-**The tests** are `removed-member-fetches-earlier-documents.py`, `restore-reopens-a-long-document.py`, `a_device_that_takes_its_spare_lets_go_of_a_collection_that_it_has_left`,
-and `a_long_document_that_is_restored_after_a_removal_gets_a_new_key`. `known_bug_1064_kept_keys_open_earlier_documents_until_a_reseal` shows what is left.
+**The tests** are the two cases 1064, `kept_keys_open_no_earlier_document_after_a_removal_or_a_revocation`, `the_next_roster_finishes_a_removal_that_found_no_librarian`,
+`a_device_that_takes_its_spare_lets_go_…` and `a_long_document_that_is_restored_after_a_removal_gets_a_new_key`. `known_bug_1064_…` shows what is left.

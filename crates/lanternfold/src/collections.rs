@@ -23,7 +23,7 @@ pub enum CollectionAction {
         #[arg(long)]
         write: bool,
     },
-    /// Take people out of a collection. They can open nothing that is written afterwards
+    /// Take people out of a collection, and seal its documents afresh under keys that they do not get
     Remove(Members),
 }
 

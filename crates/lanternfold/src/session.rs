@@ -1,6 +1,6 @@
 //! Which library to use, as whom, and where to keep what is learned.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use lanternfold_client::{Client, Options, Profile};
@@ -19,10 +19,20 @@ pub struct Session {
     /// The collection to read or write in. A search covers everybody's too [default: everybody's]
     #[arg(long, global = true, value_name = "NAME")]
     pub collection: Option<String>,
+    #[arg(skip)]
+    unstored: Option<Box<Profile>>,
 }
 
 impl Session {
+    /// With a profile that is in no file.
+    pub fn with(profile: Profile, state: &Path) -> Self {
+        Self { profile: None, state: Some(state.into()), collection: None, unstored: Some(profile.into()) }
+    }
+
     pub fn profile(&self) -> Result<Profile> {
+        if let Some(profile) = &self.unstored {
+            return Ok(Profile::clone(profile));
+        }
         let path = match &self.profile {
             Some(path) => path.clone(),
             None => Some(default_library()?.join("writer.toml")).filter(|path| path.exists()).ok_or_else(|| {

@@ -8,12 +8,12 @@ use lanternfold_export::Export;
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::{
-    Desk, Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine, Undone,
+    Desk, Enrolled, Occasion, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine, Undone,
 };
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::collections::CollectionAction;
-use crate::passphrase;
+use crate::{passphrase, reseal};
 use crate::session::online;
 use crate::terminal::bar;
 
@@ -82,8 +82,8 @@ enum Action {
         abandon_writes: bool,
         // It undoes a thief's revocations; there is no gain to measure. Off because nothing tells them from the tenant's own.
         // Turn it on only if you have revoked nobody since the backup. See journal/decisions/rosters-name-their-ancestors.md.
-        /// Whoever such rosters revoked was revoked by the thief: let them in again
-        #[arg(long, requires = "stolen")]
+        /// Whoever such rosters revoked was revoked by the thief: let them in again. Without --stolen, this is said of the last theft
+        #[arg(long)]
         readmit: bool,
         /// Replace the recovery keys too, and write the new ones into this new folder
         #[arg(long, value_name = "DIR")]
@@ -231,14 +231,18 @@ impl TenantArgs {
                 Ok(())
             }
             Action::ReplaceRoot { recovery, stolen, abandon_writes, readmit, new_recovery, count } => {
-                let theft = stolen.then_some(Theft { abandon_writes, readmit });
+                let occasion = match (stolen, readmit) {
+                    (true, _) => Occasion::Theft(Theft { abandon_writes, readmit }),
+                    (false, true) => Occasion::Readmission,
+                    (false, false) => Occasion::Routine,
+                };
                 let plan = new_recovery.map(|folder| count.in_folder(folder));
                 let here = std::sync::Arc::new(ThisMachine);
-                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), theft, passphrase::new, here);
+                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), occasion, passphrase::new, here);
                 let (tenant, replaced) = online(replacing)??;
                 report(&replaced);
                 plan.inspect(advise_on_recovery_keys);
-                publish_alone(&tenant)
+                publish_before_recovery(&tenant)
             }
             Action::AllowLongDocuments => {
                 locked()?.allow_long_documents()?;
@@ -271,35 +275,30 @@ impl TenantArgs {
                     ),
                     Err(error) => eprintln!("warning: {error:#}"),
                 }
-                require!(!tenant.has_set_a_draft_aside()?, "{SET_ASIDE}");
+                let is_set_aside = tenant.has_set_a_draft_aside()?;
+                reseal::after_leavers(tenant, &self.dir)?;
+                require!(!is_set_aside, "{SET_ASIDE}");
                 Ok(())
             }
             Action::DeclareLoss => {
                 let tenant = tenant()?;
                 tenant.declare_loss()?;
-                publish_alone(&tenant)
+                publish_before_recovery(&tenant)
             }
             Action::Issue(issue) => issue.run(&tenant()?),
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
                 if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
-                publish_alone(&tenant)
+                publish_and_reseal(tenant, &self.dir)
             }
             Action::Collection(action) => {
                 let tenant = tenant()?;
-                let removes = matches!(action, CollectionAction::Remove(_));
-                action.run(&tenant)?.then(|| publish_alone(&tenant)).transpose()?;
-                if removes {
-                    println!(
-                        "If they kept their keys, the earlier documents stay open to them until `lanternfold reseal`."
-                    );
-                }
-                Ok(())
+                if action.run(&tenant)? { publish_and_reseal(tenant, &self.dir) } else { Ok(()) }
             }
             Action::TurnKeys => {
                 let tenant = tenant()?;
                 tenant.turn_keys()?;
-                publish_alone(&tenant)
+                publish_and_reseal(tenant, &self.dir)
             }
             Action::Page { output, connect } => {
                 let mut site = locked()?.site()?;
@@ -408,6 +407,20 @@ fn publish_alone(tenant: &Tenant) -> Result<()> {
         eprintln!("warning: {SET_ASIDE}");
     }
     publish(tenant, false)
+}
+
+fn publish_and_reseal(tenant: Tenant, dir: &Path) -> Result<()> {
+    publish_alone(&tenant)?;
+    reseal::after_leavers(tenant, dir)
+}
+
+/// Nothing can be sealed afresh if the register has yet to be recovered.
+fn publish_before_recovery(tenant: &Tenant) -> Result<()> {
+    publish_alone(tenant)?;
+    if let Some(exposed) = Some(tenant.exposed()).filter(|exposed| !exposed.is_empty()) {
+        eprintln!("warning: {}, once writes work", reseal::what_is_left(&exposed));
+    }
+    Ok(())
 }
 
 fn publish(tenant: &Tenant, gone: bool) -> Result<()> {

@@ -1,5 +1,6 @@
 """The whole library goes back to a backup, with the tenant's folder. The keys had been turned once since, and Ada's device
 has them. The tenant declares the loss, and she accepts it. She must list and read what is written afterwards.
+With `signed` the restored folder first publishes another roster.
 With `control` the keys are not turned between the backup and the loss."""
 
 import shutil
@@ -7,7 +8,7 @@ import time
 
 from harness.programs import must, run, tenant, until
 from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, put_back, verdict
+from harness.scene import CONTROL, put_back, sys, verdict
 
 library = Rehearsal(10)
 ada = library.issue("ada", "admin")
@@ -18,7 +19,7 @@ for folder in *library.all, "tenant":
     shutil.copytree(folder, f"backup/{folder}")
 library.start(*library.all)
 library.wait(*library.all)
-if not CONTROL:
+for _ in range(0 if CONTROL else 2 if "signed" in sys.argv else 1):
     must(tenant("turn-keys"))
 library.put("lost.txt", "Lost.")
 must(ada("get", "lost.txt"))
@@ -27,6 +28,8 @@ for folder in *library.all, "tenant":
     put_back(f"backup/{folder}", folder)
 library.start(*library.all)
 time.sleep(3)
+if "signed" in sys.argv:
+    must(until(lambda: tenant("turn-keys")))
 print("declare-loss:", must(until(lambda: tenant("declare-loss"))))
 must(until(lambda: run("recover-register", "librarian")))
 library.wait(*library.all)

@@ -144,7 +144,7 @@ async fn with_folder(library: &Arc<Library>, command: impl AsyncFnOnce(&Tenant))
 
 async fn with_a_new_root(library: &Arc<Library>, is_stolen: bool, command: impl AsyncFnOnce(&Tenant)) {
     let _turn = library.office.turn.lock().await;
-    let (dir, theft) = (folder(library), is_stolen.then_some(Theft { abandon_writes: true, readmit: true }));
+    let (dir, theft) = (folder(library), if is_stolen { Occasion::Theft(Theft { abandon_writes: true, readmit: true }) } else { Occasion::Routine });
     let replace = async || {
         drop(open(library));
         let (recovery, surroundings) = ([dir.join("recovery.toml")], Arc::new(Simulated(library.clone())));
@@ -239,6 +239,10 @@ impl Surroundings for Simulated {
 
     fn chance(&self) -> [u8; 32] {
         Digest::of(&self.0.office.draws.fetch_add(1, Relaxed).to_le_bytes()).0
+    }
+
+    fn unix_seconds(&self) -> u64 {
+        0
     }
 
     fn dial(&self, vouch_for: &dyn Fn(PublicKey) -> Signed<Credential>) -> Arc<dyn Network> {

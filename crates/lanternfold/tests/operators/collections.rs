@@ -53,20 +53,41 @@ fn a_long_document_that_is_restored_after_a_removal_gets_a_new_key() {
     shell.prints("housing registrar restore bundle", "It is restored already.");
 }
 
-#[test]
-#[should_panic(expected = "she opens an earlier document")]
-fn known_bug_1064_kept_keys_open_earlier_documents_until_a_reseal() {
+/// Whether Ada opens an earlier document after these `commands`, with the keys that she kept and a visitor's profile.
+fn kept_keys_open_after(commands: &str) -> bool {
     let mut shell = crate::mistakes::small_library(&["Make a collection"]);
     shell.run("lanternfold tenant issue ada --key $KEY -o again; lanternfold profile accept ada.toml again");
-    shell.run("lanternfold tenant collection remove Housing ada; lanternfold tenant issue visitor -o visitor.toml");
+    shell.run(&format!("{commands}; lanternfold tenant issue visitor -o visitor.toml"));
     let [kept, visitor] =
         ["ada.toml", "visitor.toml"].map(|it| lanternfold_client::Profile::load(shell.path(it)).unwrap());
     std::fs::write(shell.path("visitor.toml"), lanternfold_client::Profile { keys: kept.keys, ..visitor }.to_toml())
         .unwrap();
+    shell.prints("lanternfold --profile clerk.toml get advice.txt --collection Housing", "deposit");
     let got = shell.run(
         "stop librarian; lanternfold --profile visitor.toml --state own get advice.txt --collection Housing || true",
     );
-    assert!(!got.contains("deposit"), "she opens an earlier document");
+    got.contains("deposit")
+}
+
+#[test]
+fn kept_keys_open_no_earlier_document_after_a_removal_or_a_revocation() {
+    assert!(kept_keys_open_after("lanternfold tenant collection remove Family clerk"));
+    assert!(!kept_keys_open_after("lanternfold tenant collection remove Housing ada"));
+    assert!(!kept_keys_open_after("lanternfold tenant revoke ada"));
+}
+
+const WITHOUT_A_LIBRARIAN: &str =
+    "stop librarian; lanternfold tenant collection remove Housing ada; start librarian; lanternfold node wait librarian";
+
+#[test]
+fn the_next_roster_finishes_a_removal_that_found_no_librarian() {
+    assert!(!kept_keys_open_after(&format!("{WITHOUT_A_LIBRARIAN}; lanternfold tenant collection create Debt")));
+}
+
+#[test]
+#[should_panic(expected = "she opens an earlier document")]
+fn known_bug_1064_kept_keys_open_earlier_documents_if_no_librarian_ran_at_the_removal() {
+    assert!(!kept_keys_open_after(WITHOUT_A_LIBRARIAN), "she opens an earlier document");
 }
 
 #[test]

@@ -143,9 +143,14 @@ impl Tenant {
 
     /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
     pub(super) fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
-        if self.published()?.last().is_some_and(|(_, last)| last.version < roster.version) {
-            self.note(|notes| _ = notes.unconfirmed_from.get_or_insert(roster.version))?;
+        if let Some((_, last)) = self.published()?.last().filter(|(_, last)| last.version < roster.version) {
+            self.note_leavers(last, roster)?;
+            self.note(|notes| {
+                notes.unconfirmed_from.get_or_insert(roster.version);
+                notes.filed_unix_seconds = None;
+            })?;
         }
+        self.note(|notes| _ = notes.filed_unix_seconds.get_or_insert(self.surroundings.unix_seconds()))?;
         let signed = Signed::new(roster, self.key());
         write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
         self.write_roster(&signed).map(|()| signed)

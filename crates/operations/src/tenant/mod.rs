@@ -13,6 +13,7 @@ mod drafts;
 mod founding;
 mod invitations;
 mod key_file;
+mod leavers;
 mod new_root;
 mod notes;
 mod publish;
@@ -39,7 +40,8 @@ use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_bi
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::keyring::Vault;
 use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
-pub use new_root::{Replaced, Theft};
+pub use leavers::Exposed;
+pub use new_root::{Occasion, Replaced, Theft};
 pub use publish::Published;
 pub(crate) use rivals::losers;
 pub use surroundings::{Surroundings, ThisMachine};
@@ -205,8 +207,12 @@ impl Tenant {
         // What is given up may include rosters, whose keys people have.
         vault.renew();
         // A restored folder does not know their versions. Devices tell keys by those, and servers what the loss gives up.
-        if self.is_a_copy() && roster.version % Charters::VERSIONS + 2 * SKIPPED < Charters::VERSIONS {
-            roster.version += SKIPPED;
+        if !roster.is_declaring_a_loss() {
+            let (now, last) = (self.surroundings.unix_seconds(), self.in_force()?.1.version);
+            let age = now.saturating_sub(self.notes().filed_unix_seconds.unwrap_or(now));
+            // The later of two uses of one backup must skip what followed the earlier too.
+            let skipped = SKIPPED + (100 * age).isqrt();
+            roster.version = roster.version.max(last + skipped.min((Charters::VERSIONS - last % Charters::VERSIONS) / 4));
         }
         let version = roster.version;
         self.draft_next(roster.declaring_a_loss(version), vault).map(drop)

@@ -40,8 +40,19 @@ pub struct Replaced {
 pub struct Theft {
     /// Even one that retired this folder's servers, which may lack whatever was written afterwards.
     pub abandon_writes: bool,
-    /// Every revocation in such rosters is the thief's too, also those that this very folder took over for the same theft.
+    /// Every revocation in such rosters is the thief's too.
     pub readmit: bool,
+}
+
+/// Why the root key is replaced.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    /// It is old, or lost.
+    Routine,
+    /// It was stolen.
+    Theft(Theft),
+    /// The revocations that this very folder took over at the last change of key were a thief's after all.
+    Readmission,
 }
 
 /// What the nodes hold that this folder did not publish.
@@ -133,7 +144,7 @@ impl Tenant {
         dir: &Path,
         recovery: &[PathBuf],
         new_recovery: Option<&RecoveryPlan>,
-        theft: Option<Theft>,
+        occasion: Occasion,
         passphrase: impl FnOnce() -> Result<String>,
         surroundings: Arc<dyn Surroundings>,
     ) -> Result<(Self, Replaced)> {
@@ -144,6 +155,7 @@ impl Tenant {
             drop(tenant);
             (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery, surroundings)?;
         }
+        let theft = if let Occasion::Theft(theft) = occasion { Some(theft) } else { None };
         tenant.readmits = theft.is_some_and(|theft| theft.readmit);
         let old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
@@ -206,7 +218,15 @@ impl Tenant {
         // A backup, or another unknown roster, means another theft. What is said of that does not hold for the one before.
         let is_same_theft = rosters.is_empty() && !tenant.is_a_copy();
         let inherited = if is_same_theft { tenant.notes().inherited } else { BTreeSet::new() };
-        let (readmitted, inherited) = inherited.into_iter().partition(|_| tenant.readmits);
+        let is_a_readmission = matches!(occasion, Occasion::Readmission);
+        require!(
+            !is_a_readmission || !inherited.is_empty(),
+            "nothing was changed: this very folder has taken over no revocation. After a theft, add --stolen"
+        );
+        // So does the tenant's word that there is one, unless the command for the last was interrupted.
+        let lets_in = is_a_readmission || tenant.readmits && old.has_a_new_root();
+        let is_over = theft.is_some() && !old.has_a_new_root();
+        let (readmitted, inherited) = inherited.into_iter().filter(|_| !is_over).partition(|_| lets_in);
         let (roster, replaced) = tenant.first_roster(old, &rosters, signers, readmitted)?;
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.

@@ -7,7 +7,7 @@ use lanternfold_node::settings::{read_toml, write_toml};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use super::{ROSTER, Tenant};
+use super::{Exposed, ROSTER, Tenant};
 
 const FILE: &str = "notes.toml";
 
@@ -22,6 +22,9 @@ pub(super) struct Notes {
     pub absorbed: BTreeSet<Digest>,
     /// The keys that are revoked only because such rosters revoked them.
     pub inherited: BTreeSet<PublicKey>,
+    /// When the last roster was filed.
+    pub filed_unix_seconds: Option<u64>,
+    pub exposed: Exposed,
 }
 
 impl Tenant {

@@ -173,7 +173,11 @@ impl Tenant {
 
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
     pub(super) fn dialer(&self) -> Arc<dyn Network> {
-        let credential = |key: PublicKey| Credential {
+        self.surroundings.dial(&|key| Signed::new(&self.own_credential(key), self.key()))
+    }
+
+    pub(super) fn own_credential(&self, key: PublicKey) -> Credential {
+        Credential {
             charters: self.charters.clone(),
             // No name that could have been revoked.
             holder: format!("the tenant {key:.16}"),
@@ -182,8 +186,7 @@ impl Tenant {
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
             standing: 0,
-        };
-        self.surroundings.dial(&|key| Signed::new(&credential(key), self.key()))
+        }
     }
 }
 

@@ -85,9 +85,16 @@ fn whoever_was_revoked_after_the_backup_stays_out_until_the_tenant_says_that_a_t
     shell.run("twin revoke ada");
     shell.prints(&format!("lanternfold tenant {REPLACE}"), "\"ada\" stays revoked");
     shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
-    shell.run(&format!("lanternfold tenant revoke clerk; lanternfold tenant {REPLACE} --readmit"));
+    shell.run(&format!("lanternfold tenant revoke clerk; lanternfold tenant {}", REPLACE.replace("stolen", "readmit")));
     assert_eq!(settled_outcome(&mut shell, "lanternfold --profile ada.toml get iqbal.txt"), Ok("Dismissed.".into()));
     shell.refuses("--profile clerk.toml get iqbal.txt", 6, "revoked");
+}
+
+#[test]
+fn what_is_said_of_a_second_thief_who_published_nothing_lets_no_earlier_leaver_in() {
+    let mut shell = twins();
+    shell.run(&format!("twin revoke ada; lanternfold tenant {REPLACE}; lanternfold tenant {REPLACE} --readmit"));
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
 }
 
 #[test]
