@@ -1,11 +1,11 @@
-# Bug 1315: a pilot with four empty disks and one server down does not rebuild
+# Bug 1315: a pilot with four empty disks and one server down did not rebuild
 
-**Open.** Found by a check of the storage's fixes, made within the project. It is the rest of [bug 1030](bug-1030-a-pilot-never-rebuilt-five-disks.md).
+**Fixed.** Found by a check of the storage's fixes, made within the project. It is the rest of [bug 1030](bug-1030-a-pilot-never-rebuilt-five-disks.md).
 
-**How it shows.** Five sound disks are up, but reads are refused, and the empty servers say that they need 6. All recovers if the fifth comes back, even empty.
+**How it showed.** Five sound disks were up, but reads were refused, and the empty servers said that they needed 6.
 
-**The cause.** `is_hopeless` in `gather/heads.rs` counts empty servers, and not silent ones.
+**The cause.** They waited for the silent server, which might have had a newer head.
 
-**A fix** must allow for a silent server that has a newer head. None has been tried.
+**The fix.** The register says that it has not, as for [bug 1373](bug-1373-most-servers-lose-their-heads.md). That takes a librarian, which so few running servers need anyway.
 
-**The test.** `1315-pilot-with-four-empty-disks-and-one-down-is-stuck.py`.
+**The tests.** The case 1315, and `empty_disks_are_rebuilt_while_others_are_down`.

@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use lanternfold_net::gather::Remnant;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, SnapshotId};
 use lanternfold_protocol::messages::{GetStatus, ReadRegister, State, Status};
-use lanternfold_protocol::timing::{CHORE_PAUSE, REGISTER_LIMIT, RETRY_PAUSE};
+use lanternfold_protocol::timing::{CHORE_PAUSE, LARGE_CALL, REGISTER_LIMIT, RETRY_PAUSE};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
@@ -151,6 +152,34 @@ impl Server {
             }
             Some(_) => Err(Doubt::RegisterIsBehind),
         }
+    }
+
+    /// A head to repair itself by, if too few others have one. That makes nobody current.
+    pub(crate) async fn head_without_a_quorum(&self, members: &Members) -> Option<Head> {
+        let remnant = Remnant::gather(members, &self.key.public()).await;
+        if remnant.is_all_there_is() && remnant.can_rebuild() {
+            return remnant.newest();
+        }
+        let on_disk = Some(self.inventory.lock()).filter(|inventory| inventory.head.is_none())?.all_manifests();
+        if on_disk.is_empty() && !remnant.can_rebuild() {
+            return None;
+        }
+        // Only the register can speak for the silent servers, and for those that have lost their heads.
+        let ask = async |librarian: &Peer| {
+            let signed = timeout(LARGE_CALL, librarian.call(GetStatus)).await.ok()?.ok()?.head;
+            Some((self.reading_of(librarian).await??, signed.filter(|head| members.verify(head).is_ok())))
+        };
+        let replies = join_all(Vec::from_iter(members.librarians.iter().map(|librarian| ask(librarian)))).await;
+        let held = replies.iter().flatten().map(|&(held, _)| held).max()?;
+        // The register may be an old copy. Only a head that is left shows that the next commit was merely staged.
+        let staged = u64::from(remnant.heads.iter().any(|head| head.id == held));
+        let numbers = on_disk.iter().map(|manifest| manifest.number.saturating_sub(staged));
+        if numbers.chain(remnant.heads.iter().map(Head::number)).any(|number| number > held.number) {
+            return None;
+        }
+        let heads = remnant.heads.into_iter().chain(replies.into_iter().filter_map(|reply| reply?.1));
+        // The register's own commit may have yet to be published.
+        heads.filter(|head| head.id == held || Some(head.number()) == held.number.checked_sub(1)).max_by_key(Head::number)
     }
 
     /// What the register holds now, if this librarian can tell. We take its roster first.

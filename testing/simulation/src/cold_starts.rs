@@ -362,6 +362,60 @@ fn empty_disks_are_rebuilt_though_fewer_than_a_pin_quorum_are_left() {
 }
 
 #[test]
+fn empty_disks_are_rebuilt_while_others_are_down() {
+    for (empty, down) in [(4, 1), (3, 2), (4, 2)] {
+        tell(1, shape(), async |load| {
+            let servers = &load.library.servers();
+            correct(load).await;
+            sleep(5 * SECOND).await;
+            kill(load, &servers[..empty + down]);
+            servers[..empty].iter().for_each(|server| server.drive.replace(Default::default()));
+            start(load, &servers[..empty]).await;
+            sleep(10 * SECOND).await;
+            assert!(is_served(load).await, "{empty} are empty, and {down} down");
+        });
+    }
+}
+
+async fn start_without_heads(load: &Load, headless: usize, restarted: &[Arc<Machine>]) {
+    sleep(5 * SECOND).await;
+    kill(load, restarted);
+    for server in &load.library.servers()[..headless] {
+        server.drive.replace(server.drive.files().into_iter().filter(|(name, _)| !name.starts_with("head-")).collect());
+    }
+    start(load, restarted).await;
+    sleep(30 * SECOND).await;
+}
+
+#[test]
+fn servers_that_have_lost_their_heads_get_the_registers() {
+    for (headless, is_a_blackout) in [(8, false), (8, true), (10, false), (10, true)] {
+        tell(1, shape(), async |load| {
+            let (servers, nodes) = (load.library.servers(), load.library.nodes());
+            correct(load).await;
+            start_without_heads(load, headless, if is_a_blackout { &nodes } else { &servers[..headless] }).await;
+            assert!(is_served(load).await, "{headless} have none");
+            correct(load).await;
+        });
+    }
+}
+
+#[test]
+fn servers_without_heads_do_not_go_back_to_an_old_register() {
+    for commits in [1, 2] {
+        with_a_rollback_in(shape(), async |load| {
+            let (library, older) = (&load.library, load.library.register.lock().value);
+            for _ in 0..commits {
+                correct(load).await;
+            }
+            library.register.lock().value = older;
+            start_without_heads(load, 10, &library.nodes()).await;
+            assert!(!is_served(load).await);
+        });
+    }
+}
+
+#[test]
 fn a_checkpoint_that_is_damaged_everywhere_is_made_again_though_the_keys_have_changed_since() {
     tell(1, shape(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);

@@ -17,6 +17,7 @@ mod pieces;
 pub mod quorum;
 mod records;
 mod reminders;
+mod remnant;
 mod spoiled;
 mod survey;
 mod votes;
@@ -25,7 +26,7 @@ mod wide;
 pub use answers::{Breadth, Gathered, Gathering};
 pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
 pub use heads::{
-    VerifiedPin, attestations, knowing_no_newer_roster, newest_head, newest_head_noting, newest_that_is_left,
+    VerifiedPin, attestations, knowing_no_newer_roster, newest_head, newest_head_noting,
     verify_pin,
 };
 pub use held::newest_held;
@@ -36,6 +37,7 @@ pub use past::{Doubt, Past, Salvaged, Sought};
 pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
 pub use reminders::Reminders;
+pub use remnant::Remnant;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};
 pub use survey::survey;
 pub use votes::certify;
