@@ -77,7 +77,7 @@ impl Export {
         let lacks = Lacks { documents: missing > 0, history: lacks_volumes || log.is_err() };
         let (log, failure) = match log {
             Ok(log) => (Some(log), failure),
-            Err(mismatch) => (None, failure.or(Some(lanternfold_client::Error::Verification(mismatch)))),
+            Err(error) => (None, failure.or(Some(error))),
         };
         let age_ms = catalog.archive().age_ms;
         let cover = Cover {

@@ -13,9 +13,9 @@ use lanternfold_operations::tenant::{
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::collections::CollectionAction;
-use crate::{passphrase, reseal};
 use crate::session::online;
 use crate::terminal::bar;
+use crate::{passphrase, reseal};
 
 #[derive(clap::Args)]
 pub struct TenantArgs {
@@ -238,7 +238,8 @@ impl TenantArgs {
                 };
                 let plan = new_recovery.map(|folder| count.in_folder(folder));
                 let here = std::sync::Arc::new(ThisMachine);
-                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), occasion, passphrase::new, here);
+                let replacing =
+                    Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), occasion, passphrase::new, here);
                 let (tenant, replaced) = online(replacing)??;
                 report(&replaced);
                 plan.inspect(advise_on_recovery_keys);

@@ -97,7 +97,9 @@ async fn stage_one(
     let whole = || Stage { manifest, pieces: pieces.into_iter().map(Patch::from).collect() };
     match call(peer.clone(), stage, STAGING_CALL_LIMIT).await {
         Err(Refusal::Missing | Refusal::Malformed) if has_patches => call(peer, whole(), STAGING_CALL_LIMIT).await,
-        Err(Refusal::Changed | Refusal::Unavailable(_)) if is_committed => call(peer, Restage(whole()), STAGING_CALL_LIMIT).await,
+        Err(Refusal::Changed | Refusal::Unavailable(_)) if is_committed => {
+            call(peer, Restage(whole()), STAGING_CALL_LIMIT).await
+        }
         Err(Refusal::Changed) => {
             _ = librarian.membership.learn_from(&peer).await;
             Err(Refusal::Unavailable("the servers hold a newer roster than this librarian".into()))

@@ -21,7 +21,8 @@ impl Relay {
 
             let ready = heads.len();
             heads.sort_by_key(|head| head.id);
-            if let Some(most) = heads.chunk_by(|one, other| one.id == other.id).find(|it| 2 * it.len() > scheme.servers) {
+            if let Some(most) = heads.chunk_by(|one, other| one.id == other.id).find(|it| 2 * it.len() > scheme.servers)
+            {
                 most.iter().find(|head| members.verify(head).is_ok()).inspect(|&&head| self.reminders.note(head));
             }
             // Not the newest, which might be a liar's, or so new that few have applied it.

@@ -179,7 +179,9 @@ impl Server {
         }
         let heads = remnant.heads.into_iter().chain(replies.into_iter().filter_map(|reply| reply?.1));
         // The register's own commit may have yet to be published.
-        heads.filter(|head| head.id == held || Some(head.number()) == held.number.checked_sub(1)).max_by_key(Head::number)
+        heads
+            .filter(|head| head.id == held || Some(head.number()) == held.number.checked_sub(1))
+            .max_by_key(Head::number)
     }
 
     /// What the register holds now, if this librarian can tell. We take its roster first.

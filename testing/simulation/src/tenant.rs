@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_node::settings::{create_folder, read_roster, write_binary, write_toml};
-use lanternfold_operations::tenant::{Surroundings, Tenant, Terms, Theft};
+use lanternfold_operations::tenant::{Occasion, Surroundings, Tenant, Terms, Theft};
 use lanternfold_protocol::trust::{Credential, Digest, Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Link, Network};
 use parking_lot::Mutex;
@@ -98,7 +98,9 @@ pub async fn appoint_a_new_root(library: &Arc<Library>, is_stolen: bool) -> Rost
 pub async fn roster_of_another_root(library: &Arc<Library>) -> Signed<Roster> {
     let (lost, surroundings) = (first_folder(library), Arc::new(Simulated(library.clone())));
     let recovery = [lost.path().join("recovery.toml")];
-    Tenant::replace_root(lost.path(), &recovery, None, None, || Ok("passphrase".into()), surroundings).await.unwrap();
+    Tenant::replace_root(lost.path(), &recovery, None, Occasion::Routine, || Ok("passphrase".into()), surroundings)
+        .await
+        .unwrap();
     read_roster(&lost.path().join("roster"), &library.key()).unwrap().0
 }
 
@@ -144,11 +146,14 @@ async fn with_folder(library: &Arc<Library>, command: impl AsyncFnOnce(&Tenant))
 
 async fn with_a_new_root(library: &Arc<Library>, is_stolen: bool, command: impl AsyncFnOnce(&Tenant)) {
     let _turn = library.office.turn.lock().await;
-    let (dir, theft) = (folder(library), if is_stolen { Occasion::Theft(Theft { abandon_writes: true, readmit: true }) } else { Occasion::Routine });
+    let (dir, occasion) = (
+        folder(library),
+        if is_stolen { Occasion::Theft(Theft { abandon_writes: true, readmit: true }) } else { Occasion::Routine },
+    );
     let replace = async || {
         drop(open(library));
         let (recovery, surroundings) = ([dir.join("recovery.toml")], Arc::new(Simulated(library.clone())));
-        Tenant::replace_root(dir, &recovery, None, theft, || Ok("passphrase".into()), surroundings).await
+        Tenant::replace_root(dir, &recovery, None, occasion, || Ok("passphrase".into()), surroundings).await
     };
     *library.office.is_appointing.lock() = true;
     let (tenant, _) = repeat(replace).await;

@@ -1,11 +1,12 @@
 //! The log as it was fetched.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lanternfold_protocol::catalog::{Archive, Item, Shelf, Spool};
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::keyring::{CollectionId, Generation, Keyring};
 use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Digest, Roster};
 
 use crate::Error;
 use crate::scratch::Scratch;
@@ -27,6 +28,13 @@ impl LogPages {
     /// Whether it has that volume.
     pub fn has(&self, root: &Digest) -> bool {
         self.volumes.contains_key(root)
+    }
+
+    /// Fails if `keyring` lacks the key of any of them, which is no sign that it was altered.
+    pub fn require_keys(&self, archive: &Archive, keyring: &Keyring, roster: &Roster) -> Result<(), Error> {
+        let generations = BTreeSet::from_iter(self.items(archive).filter_map(|item| Generation::of(&item.bytes)));
+        let mut real = generations.range(..=roster.keys.generation());
+        Ok(real.try_for_each(|&generation| keyring.sealer_at(CollectionId::STAFF, generation).map(drop))?)
     }
 
     /// Those of this archive's log, in order. If any is missing, [verifying](super::Log::verify) fails.

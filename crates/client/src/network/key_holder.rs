@@ -62,10 +62,15 @@ impl KeyHolder {
         self.owner.lock().clone()
     }
 
-    /// Takes up the stored ring, if that is newer.
-    pub async fn resume(&self) {
+    /// Takes up the stored ring, if that is newer, and was not handed out for another role that this key had.
+    pub async fn resume(&self, members: &Members) {
         let Some(owner) = &self.owner() else { return };
-        if let Some(stored) = self.state.keyring(owner).await.filter(|it| it.edition() > self.ring().edition()) {
+        let Some(stored) = self.state.keyring(owner).await else { return };
+        let (given, keys) = (self.ring(), &members.roster.keys);
+        let all = if stored.edition() == keys.edition { keys.collection_count() } else { given.collections().count() };
+        let has_enough = !matches!(self.role, Role::Admin | Role::Indexer) || stored.collections().count() >= all;
+        let is_for_the_role = has_enough && stored.holds(CollectionId::STAFF) == (self.role == Role::Admin);
+        if is_for_the_role && stored.edition() > given.edition() {
             *self.ring.lock() = stored.into();
         }
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::StreamExt;
-use lanternfold_client::{Client, Error, Log, LogPages, Mismatch};
+use lanternfold_client::{Client, Error, Log, LogPages};
 use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
 use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, Lodger, NameTag, Opened, Shelf, Volume};
 use lanternfold_protocol::trust::Digest;
@@ -194,9 +194,11 @@ impl<'a> History<'a> {
     }
 
     /// The log, if all of it was read and it leads to the hash that the manifests lead to.
-    pub fn log(&self, catalog: &Catalog) -> Result<impl Iterator<Item = Result<LogItem>>, Mismatch> {
+    pub fn log(&self, catalog: &Catalog) -> Result<impl Iterator<Item = Result<LogItem>>, lanternfold_client::Error> {
         let (items, keyring) = (self.pages.items(catalog.archive()), self.client.keyring());
-        Log::pass_over(catalog.archive(), &keyring, items.clone(), drop)?;
+        self.pages.require_keys(catalog.archive(), &keyring, &self.client.members().roster)?;
+        Log::pass_over(catalog.archive(), &keyring, items.clone(), drop)
+            .map_err(lanternfold_client::Error::Verification)?;
         Ok(items.filter_map(move |item| LogItem::of(&keyring, &item).map_err(Into::into).transpose()))
     }
 }

@@ -76,8 +76,7 @@ fn kept_keys_open_no_earlier_document_after_a_removal_or_a_revocation() {
     assert!(!kept_keys_open_after("lanternfold tenant revoke ada"));
 }
 
-const WITHOUT_A_LIBRARIAN: &str =
-    "stop librarian; lanternfold tenant collection remove Housing ada; start librarian; lanternfold node wait librarian";
+const WITHOUT_A_LIBRARIAN: &str = "stop librarian; lanternfold tenant collection remove Housing ada; start librarian; lanternfold node wait librarian";
 
 #[test]
 fn the_next_roster_finishes_a_removal_that_found_no_librarian() {

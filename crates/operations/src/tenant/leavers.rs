@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use lanternfold_protocol::keyring::{Claimant, Collections, Member};
 use lanternfold_protocol::messages::{GetStatus, State};
-use lanternfold_protocol::trust::{Credential, Profile, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Credential, Profile, Roster, Signed, SigningKey, unix_seconds};
 
 use super::Tenant;
 use super::publish::ask;
@@ -32,8 +32,11 @@ impl Tenant {
             return Ok(None);
         }
         let secret_key = SigningKey::generate();
-        // It ends with this process, which may take hours.
-        let credential = Credential { expires_unix_seconds: i64::MAX as u64, ..self.own_credential(secret_key.public()) };
+        // A large library takes hours.
+        let credential = Credential {
+            expires_unix_seconds: unix_seconds() + 7 * 86_400,
+            ..self.own_credential(secret_key.public())
+        };
         let claimant = Claimant { key: credential.key, role: credential.role, groups: Vec::new() };
         let (keys, credential) = (self.vault_in_force()?.keyring_of(&claimant), Signed::new(&credential, self.key()));
         Ok(Some(Profile { library: self.library, secret_key, generated: None, credential, roster: signed, keys }))

@@ -212,7 +212,8 @@ impl Tenant {
             let age = now.saturating_sub(self.notes().filed_unix_seconds.unwrap_or(now));
             // The later of two uses of one backup must skip what followed the earlier too.
             let skipped = SKIPPED + (100 * age).isqrt();
-            roster.version = roster.version.max(last + skipped.min((Charters::VERSIONS - last % Charters::VERSIONS) / 4));
+            roster.version =
+                roster.version.max(last + skipped.min((Charters::VERSIONS - last % Charters::VERSIONS) / 4));
         }
         let version = roster.version;
         self.draft_next(roster.declaring_a_loss(version), vault).map(drop)
