@@ -17,5 +17,7 @@ stores how far it had seen. A number that may be a lost one is refused.
 **Cost.** Writes of one name take a commit each. An ETag from before this change, a loss or a new root key gives 412 once. Where no versions are kept, a conditional put of a new `NAME.txt` is refused if `NAME` was replaced since.
 
 **Limit.** A bare number cannot be placed if it is carried across a loss to another device, or to a new process that has met the same number since. The ETag and Rust's `having_seen_exactly` have no such limit.
+No fix is possible while a version is a number. A program that saw the lost snapshot 9 and one that saw the new snapshot 9 make the same call on the same device. The second must pass, as the documents of `28db192e` promise, and so the first does.
+Nor can just the numbers that were used twice be refused: after a restore nobody knows how far the lost ones went.
 
 **Rejected.** Numbers that jump after a loss: the tree over the history needs them in a row. The epoch in a number's high bits: the command and the packages would show different numbers for one snapshot.

@@ -9,5 +9,7 @@ If a librarian and its register are restored with them, nothing can tell.
 Having our servers call them would have sent calls to addresses of a thief's choosing. A first try judged this only when a connection began, and failed, since theirs were still open.
 
 **What is left.** After `--abandon-writes`, such servers still give old versions for the few seconds until they have asked, or for as long as they reach none of ours. The command warns of them.
+No fix is possible. Until a message reaches them, those servers and a device that knows only their roster hold exactly what they would if the command had never been run, and must then serve.
+A lease that the tenant renews would bound the time, but takes an online root key, and the thief has the key that their roster trusts. Servers that are restored with their librarian and register are [bug 1301](../decisions/cold-starts.md#what-is-left).
 
 **The cost** is 32 bytes of roster for each, until it is told. **The tests** are `old-backup-goes-back-to-restored-servers.py` and `untold-servers-serve-an-old-snapshot.py`.

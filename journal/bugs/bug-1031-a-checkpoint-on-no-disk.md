@@ -16,3 +16,8 @@ until the hash is the one that the manifest names. The server checks each blob a
 `a_checkpoint_that_is_damaged_everywhere_is_made_again_though_the_keys_have_changed_since`. `1031-checkpoint-is-lost-after-a-purge.py` shows what is left, and is expected to fail.
 
 **The cost.** One request. The librarian holds the checkpoint in memory for up to ten minutes.
+
+**Why the rest cannot be fixed.** The checkpoint has the hash of every earlier manifest, the ids of recent writes and each name's serial, and the newest manifest names it by its hash.
+No piece has any of those. They follow only from the checkpoint and the manifests before, which have the purged title, and which a purge must therefore remove.
+So two libraries that differ in one such id have the same files left but for that hash, and to tell which is to invert it. Anything kept to avoid this is one more copy of the checkpoint, and all 40 disks had one.
+That rules out going on with the same history. The documents' sealed bytes are still in their stripes, and the log has the names of those that were written since the founding, so a tool could search for them to fill a new library. None has been built.

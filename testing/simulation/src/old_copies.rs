@@ -298,6 +298,13 @@ fn go_on_with_librarians_that_were_cut_off(hears_that_it_won: bool) {
         };
         let lost_at = lose_on(load, library.servers(), correct).await;
         for at in [2, 1] {
+            // It knows better, so with it the library goes on only at the tenant's word.
+            if at == 1 {
+                leave_only(at).await;
+                assert!(load.person(Role::Reader).client.get(&load.name(0)).await.is_err());
+                assert!(writer.settle(lost_at).await.is_err());
+                tenant::declare_loss(library).await;
+            }
             write_by(at).await;
             let settled = writer.settle(lost_at).await;
             assert!(matches!(settled, Err(Error::UnknownOutcome(_))), "by {at}: {settled:?}");

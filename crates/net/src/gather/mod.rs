@@ -25,10 +25,7 @@ mod wide;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
-pub use heads::{
-    VerifiedPin, attestations, knowing_no_newer_roster, newest_head, newest_head_noting,
-    verify_pin,
-};
+pub use heads::{VerifiedPin, attestations, knowing_no_newer_roster, newest_head, newest_head_noting, verify_pin};
 pub use held::newest_held;
 pub use keys::{fresh_offers, learn_keys};
 pub use loss::{is_lost, scarce_roots};
