@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { click, lists, sees } from "./support/browser.js";
+import { click, lists, sees, texts } from "./support/browser.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -42,4 +42,28 @@ test("a link to a long PDF that is not in the list opens its text, and Cited by 
   await sees(page, "#as-text", "only the text");
   await click(page, "Cited by");
   await sees(page, "#cases-detail", "choose the collection A first");
+});
+
+test("what is dropped goes to the collection of that moment, whichever is chosen while the browser lists it", async () => {
+  const page = await enter(address);
+  await sees(page, "#count", "in the library");
+  await sees(page, "#collections");
+  await page.select("#collection", "A");
+  await click(page, "Add or delete");
+  await sees(page, "#audience", "Files go to A");
+  await page.evaluate(() => {
+    const listed = new Promise((list) => (window.list = list));
+    const folder = (name) => {
+      const left = [{ isFile: true, name: `${name}.txt`, file: (found) => found(new File(["Privileged."], `${name}.txt`)) }];
+      return { isDirectory: true, name, createReader: () => ({ readEntries: (found) => listed.then(() => found(left.splice(0))) }) };
+    };
+    const item = (entry) => ({ kind: "file", webkitGetAsEntry: () => entry, getAsFile: () => new File(["Privileged."], "loose.txt") });
+    dispatchEvent(Object.assign(new Event("drop"), { dataTransfer: { types: ["Files"], items: [folder("first"), folder("second"), null].map(item) } }));
+  });
+  await page.select("#collection", "");
+  await sees(page, "#audience", "Files go to Everybody");
+  await page.evaluate(() => window.list());
+  await sees(page, "#batch-count", "3 of 3 changes acknowledged");
+  assert.deepEqual((await texts(page, "#writes .name")).sort(), ["first.txt from first in A", "loose.txt in A", "second.txt from second in A"]);
+  for (const name of ["first", "second", "loose"]) await assert.rejects(library.command("get", `${name}.txt`));
 });

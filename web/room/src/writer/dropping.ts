@@ -14,7 +14,7 @@ export const named = (file: File): Named => ({
 });
 
 /** A drop is caught even where it is not allowed, since a browser would open the file and put its name in the history. */
-export function catchDrops(accept: (files: Named[], folder?: string) => void, isAllowed: () => boolean) {
+export function catchDrops(beginAdding: () => (files: Named[], folder?: string) => void, isAllowed: () => boolean) {
   const caught = (event: DragEvent) => event.dataTransfer!.types.includes("Files") && (event.preventDefault(), true);
   const welcome = (event: DragEvent) => {
     if (!caught(event)) return;
@@ -30,6 +30,7 @@ export function catchDrops(accept: (files: Named[], folder?: string) => void, is
   addEventListener("drop", async (event) => {
     document.body.classList.remove("dragging");
     if (!caught(event) || !isAllowed()) return;
+    const accept = beginAdding();
     const items = [...event.dataTransfer!.items].filter(({ kind }) => kind === "file");
     const dropped = items.map((item) => ({ entry: item.webkitGetAsEntry(), file: item.getAsFile() }));
     for (const { entry } of dropped) if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)), entry.name);

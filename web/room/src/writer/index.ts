@@ -10,7 +10,7 @@ import type { Openings } from "../opening.ts";
 import type { Viewer } from "../viewer/index.ts";
 import { Batch } from "./batch.ts";
 import { startChanging } from "./changing.ts";
-import { startDestination } from "./destination.ts";
+import { type Destination, startDestination } from "./destination.ts";
 import { type Named, catchDrops, named } from "./dropping.ts";
 import { privilegedAmong } from "./exports.ts";
 import { Questions } from "./questions.ts";
@@ -29,7 +29,10 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
     if (names.length > 0) batch.remark(names.slice(0, MOST_NAMED).join(", ") + more, `Left out: ${why}.`);
   }
 
-  function add(files: Named[], folder?: string) {
+  /** The destination is the one that the page shows now, however long the files take to list. */
+  const beginAdding = () => add.bind(null, destinationNow());
+
+  function add(destination: Destination, files: Named[], folder?: string) {
     if (files.length === 0) return batch.remark(folder ?? "The folder", "Nothing was added: it has no files.");
     const names = files.map(({ name }) => name);
     const privileged = privilegedAmong(names, folder);
@@ -39,7 +42,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
       "an export’s history or collections. Add a collection’s folder “documents” to that collection",
     );
     const wanted = files.filter(({ name }) => !isLitter(name) && !privileged.has(name));
-    const common = { folder, isOneOfMany: Boolean(folder) || wanted.length > 1, ...destinationNow() };
+    const common = { folder, isOneOfMany: Boolean(folder) || wanted.length > 1, ...destination };
     batch.submit(wanted.map((file) => ({ ...file, ...common })));
   }
 
@@ -51,7 +54,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
   }
   showRole();
   session.addEventListener("change", () => session.identity && showRole());
-  catchDrops(add, () => library.canWrite);
+  catchDrops(beginAdding, () => library.canWrite);
   onClick("read-only-close", () => (byId("read-only").hidden = true));
   for (const [chooser, picker] of [
     ["choose", input("files")],
@@ -61,7 +64,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
     picker.addEventListener("change", () => {
       const files = [...picker.files!];
       picker.value = "";
-      add(files.map(named), files[0]?.webkitRelativePath.split("/")[0] || undefined);
+      beginAdding()(files.map(named), files[0]?.webkitRelativePath.split("/")[0] || undefined);
     });
   }
   startChanging(library, batch, questions);
