@@ -57,6 +57,12 @@ impl<'a> Steps<'a> {
         _ = self.0.ask(|network| async move { network.tidy().await }).await;
     }
 
+    /// The newest snapshot that this device has heard to be a purge, or that may have been one, or else 0. What a program has
+    /// derived from an earlier one should go. Sends nothing.
+    pub async fn last_purge(self) -> u64 {
+        self.0.ask(|network| async move { network.state.last_purge().await }).await.unwrap_or(0)
+    }
+
     /// Brings the [listing](Client::listing) up to [`Self::seen_snapshot`] by the commits that the index has taken in since
     /// the first call. Sends nothing, so the listing stays behind if the index was downloaded anew.
     pub async fn level_listing(self) {

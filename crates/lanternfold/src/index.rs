@@ -18,6 +18,7 @@ use crate::exit::{Code, Failure};
 use crate::open::pdf_command;
 use crate::serve::start_logging;
 use crate::session::{Session, online};
+use crate::words_kept;
 
 /// Each may take a gigabyte, if its PDF is hostile.
 const MOST_AT_ONCE: usize = 8;
@@ -39,7 +40,8 @@ pub struct Index {
 
 impl Index {
     pub fn run(self, session: &Session) -> Result<()> {
-        let mut indexer = indexer(&session.profile()?, &session.state()?)?;
+        let (profile, state) = (session.profile()?, session.state()?);
+        let mut indexer = indexer(&profile, &state)?;
         if self.follow {
             start_logging();
             // On a thread of its own, so that a signal need not wait for a build. Stopping halfway does no harm.
@@ -53,6 +55,7 @@ impl Index {
         let mut out = std::io::stdout().lock();
         let Some(report) = report else { return Ok(writeln!(out, "Another indexer has just made all of it anew.")?) };
         let (Report { snapshot, blocks }, (with_words, without_text)) = (report, indexer.census()?);
+        words_kept::note_exact(&words_kept::folder(&profile, &state), snapshot)?;
         let done = if blocks == 0 { "It was up to date".into() } else { format!("Stored {blocks} blocks") };
         writeln!(out, "The index has the text of {with_words} documents, as of snapshot {snapshot}. {done}.")?;
         if !without_text.is_empty() {
@@ -65,10 +68,18 @@ impl Index {
 
 /// For `purge` and `reseal`.
 pub async fn bring_to(goal: Goal, overtaken: Option<u64>, session: &Session) -> Result<()> {
-    let (profile, spare) = (session.profile()?, tempfile::tempdir()?);
+    let (profile, state, spare) = (session.profile()?, session.state()?, tempfile::tempdir()?);
+    let cache = words_kept::folder(&profile, &state);
+    let had_a_cache = cache.exists();
     // An indexer that follows the library from this machine holds the usual cache.
-    let mut indexer = indexer(&profile, &session.state()?).or_else(|_| indexer(&profile, spare.path()))?;
-    match reach(&mut indexer, goal, overtaken).await {
+    let mut indexer = indexer(&profile, &state).or_else(|_| indexer(&profile, spare.path()))?;
+    let outcome = reach(&mut indexer, goal, overtaken).await;
+    drop(indexer);
+    match outcome {
+        Ok(Some(Report { snapshot, .. })) if had_a_cache => words_kept::note_exact(&cache, snapshot)?,
+        _ => words_kept::remove(&cache)?,
+    }
+    match outcome {
         // The index was made all the same.
         Err(error) if matches!(error.downcast_ref(), Some(Error::Unread(..))) => Ok(()),
         outcome => outcome.map(drop),
@@ -115,5 +126,5 @@ fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
         purging: PURGING,
         ignores: Box::new(move |listed: &Listed| random_bytes.contains(&print(listed.name, listed.bytes as usize))),
     };
-    Ok(Indexer::new(client, &state.join(format!("texts-{}", profile.library)), settings)?)
+    Ok(Indexer::new(client, &words_kept::folder(profile, state), settings)?)
 }

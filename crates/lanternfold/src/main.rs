@@ -30,6 +30,7 @@ mod tenant;
 mod terminal;
 mod undo;
 mod up;
+mod words_kept;
 mod worker;
 
 use std::io::Write;
@@ -136,7 +137,8 @@ fn main() -> ExitCode {
     let takes_a_collection = given.subcommand_name().is_some_and(|name| IN_A_COLLECTION.contains(&name));
     let Cli { session, command } = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit());
     lanternfold_node::allow_many_connections();
-    exit::report(match command {
+    let may_hear_of_a_purge = takes_a_collection || matches!(command, Command::Export(_) | Command::GiveUp(_) | Command::Open(_));
+    let outcome = match command {
         // What a node acknowledges rests on how Linux syncs files.
         Command::Up(_) | Command::Serve(_) | Command::Migrate(_) if !cfg!(target_os = "linux") => {
             Err(lanternfold_node::bad_input!("a library's nodes run only on Linux").into())
@@ -174,7 +176,11 @@ fn main() -> ExitCode {
         Command::Completions { shell } => completions(shell),
         Command::Manuals { folder } => clap_mangen::generate_to(command_line(), folder).map_err(Into::into),
         Command::RecoverRegister(recover) => recover.run(),
-    })
+    };
+    if may_hear_of_a_purge {
+        _ = words_kept::remove_if_purged(&session);
+    }
+    exit::report(outcome)
 }
 
 /// What an operator compares before an upgrade.

@@ -1,18 +1,22 @@
 //! An admin's `purge`. It succeeds only once the library has let go of the document's bytes, its words and its details.
 //! docs/undoing.md is its guide.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Catalog, Client, Error, Name};
+use lanternfold_client::{Catalog, Client, Error, Logged, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::Item;
+use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::timing::RETENTION;
 use tokio::time::{Instant, sleep};
 
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
+use crate::terminal::shown;
 
 /// How long it waits for the librarian's next step, and then for the servers.
 const ERASING_PATIENCE: Duration = Duration::from_secs(30);
@@ -48,10 +52,12 @@ impl Purge {
                 eprintln!("Its words are out of the index of the text.");
             }
             let erased = until_erased(&client, catalog, receipt.snapshot).await?;
-            report_on_servers(&client, erased).await?;
+            let copies = report_on_servers(&client, erased).await?;
             report_on_relays(&client, erased).await?;
-
-            if receipt.existed { Ok(()) } else { check_it_was_ever_there(&client, &name).await }
+            if !receipt.existed {
+                check_it_was_ever_there(&client, &name).await?;
+            }
+            report_on_copies(&client, &name, copies).await
         })?
     }
 }
@@ -105,31 +111,38 @@ impl std::fmt::Display for Remains {
     }
 }
 
+/// By the addresses of their servers.
+type Remnants = BTreeMap<String, Vec<Remnant>>;
+
 /// The addresses of nodes, by whether they have erased.
 struct Erasing {
     done: BTreeSet<String>,
     down: Vec<String>,
     late: Vec<String>,
+    remnants: Remnants,
 }
 
 /// Waits until each node that is up says that it has erased what came before snapshot `erased`, or takes too long.
 async fn until_all_say_so(
     erased: u64,
-    ask: impl AsyncFn() -> Result<Vec<(String, Result<u64, Refusal>)>, Error>,
+    ask: impl AsyncFn() -> Result<Vec<(String, Result<Erased, Refusal>)>, Error>,
 ) -> Result<Erasing> {
-    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + ERASING_PATIENCE);
+    let (mut done, mut remnants, deadline) = (BTreeSet::new(), Remnants::new(), Instant::now() + ERASING_PATIENCE);
     loop {
         let (mut down, mut late) = (Vec::new(), Vec::new());
         for (address, reply) in ask().await? {
             match reply {
                 _ if done.contains(&address) => {}
-                Ok(up_to) if up_to >= erased => _ = done.insert(address),
+                Ok(reply) => {
+                    remnants.insert(address.clone(), reply.remnants);
+                    if reply.up_to >= erased { _ = done.insert(address) } else { late.push(address) }
+                }
                 Err(refusal) if refusal.is_passing() => down.push(address),
                 _ => late.push(address),
             }
         }
         if late.is_empty() || Instant::now() > deadline {
-            return Ok(Erasing { done, down, late });
+            return Ok(Erasing { done, down, late, remnants });
         }
         sleep(Duration::from_millis(500)).await;
     }
@@ -142,16 +155,53 @@ async fn report_on_relays(client: &Client, erased: u64) -> Result<()> {
     late.first().map_or(Ok(()), |at| Err(Failure(Code::Refused, why(at)).into()))
 }
 
-async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
+/// Returns what they cannot erase.
+async fn report_on_servers(client: &Client, erased: u64) -> Result<Remnants> {
     sleep(RETENTION).await;
-    let Erasing { done, down, late } = until_all_say_so(erased, async || client.admin().erased().await).await?;
+    let Erasing { done, down, late, mut remnants } = until_all_say_so(erased, async || client.admin().erased().await).await?;
     eprintln!("{} servers have erased their pieces of it.", done.len());
     down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
     late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
+    remnants.iter_mut().for_each(|(at, all)| all.retain(|one| !one.goes_by_itself() || late.contains(at)));
     if !late.is_empty() || down.len() > client.members().roster.scheme.silent {
+        name_each(&remnants);
         let why = "it is not erased yet: a server removes a piece once enough others hold what replaces it, and its disk \
                    lets it; see `lanternfold status`, and purge again when that is mended";
         return Err(Failure(Code::Refused, why.into()).into());
     }
+    Ok(remnants)
+}
+
+async fn report_on_copies(client: &Client, name: &Name, mut copies: Remnants) -> Result<()> {
+    let is_old = |one: &Remnant| matches!(one, Remnant::BeforeMigration(_));
+    if copies.values().flatten().any(is_old) && came_after_the_move(client, name).await {
+        copies.values_mut().for_each(|all| all.retain(|one| !is_old(one)));
+    }
+    name_each(&copies);
+    let why = "it is gone from the library, but not from those copies; have their operators delete them, and purge again";
+    anyhow::ensure!(copies.values().all(Vec::is_empty), Failure(Code::Refused, why.into()));
     Ok(())
+}
+
+/// Whether the log shows that the name had no document until the library had been migrated.
+async fn came_after_the_move(client: &Client, name: &Name) -> bool {
+    let mut first = None;
+    let note = |one: Logged| first = first.or((one.write.name == *name).then_some((one.number, one.write.existed)));
+    let Ok((log, archive, pages)) = client.admin().pass_over_log(note).await else { return false };
+    let since_the_move = |first: Option<u64>, item: Item| (item.entry != Item::AFTER_A_MOVE).then(|| first.unwrap_or(item.entry));
+    let since = pages.items(&archive).fold(None, since_the_move);
+    log.gap.is_none() && first.zip(since).is_some_and(|((entry, existed), since)| !existed && entry >= since)
+}
+
+fn name_each(remnants: &Remnants) {
+    for (at, remnant) in remnants.iter().flat_map(|(at, all)| all.iter().map(move |one| (at, one))) {
+        let folder = |path| shown(Path::new(path));
+        let place = match remnant {
+            Remnant::Worker => "on a worker that is silent or off its list, which drops them in about a minute".into(),
+            Remnant::BeingCleared(path) => format!("in {}, which it has not been able to clear", folder(path)),
+            Remnant::Copy(path) => format!("in the copy {}", folder(path)),
+            Remnant::BeforeMigration(path) => format!("in {}, from before the migration and unsealed", folder(path)),
+        };
+        eprintln!("The server at {at} may still have pieces of it {place}.");
+    }
 }

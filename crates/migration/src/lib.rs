@@ -27,7 +27,7 @@ use lanternfold_node::settings::NodeSettings;
 use lanternfold_protocol::catalog::SnapshotId;
 
 /// Where the old files are afterwards: in a local library's folder, or in a node's data.
-pub const BEFORE: &str = "before-migration";
+pub const BEFORE: &str = lanternfold_node::copies::BEFORE_MIGRATION;
 /// Beside that, while a migration is under way.
 const WORK: &str = "migrating";
 

@@ -3,6 +3,7 @@
 
 #![warn(missing_docs)]
 
+pub mod copies;
 pub mod genesis;
 mod input;
 mod last_resort;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
-use futures::future::{OptionFuture, join};
+use futures::future::{OptionFuture, join, join3};
 use lanternfold_disk::Folder;
 use lanternfold_front::{Front, Provider};
 use lanternfold_librarian::Librarian;
@@ -196,12 +197,14 @@ async fn start(
             let (roster, list) = (&membership.members().roster, settings.worker_list());
             let crew = WorkerList::load(&list)?.crew();
             let own = scan::open(settings, &roster.scheme, !crew.workers.is_empty())?;
-            let scan = Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster)), crew);
+            let scan = Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster)), crew.clone());
+            let engaged = workers::Engaged::recall(&list, &scan, &crew);
+            let copies = Arc::new(copies::Nearby::new(settings, Mark { library: settings.library, server: key.public() }));
             let server = Server::open(key, schedule, membership, disk, scan.clone())
                 .await
                 .with_context(|| format!("cannot use {}", settings.data.display()))?;
-            tokio::spawn(workers::follow_list(list, scan.clone()));
-            let work = join(server.clone().run(), scan.clone().run(server.clone()));
+            tokio::spawn(workers::follow_list(list, scan.clone(), engaged));
+            let work = join3(server.clone().run(), scan.clone().run(server.clone()), server.clone().look_after(copies));
             (server, tokio::spawn(work.map(drop)), Some(scan))
         }
         Role::Librarian => {

@@ -1,5 +1,6 @@
 //! Workers on real files and sockets: the list that a server follows, and a worker as this process.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -95,14 +96,51 @@ impl WorkerList {
     }
 }
 
+/// The workers that may hold a part of the shard. They are noted beside the list, which may lose them while the server is stopped.
+pub(crate) struct Engaged {
+    file: PathBuf,
+    keys: BTreeSet<PublicKey>,
+}
+
+impl Engaged {
+    /// Tells a new `pool` if any worker was engaged that its `crew` lacks.
+    pub fn recall(list: &Path, pool: &Pool<LocalPiece>, crew: &Crew) -> Self {
+        let file = list.with_file_name("workers-engaged");
+        let keys = std::fs::read_to_string(&file).unwrap_or_default().lines().flat_map(str::parse).collect();
+        let engaged = Self { file, keys };
+        if engaged.keys.iter().any(|key| crew.workers.iter().all(|node| node.key != *key)) {
+            pool.note_abandoned_worker();
+        }
+        engaged.with(pool, crew)
+    }
+
+    /// Call it before the `pool` is given this `crew`.
+    fn with(self, pool: &Pool<LocalPiece>, crew: &Crew) -> Self {
+        let mut keys = pool.engaged().map_or_else(|| self.keys.clone(), BTreeSet::from_iter);
+        keys.extend(crew.workers.iter().map(|node| node.key));
+        let text = String::from_iter(keys.iter().map(|key| format!("{key}\n")));
+        if keys != self.keys
+            && let Err(error) = lanternfold_disk::replace_for_owner(&self.file, text.as_bytes())
+        {
+            tracing::error!(%error, file = %self.file.display(), "cannot note the workers");
+        }
+        Self { keys, ..self }
+    }
+}
+
 /// Has `pool` follow the list in this file, for ever. A list with a mistake in it changes nothing.
-pub(crate) async fn follow_list(path: PathBuf, pool: Arc<Pool<LocalPiece>>) {
+pub(crate) async fn follow_list(path: PathBuf, pool: Arc<Pool<LocalPiece>>, mut engaged: Engaged) {
     let mut last_mistake = None;
     loop {
         tokio::time::sleep(CHORE_PAUSE).await;
         let path = path.clone();
         let bytes = pool.bytes_on_workers() as u64;
-        let mistake = offload(move || next_list(&path, bytes)).await.map(|list| pool.set(list.crew())).err();
+        let crew = offload(move || next_list(&path, bytes)).await.map(|list| list.crew());
+        if let Ok(crew) = &crew {
+            let (pool, crew) = (pool.clone(), crew.clone());
+            engaged = offload(move || engaged.with(&pool, &crew)).await;
+        }
+        let mistake = crew.map(|crew| pool.set(crew)).err();
         let mistake = mistake.map(|error| format!("{error:#}"));
         if let Some(error) = mistake.as_ref().filter(|_| mistake != last_mistake) {
             tracing::error!(error, "keeping the workers as they were");

@@ -113,6 +113,7 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
     let shard = new.share_of(&key).map(|place| Founders::shard_for(&genesis, file, place)).transpose()?;
     let founders = Founders::open(std::slice::from_ref(settings)).await?;
     if let Some(shard) = shard.flatten() {
+        lanternfold_node::copies::note_founding(settings, &shard)?;
         founders.copy_pieces(&shard).await?;
     }
     founders.install(&genesis).await?;

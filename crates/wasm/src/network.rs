@@ -238,12 +238,14 @@ impl NetworkHalf {
     /// What has changed in the listing since the last call, if there is a listing. Sends nothing.
     #[wasm_bindgen(js_name = updateListing)]
     pub async fn update_listing(&self) -> Outcome<JsValue> {
+        let purge = self.client().steps().last_purge().await;
         let Some((snapshot, bytes)) = self.half.apart.update_of_listing(&self.half.scoped()).await else {
             return Ok(JsValue::UNDEFINED);
         };
         self.half.report();
         let bytes = Uint8Array::from(&bytes[..]);
-        let update = with_field(&json!({ "snapshot": snapshot, "since": self.half.since() }), "bytes", &bytes);
+        let about = json!({ "snapshot": snapshot, "since": self.half.since(), "lastPurge": purge });
+        let update = with_field(&about, "bytes", &bytes);
         _ = Reflect::set(&update, &"transfer".into(), &Array::of1(&bytes.buffer()));
         Ok(update)
     }

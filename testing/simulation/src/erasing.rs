@@ -25,7 +25,7 @@ fn a_removal_that_failed_is_tried_again() {
         let purged = admin.admin().purge(load.name(0)).await.unwrap().snapshot;
         let have_erased = async || {
             let replies = admin.admin().erased().await.unwrap();
-            replies.into_iter().filter(|(_, reply)| reply.as_ref().is_ok_and(|&up_to| up_to >= purged)).count()
+            replies.into_iter().filter(|(_, reply)| reply.as_ref().is_ok_and(|it| it.up_to >= purged)).count()
         };
         server.drive.ail(Some(Ailment::FailingRemoval));
         for _ in 0..200 {
@@ -49,7 +49,7 @@ fn a_relay_that_nobody_reads_through_forgets_what_was_purged_and_says_so_no_soon
         let (admin, newest) = (direct(Role::Admin), library.truth.lock().newest().id());
         let relay = Peer::new(machine.node(), library.network_of(Role::Reader).1);
         let state = async |purged| {
-            let erased = admin.admin().erased_by_relays().await.unwrap().remove(0).1.unwrap();
+            let erased = admin.admin().erased_by_relays().await.unwrap().remove(0).1.unwrap().up_to;
             (relay.call(GetManifests { newest, above: newest.number - 1 }).await.is_ok(), erased > purged)
         };
         relay.call(GetOutline(newest)).await.unwrap();

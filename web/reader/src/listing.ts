@@ -13,6 +13,8 @@ export interface ListingUpdate {
   snapshot: number;
   /** The title of the collection whose documents it lists beside everybody's. */
   collection: string | null;
+  /** What a program has kept of a snapshot before this one may have a purged title. */
+  lastPurge: number;
   transfer: ArrayBuffer[];
   /** @internal */
   since: number;

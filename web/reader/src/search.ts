@@ -200,15 +200,15 @@ export class Finder {
 
   /**
    * Takes the next of a reader's updates, and returns whether it has indexed all of it anew. The listing that it had until
-   * then can no longer be used.
+   * then can no longer be used. An index that is only updated still has what was deleted, hidden, so after a purge do it `anew`.
    */
-  update(update: ListingUpdate): boolean {
+  update(update: ListingUpdate, anew = false): boolean {
     const [listing, latest, names] = [this.#listing, this.#latest, this.#kept ?? this.#names];
     this.#latest = latest.updated(update);
     if (latest !== listing) latest.free();
     const { held } = this.#latest;
     [this.#listing, this.#kept] = [this.#latest, undefined];
-    this.#names = names?.updated(held) ?? new wasm.Names(held);
+    this.#names = (anew ? undefined : names?.updated(held)) ?? new wasm.Names(held);
     const isAnew = !names?.isBasedOn(this.#names);
     // A collector does not know how much memory hangs on these.
     names?.free();

@@ -442,6 +442,7 @@ export class Library {
   /** Of a large library there is only the number of a snapshot. */
   async #index(update: ListingUpdate | undefined) {
     if (this.isLarge) {
+      this.#catalog.then((catalog) => catalog.stopKeeping()).catch(() => {});
       this.#note({ catalog: { snapshot: this.#fetched ?? 0, documents: 0, courts: [] } });
     } else if (update) {
       const catalog = await (await this.#catalog).update(transfer(update, update.transfer));

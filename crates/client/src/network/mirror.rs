@@ -7,6 +7,7 @@ use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::catalog::{Contents, Head, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
@@ -41,6 +42,10 @@ pub struct Mirror<P> {
     awaited: Mutex<SnapshotId>,
     /// How often the copy has been forgotten. An update that began before the last time may be of the history that it was dropped for.
     generation: AtomicU64,
+    /// The copy has no title that was gone at this snapshot.
+    clean_at: AtomicU64,
+    /// The last purge that the store has been rid of.
+    purge: AtomicU64,
     /// The manifests that came last, once another part [draws level](Self::draw_level) with this one.
     trail: Arc<Mutex<Option<VecDeque<Arc<Manifest>>>>>,
     pub progress: Progress,
@@ -66,6 +71,8 @@ impl<P: ReadersPart> Mirror<P> {
             updating: Arc::default(),
             awaited: Mutex::default(),
             generation: AtomicU64::new(0),
+            clean_at: AtomicU64::new(0),
+            purge: AtomicU64::new(0),
             trail: Arc::default(),
             progress: Progress::default(),
         }
@@ -77,10 +84,13 @@ impl<P: ReadersPart> Mirror<P> {
         if self.is_loaded() {
             return;
         }
+        // First, since another process may store a later copy meanwhile.
+        let clean_at = if P::KEEPS_TITLES { self.state.clean_at::<P>().await } else { 0 };
         let stored = self.state.part::<P>().await;
         self.loaded.get_or_init(|| {
             let Some((part, changes, manifests)) = stored.and_then(|stored| stored.open()) else { return };
             self.lineage.learn(&manifests);
+            self.clean_at.store(clean_at, SeqCst);
             *self.updating.try_lock().expect("nothing else has used it") = changes;
             *self.current.lock() = Some(Arc::new(part));
         });
@@ -230,7 +240,14 @@ impl<P: ReadersPart> Mirror<P> {
         }
         self.lineage.learn(&update.manifests);
         let (current, trail, manifests) = (self.current.clone(), self.trail.clone(), update.manifests.clone());
-        let section = update.checkpoint.as_ref().and(update.sections.pop());
+        let section = update.checkpoint.as_ref().map(|part| part.id().number).zip(update.sections.pop());
+        let purge = manifests.iter().map(|manifest| manifest.purged_up_to()).max().unwrap_or(0);
+        // Any of the commits that it passes over may have been one too.
+        let log_start = manifests.last().map_or(0, |newest| newest.log_start());
+        let unseen = if self.id().is_none_or(|have| have.number < log_start) && section.is_some() { log_start } else { 0 };
+        if purge.max(unseen) > self.purge.load(SeqCst) {
+            self.state.note_purge(purge.max(unseen)).await;
+        }
         let _updating = offload(move || {
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
@@ -254,19 +271,59 @@ impl<P: ReadersPart> Mirror<P> {
         })
         .await?;
         // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
-        if let Some(section) = section {
-            _ = self.state.keep_checkpoint::<P>(|| section).await;
+        if let Some((number, section)) = section {
+            self.clean_at.store(number, SeqCst);
+            self.purge.store(0, SeqCst);
+            self.keep(number, || section).await;
         }
-        _ = self.state.keep_manifests::<P>(&manifests).await;
+        if self.to_keep().is_some() {
+            _ = self.state.keep_manifests::<P>(&manifests).await;
+        }
+        if unseen > 0 {
+            _ = self.state.remove_parts_behind(unseen).await;
+        }
+        if purge > self.purge.load(SeqCst) {
+            self.rid_the_store_of(purge).await;
+        }
         Ok(())
+    }
+
+    /// An index is stored afresh. A listing cannot be rid of a title here, so the next start downloads it.
+    async fn rid_the_store_of(&self, purge: u64) {
+        if !P::KEEPS_TITLES && self.state.clean_at::<P>().await < purge {
+            self.keep_whole().await;
+        }
+        if self.state.remove_parts_from_before(purge).await.is_ok() {
+            self.purge.store(purge, SeqCst);
+        }
+    }
+
+    /// The copy and the snapshot at which it is clean, unless it has a purged title.
+    fn to_keep(&self) -> Option<(Arc<P>, u64)> {
+        let part = self.view()?;
+        let clean_at = if P::KEEPS_TITLES { self.clean_at.load(SeqCst) } else { part.id().number };
+        (clean_at >= self.purge.load(SeqCst)).then_some((part, clean_at))
+    }
+
+    async fn keep_whole(&self) {
+        if let Some((part, clean_at)) = self.to_keep() {
+            self.keep(clean_at, move || part.to_bytes().into()).await;
+        }
+    }
+
+    async fn keep(&self, clean_at: u64, section: impl FnOnce() -> Bytes + Send + 'static) {
+        if self.state.keep_checkpoint::<P>(section).await.is_ok() {
+            _ = self.state.note_clean_at::<P>(clean_at).await;
+        }
     }
 
     /// Merges a long log into the checkpoint.
     pub async fn tidy(&self) {
         let mut changes = self.updating.clone().lock_owned().await;
-        let Some(old) = self.view().filter(|_| *changes > LONGEST_LOG) else { return };
-        _ = self.state.keep_checkpoint::<P>(move || old.to_bytes().into()).await;
-        *changes = 0;
+        if *changes > LONGEST_LOG {
+            self.keep_whole().await;
+            *changes = 0;
+        }
     }
 }
 

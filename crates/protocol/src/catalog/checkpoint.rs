@@ -64,6 +64,9 @@ pub trait ReadersPart: Part {
     /// Whether the fronts of a large library's manifests are all that it needs.
     const TAKES_FRONTS: bool = false;
 
+    /// Whether it goes on holding the names and details that later manifests take away.
+    const KEEPS_TITLES: bool = false;
+
     /// Whether it can tell that its library is large.
     fn is_of_a_large_library(&self) -> bool {
         false

@@ -362,6 +362,16 @@ impl Manifest {
     pub fn log_start(&self) -> u64 {
         self.earlier_checkpoints[2]
     }
+
+    /// The last snapshot that it shows to be a purge, or the checkpoint after one, or else 0. Manifests up to that number, and
+    /// checkpoints before it, may have a purged title. It shows that until the third checkpoint afterwards.
+    pub fn purged_up_to(&self) -> u64 {
+        match self.earlier_checkpoints {
+            _ if !self.archive.purged.is_empty() => self.number,
+            [_, second, third] if second == third => third,
+            _ => 0,
+        }
+    }
 }
 
 impl Roster {

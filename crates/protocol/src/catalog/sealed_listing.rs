@@ -142,6 +142,7 @@ impl Part for SealedListing {
 
 impl ReadersPart for SealedListing {
     const NAME: &str = "listing";
+    const KEEPS_TITLES: bool = true;
 
     fn to_bytes(&self) -> Vec<u8> {
         self.runs.iter().map(|run| run.to_bytes().expect("a device's copy is in memory")).concat()

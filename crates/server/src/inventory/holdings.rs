@@ -61,10 +61,18 @@ impl Inventory {
     /// No piece or history is left here that only snapshots before this one need.
     pub fn erased_up_to(&self) -> u64 {
         // Its older checkpoints stay until it has the newest.
-        if self.lacks_checkpoint {
+        if self.lacks_checkpoint || self.leases.has_uploads_in_doubt() {
             return 0;
         }
         self.leftovers.erased_up_to(|file| self.needs(file)).min(self.history_erased_up_to())
+    }
+
+    /// Whether this server would no longer keep such a file.
+    pub fn is_past(&self, file: File) -> bool {
+        match file {
+            File::Blob(checkpoint, _) => checkpoint < self.history_needed_from,
+            _ => !self.needs(file) && !self.leftovers.contains(file),
+        }
     }
 
     /// Our pieces of what a commit writes.

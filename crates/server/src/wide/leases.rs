@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, WideRow, WideRows};
 use lanternfold_protocol::ranges::Range;
-use lanternfold_protocol::timing::{HOLD_LIFETIME, lease};
+use lanternfold_protocol::timing::{CATCH_UP_WAIT, HOLD_LIFETIME, RETENTION, lease};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{AccountId, Recent, Refusal};
 use lanternfold_scheme::Scheme;
@@ -38,6 +38,8 @@ pub struct Leases {
     /// The rows of earlier snapshots are not known.
     oldest: u64,
     shelved: BTreeMap<(NameTag, [u8; 16]), Shelf>,
+    /// When each name was last purged. `None` stands for any, where commits were passed over.
+    purged: BTreeMap<Option<NameTag>, Instant>,
     /// Pieces that were read lately, and checked.
     pub cache: Recent<Digest, Bytes>,
 }
@@ -60,8 +62,8 @@ pub struct Needed {
 
 impl Default for Leases {
     fn default() -> Self {
-        let (rows, dropped, oldest, shelved) = Default::default();
-        Self { rows, dropped, oldest, shelved, cache: Recent::new(CACHE_BYTES) }
+        let (rows, dropped, oldest, shelved, purged) = Default::default();
+        Self { rows, dropped, oldest, shelved, purged, cache: Recent::new(CACHE_BYTES) }
     }
 }
 
@@ -95,9 +97,20 @@ impl Leases {
         if !commit.archive.purged.is_empty() {
             self.dropped.values_mut().for_each(|dropped| dropped.is_leased = false);
             self.shelved.retain(|(tag, _), _| !commit.archive.purged.contains(tag));
+            commit.archive.purged.iter().for_each(|&tag| self.doubt_uploads(Some(tag)));
             self.cache.retain(|_, _| false);
         }
         has_dropped_a_missing_one
+    }
+
+    /// An upload of this name, or of any, may have been committed and purged, while its last pieces are still on their way here.
+    /// So it stays only if it is seen to go on.
+    pub fn doubt_uploads(&mut self, of: Option<NameTag>) {
+        self.purged.insert(of, Instant::now());
+    }
+
+    pub fn has_uploads_in_doubt(&self) -> bool {
+        self.shelved.iter().any(|(&(tag, _), &(_, last))| is_in_doubt(&self.purged, tag, last))
     }
 
     pub fn note_shelved(&mut self, upload: (NameTag, [u8; 16]), by: Writer, root: Digest) -> Result<(), Refusal> {
@@ -120,7 +133,9 @@ impl Leases {
             self.oldest = self.oldest.max(dropped.by);
         }
         self.dropped.iter_mut().for_each(|(id, it)| it.is_leased &= it.at.elapsed() < lease(self.rows[id].1));
-        self.shelved.retain(|_, (_, last)| last.elapsed() < HOLD_LIFETIME);
+        let lifetime = |tag, last| if is_in_doubt(&self.purged, tag, last) { RETENTION } else { HOLD_LIFETIME };
+        self.shelved.retain(|&(tag, _), &mut (_, last)| last.elapsed() < lifetime(tag, last));
+        self.purged.retain(|_, at| at.elapsed() < HOLD_LIFETIME);
         let leased = self.dropped.iter().filter(|(_, it)| it.is_leased).flat_map(|(id, _)| &self.rows[id].0.roots);
         leased.chain(self.shelved.values().flat_map(|(roots, _)| roots.keys())).copied()
     }
@@ -145,6 +160,11 @@ impl Leases {
     }
 }
 
+/// Of an upload whose `last` piece came then.
+fn is_in_doubt(purged: &BTreeMap<Option<NameTag>, Instant>, tag: NameTag, last: Instant) -> bool {
+    [None, Some(tag)].iter().filter_map(|of| purged.get(of)).any(|&at| last < at + CATCH_UP_WAIT)
+}
+
 impl Inventory {
     /// The stripes of a range at this snapshot, or why they are not here. `None` until the snapshot is.
     pub fn stripes_of_range(
@@ -162,5 +182,31 @@ impl Inventory {
             Some(needed) if needed.iter().all(|stripe| self.volumes.has(&stripe.root)) => Some(Ok(needed)),
             Some(_) => Some(Err(Refusal::Rebuilding)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::Account;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_may_have_been_purged_unseen_stays_only_if_it_goes_on() {
+        let (mut leases, by) = (Leases::default(), (Account::own().id(), 0));
+        let shelve = |leases: &mut Leases, upload, root| {
+            leases.note_shelved((NameTag::default(), [upload; 16]), by, Digest([root; 32])).unwrap();
+        };
+        shelve(&mut leases, 1, 1);
+        shelve(&mut leases, 2, 2);
+        leases.doubt_uploads(None);
+        shelve(&mut leases, 3, 3);
+        advance(CATCH_UP_WAIT).await;
+        shelve(&mut leases, 2, 4);
+        assert!(leases.sweep().count() == 4 && leases.has_uploads_in_doubt());
+        advance(2 * RETENTION).await;
+        assert_eq!(Vec::from_iter(leases.sweep()), [2, 4].map(|root| Digest([root; 32])));
+        assert!(!leases.has_uploads_in_doubt());
     }
 }

@@ -18,8 +18,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_protocol::scanning::Scanning;
-use lanternfold_protocol::timing::{CHORE_PAUSE, RETRY_PAUSE};
-use lanternfold_protocol::trust::Node;
+use lanternfold_protocol::timing::{CHORE_PAUSE, NODE_PATIENCE, RETRY_PAUSE};
+use lanternfold_protocol::trust::{Node, PublicKey};
 use lanternfold_protocol::{Network, Refusal};
 use lanternfold_scheme::{Fingerprinter, Scheme};
 use lanternfold_server::scan::{Scan, Scannable, Shard, Stored};
@@ -32,7 +32,7 @@ use self::editions::{Editions, Fingerprints};
 use self::feeding::Recent;
 use self::machine::{Holding, Machine};
 use self::placement::{Candidate, Goal, Move, Placed, Placement};
-use crate::messages::Report;
+use crate::messages::{LEASE, Report};
 
 /// The workers that an operator has given a server.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -133,6 +133,18 @@ impl<P: Piece> Pool<P> {
             tracing::info!(workers = crew.workers.len(), slices = crew.slices(), "the list of workers has changed");
             self.changed.notify_waiters();
         }
+    }
+
+    /// Before this start the server had a worker that it lists no more. That one empties itself when its lease ends.
+    pub fn note_abandoned_worker(&self) {
+        self.state.lock().leases_end = Instant::now() + LEASE + NODE_PATIENCE;
+    }
+
+    /// The workers that may hold a part, unless some that it has forgotten may too.
+    pub fn engaged(&self) -> Option<Vec<PublicKey>> {
+        let state = self.state.lock();
+        let nodes = state.machines.iter().map(|machine| &machine.node).chain(&state.crew.workers);
+        (state.leases_end <= Instant::now()).then(|| nodes.map(|node| node.key).collect())
     }
 
     /// The size of the shard if the workers hold it, and otherwise zero.

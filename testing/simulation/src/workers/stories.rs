@@ -3,7 +3,7 @@
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
 use lanternfold_protocol::Service;
-use lanternfold_protocol::messages::{GetErased, State};
+use lanternfold_protocol::messages::{Erased, GetErased, State};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_scheme::Settings;
 use lanternfold_worker::messages::LEASE;
@@ -176,7 +176,7 @@ fn nothing_counts_as_erased_while_a_worker_that_is_cut_off_may_still_hold_it() {
     holds_once(shape(), async |load| {
         let (server, workers) = needed_server(load, 2, 1).await;
         let service = server.state.lock().server.clone().unwrap();
-        let erased = async || decode::<u64>(&service.clone().handle(GetErased.into()).await.unwrap()).unwrap();
+        let erased = async || decode::<Erased>(&service.clone().handle(GetErased.into()).await.unwrap()).unwrap().up_to;
         inject(&load.library, &workers[0], MachineFault::Cut);
         load.write(&load.person(Role::Writer), load.name(0), false).await;
         sleep(LEASE / 2).await;
@@ -199,7 +199,7 @@ fn nor_does_it_if_the_server_was_restarted_and_has_never_heard_from_that_worker(
         load.write(&load.person(Role::Writer), load.name(0), false).await;
         sleep(LEASE / 2).await;
         let service = server.state.lock().server.clone().unwrap();
-        let erased = async || decode::<u64>(&service.clone().handle(GetErased.into()).await.unwrap()).unwrap();
+        let erased = async || decode::<Erased>(&service.clone().handle(GetErased.into()).await.unwrap()).unwrap().up_to;
         assert!(held_bytes(&workers[0]) > 0 && erased().await == 0);
         sleep(LEASE).await;
         assert!(held_bytes(&workers[0]) == 0 && erased().await > 0);

@@ -5,18 +5,27 @@
 
 import { type IDBPDatabase, openDB } from "idb";
 
-/** What is kept is used only under the `label` that it was kept with. */
-export async function readKept(label: string): Promise<Uint8Array | undefined> {
+interface Kept {
+  data: Uint8Array;
+  /** The snapshot at which all of it was made. It may have any title that there has been since. */
+  made: number;
+}
+
+/** What is kept is used only under the `label` that it was kept with, and is otherwise removed. */
+export async function readKept(label: string): Promise<Kept | undefined> {
   return withStore(async (database) => {
-    const kept: { label: string; blob: Blob } | undefined = await database.get("names", "index");
-    return kept?.label === label ? new Uint8Array(await kept.blob.arrayBuffer()) : undefined;
+    const kept: { label: string; blob: Blob; made: number } | undefined = await database.get("names", "index");
+    if (kept?.label !== label) return void (kept && (await database.clear("names")));
+    return { data: new Uint8Array(await kept.blob.arrayBuffer()), made: kept.made };
   });
 }
 
 /** An array that is stored as itself is copied twice on each way. A blob is read straight into place. */
-export async function keep(label: string, data: Uint8Array) {
-  await withStore((database) => database.put("names", { label, blob: new Blob([data as BlobPart]) }, "index"));
+export async function keep(label: string, { data, made }: Kept) {
+  await withStore((database) => database.put("names", { label, blob: new Blob([data as BlobPart]), made }, "index"));
 }
+
+export const removeKept = () => withStore((database) => database.clear("names"));
 
 function upgrade(database: IDBPDatabase) {
   for (const earlier of database.objectStoreNames) database.deleteObjectStore(earlier);

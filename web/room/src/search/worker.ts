@@ -3,7 +3,7 @@
 import { Finder, type ListingUpdate, loadModule, type TextDelivery } from "@lanternfold/reader";
 import { expose } from "comlink";
 import { type Collection, hitOf, pageOf, type Place, type Query, requestOf } from "./index.ts";
-import { keep, readKept } from "./keeping.ts";
+import { keep, readKept, removeKept } from "./keeping.ts";
 import { textPageOf } from "./text.ts";
 
 /** Fewer are indexed about as quickly as they are read back. */
@@ -15,6 +15,9 @@ const KEPT_PATIENCE_MS = 15_000;
 
 const finder = new Finder();
 let keptAs: string | undefined;
+/** The snapshot at which the finder last indexed everything. */
+let made = 0;
+let lastPurge = 0;
 /** The collection that the finder has beside everybody's. */
 let chosen: Collection = null;
 
@@ -25,13 +28,23 @@ const catalog = {
     const tooLate = new Promise<undefined>((resolve) => setTimeout(resolve, KEPT_PATIENCE_MS));
     const [kept] = await Promise.all([Promise.race([readKept(label), tooLate]), loadModule(module)]);
     keptAs = label;
-    if (kept) finder.restore(kept);
+    if (kept) finder.restore(kept.data);
+    made = kept?.made ?? 0;
+  },
+  /** For a library that has become large, of which no update will come. */
+  async stopKeeping() {
+    keptAs = undefined;
+    await removeKept();
   },
   update(update: ListingUpdate) {
     // A collection's names are not left on the device.
     if (update.collection !== null) keptAs = undefined;
-    if (finder.update(update) && keptAs && finder.documents >= FEWEST_DOCUMENTS_KEPT) {
-      setTimeout(() => keptAs && keep(keptAs, finder.data!), AFTER_RESULTS_MS);
+    if (update.lastPurge > Math.max(lastPurge, made)) removeKept();
+    lastPurge = update.lastPurge;
+    if (finder.update(update, made < lastPurge && lastPurge <= update.snapshot)) {
+      made = update.snapshot;
+      const keepUnlessPurged = () => keptAs && made >= lastPurge && keep(keptAs, { data: finder.data!, made });
+      if (finder.documents >= FEWEST_DOCUMENTS_KEPT) setTimeout(keepUnlessPurged, AFTER_RESULTS_MS);
     }
     chosen = update.collection;
     return { snapshot: finder.listing.snapshot, documents: finder.documents, courts: finder.courts };
