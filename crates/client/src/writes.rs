@@ -18,7 +18,7 @@ use crate::{Client, Doubt, Error, Mistake};
 pub struct Stored {
     /// What the librarian says of it.
     pub receipt: Receipt,
-    /// If it is a long PDF and was sent without its text, why.
+    /// If it is a long PDF and was stored without its text, why.
     pub lacks_text: Option<Caution>,
     /// The name has these bytes for as long as it is listed with no higher [serial](crate::Listed::serial) than this. It is
     /// 0 if that is not known, as when the commit changed no name.
@@ -66,14 +66,33 @@ impl Client {
                 lacks_text = is_pdf.then_some(Caution::TextUnread);
             }
         }
+        let has_text = upload.text.is_some() && lacks_text.is_none();
         let receipt = self.store(WriteId::random(), name.clone(), upload).await?;
         // A write needs no keys, so a new device has none to open its commit with.
-        if earlier != earlier.for_one() && self.network.has_outdated_keys() {
+        if (has_text || earlier != earlier.for_one()) && self.network.has_outdated_keys() {
             _ = self.ask(|network| async move { network.keep_keys_current().await }).await;
         }
         let collection = self.scope.apply(&self.keyring(), &name).collection();
         let last_serial = self.network.proofs.last_serial(receipt.snapshot, &self.keyring(), collection);
+        if has_text {
+            lacks_text = self.displaced_text(&name, &receipt).await;
+        }
         Ok(Stored { receipt, lacks_text, last_serial })
+    }
+
+    /// A text never takes the place of a document that somebody uploaded, and no receipt says so. The commit then has the PDF alone.
+    async fn displaced_text(&self, name: &Name, receipt: &Receipt) -> Option<Caution> {
+        let keyring = self.keyring();
+        let name = self.scope.apply(&keyring, name);
+        let stores = |name: &Name| self.network.proofs.stores(receipt.snapshot, keyring.tag(name).short());
+        if !stores(&name)? || stores(&name.of_text()?)? {
+            return None;
+        } else if !receipt.existed {
+            return Some(Caution::TextHasNoName);
+        }
+        // Its text may have stayed as it was.
+        self.refresh_listing_unless_large().await.ok()??;
+        Caution::of_displaced_text(&name, &*self.listing_of(name.collection()).ok()??)
     }
 
     /// Deletes a document, and with a long PDF its text.

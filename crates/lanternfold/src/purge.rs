@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use lanternfold_client::{Catalog, Client, Error, Logged, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::Item;
+use lanternfold_protocol::catalog::{Item, NameTag};
 use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::timing::RETENTION;
 use tokio::time::{Instant, sleep};
@@ -41,12 +41,17 @@ impl Purge {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         online(async {
             let name = client.scoped(name).await?;
+            let catalog = client.admin().catalog(None).await?;
+            // If the log cannot tell, the order is carried out all the same.
+            let was_there = if has_any_version(&catalog, &name) { Ok(true) } else { is_in_the_log(&client, &name).await };
+            let why = "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
+            anyhow::ensure!(!matches!(was_there, Ok(false)), Failure(Code::NotFound, why.into()));
             let receipt = client.admin().purge(name.clone()).await?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
             let why = "its words may still be in the index of the text; purge again when this is mended";
             // An indexer may be building from a catalog that had the document.
             let overtaken = client.admin().overtake_indexers().await.context(why)?;
-            let catalog = client.admin().catalog(None).await?;
+            let catalog = client.admin().catalog(Some(catalog)).await?;
             if catalog.text_index().exists() {
                 crate::index::bring_to(Goal::Exact, Some(overtaken), session).await.context(why)?;
                 eprintln!("Its words are out of the index of the text.");
@@ -55,22 +60,27 @@ impl Purge {
             let copies = report_on_servers(&client, erased).await?;
             report_on_relays(&client, erased).await?;
             if !receipt.existed {
-                check_it_was_ever_there(&client, &name).await?;
+                was_there.context("no document had that name just now, and the log cannot tell whether one ever had")?;
+                eprintln!("The document had been deleted or purged before.");
             }
             report_on_copies(&client, &name, copies).await
         })?
     }
 }
 
-/// A misspelling must not pass for a purge. The log tells it from a deleted document, and from a purge that is repeated.
-async fn check_it_was_ever_there(client: &Client, name: &Name) -> Result<()> {
+fn has_any_version(catalog: &Catalog, name: &Name) -> bool {
+    let tags = NameTag::purged_with(catalog.keyring(), name);
+    catalog.get(name).is_some() || catalog.archive().versions().any(|kept| tags.contains(&kept.tag))
+}
+
+/// A misspelling must neither pass for a purge nor bar that name. The log tells it from a document whose versions have expired,
+/// and from a purge that is repeated.
+async fn is_in_the_log(client: &Client, name: &Name) -> Result<bool> {
     let mut was_there = false;
-    let read = client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await;
-    read.context("no document has that name now, and the log must tell whether one ever had; purge again")?;
-    let why = "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
-    anyhow::ensure!(was_there, Failure(Code::NotFound, why.into()));
-    eprintln!("The document had been deleted or purged before.");
-    Ok(())
+    let (log, ..) = client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await?;
+    let why = "a part of it was given up; check the spelling, and --collection";
+    anyhow::ensure!(was_there || log.gap.is_none(), Failure(Code::NotFound, why.into()));
+    Ok(was_there)
 }
 
 /// Returns a snapshot that needs nothing of what was purged at snapshot `purged`.
@@ -194,6 +204,7 @@ async fn came_after_the_move(client: &Client, name: &Name) -> bool {
 }
 
 fn name_each(remnants: &Remnants) {
+    let mut by_place = BTreeMap::<String, Vec<&str>>::new();
     for (at, remnant) in remnants.iter().flat_map(|(at, all)| all.iter().map(move |one| (at, one))) {
         let folder = |path| shown(Path::new(path));
         let place = match remnant {
@@ -202,6 +213,7 @@ fn name_each(remnants: &Remnants) {
             Remnant::Copy(path) => format!("in the copy {}", folder(path)),
             Remnant::BeforeMigration(path) => format!("in {}, from before the migration and unsealed", folder(path)),
         };
-        eprintln!("The server at {at} may still have pieces of it {place}.");
+        by_place.entry(place).or_default().push(at);
     }
+    by_place.iter().for_each(|(place, at)| eprintln!("Pieces of it may remain {place}, at {}.", at.join(", ")));
 }

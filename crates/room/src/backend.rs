@@ -263,6 +263,7 @@ impl Backend {
         self.show(receipt).await;
         let listing = self.library.listing().filter(|_| is_pdf);
         cautions.extend(listing.and_then(|listing| Caution::of_displaced_text(&name, &listing)));
+        cautions.dedup();
         Ok((receipt, cautions))
     }
 

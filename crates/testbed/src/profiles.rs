@@ -21,7 +21,7 @@ pub fn hand_out(
     let (mut roster, mut vault) = (roster.clone(), vault(roster, tenant)?);
     // People keep their keys, so that copies of their profiles stay members.
     let person = |name: String, role| {
-        let earlier = Profile::load(dir.join(format!("{name}.toml"))).ok().filter(|it| it.library == tenant.public());
+        let earlier = Profile::load(dir.join(format!("{}.toml", name.replace('/', "%2F")))).ok().filter(|it| it.library == tenant.public());
         let earlier = earlier.map(|it| it.secret_key).filter(|key| !roster.revoked.contains(&key.public()));
         (name, role, earlier.unwrap_or_else(SigningKey::generate))
     };
@@ -67,11 +67,10 @@ pub fn vault(roster: &Roster, root: &SigningKey) -> Result<Vault> {
     Ok(if roster.keys.edition == 0 { Vault::founding(root) } else { roster.keys.open(root)? })
 }
 
-/// Checks that these can name collections, and their profiles' files.
+/// Checks that these can name collections.
 pub fn check_names(collections: &[String]) -> Result<()> {
     let mut made = Collections::default();
     for name in collections {
-        require!(!name.contains('/'), "{name:?} has a slash, and so cannot be part of a profile's name");
         made.create(name).map_err(|error| bad_input!("{error}"))?;
     }
     Ok(())

@@ -18,6 +18,9 @@ library = Up()
 need(library.reader.must("get", "sealed").data == SECRET, "the library was not migrated")
 if CONTROL:
     shutil.rmtree("library/before-migration")
+library.writer.store("later", "The old copy never had this.")
+if (purge := library.admin("purge", "later")).code:
+    verdict(False, "success for a document that came after the migration", purge)
 purge = library.admin("purge", "sealed")
 if purge.code and "migrat" in purge.err:
     verdict(True, EXPECTED, purge)

@@ -52,6 +52,11 @@ impl Proofs {
         self.confirmed.lock().insert(manifest.number, manifest, 1);
     }
 
+    /// Whether a write's commit stores anything under the name of this short hash. Its receipt must just have been confirmed.
+    pub fn stores(&self, snapshot: u64, key: u64) -> Option<bool> {
+        Some(self.confirmed.lock().get(&snapshot)?.moves.iter().any(|it| it.key == key && it.to.is_some()))
+    }
+
     /// See [`Stored::last_serial`](crate::Stored::last_serial). The write's receipt must just have been confirmed.
     pub fn last_serial(&self, snapshot: u64, keyring: &Keyring, collection: CollectionId) -> u64 {
         let Some(manifest) = self.confirmed.lock().get(&snapshot) else { return 0 };

@@ -123,17 +123,14 @@ impl Shortlist {
         let ((typed, court, years), before) = (understood(query, is_by_name), Progress::of(query));
         let start = before.results + self.skipped.len() / MARK_DIGITS;
         let judge = |is_lenient| {
-            let judged = records.iter().filter_map(|(found, name, record)| {
+            // The words that found an outdated one may be those of a document that was deleted.
+            let judged = records.iter().filter(|(.., record)| is_by_name || !record.is_outdated).filter_map(|(found, name, record)| {
                 let segment = Segment::new([record.listed()].into_iter());
                 let verdict = segment.scan(&typed, court.as_ref(), years).matches(&[], is_lenient).pop()?;
                 let was_sought = is_by_name || found.identity.is_some();
                 let unconfirmed = verdict.is_unconfirmed || record.is_outdated && was_sought;
                 let hit = Hit { near: verdict.near, unconfirmed, ..record.hit() };
-                let mut hit = if is_by_name { hit } else { marked(hit, found) };
-                if record.is_outdated && !is_by_name {
-                    // The words that found it may be those of an earlier version.
-                    (hit.near, hit.inferred) = (Some(Near::Words), false);
-                }
+                let hit = if is_by_name { hit } else { marked(hit, found) };
                 Some((verdict.rank, found, name, hit))
             });
             let sorted =

@@ -36,6 +36,7 @@ impl Remarks {
         self.left_out.iter().for_each(|(path, why)| on_left_out(path, why));
         for (caution, mut paths) in self.cautions {
             paths.sort();
+            paths.dedup();
             let named = if matches!(caution, Caution::Scan | Caution::NoText) { MOST_NAMED } else { paths.len() };
             paths.iter().take(named).for_each(|path| eprintln!("lanternfold: {}: {caution}", shown(path)));
             if let Some(more @ 1..) = paths.len().checked_sub(named) {

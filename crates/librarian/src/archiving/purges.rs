@@ -33,6 +33,11 @@ impl Purges {
         self.due.insert(mark);
     }
 
+    /// Whether it is among the marks, without reading the log.
+    pub fn has(&self, mark: NameTag) -> bool {
+        self.due.contains(&mark)
+    }
+
     /// Fails unless no purge has ever left any of these `marks`.
     pub async fn check(
         &mut self,
@@ -71,7 +76,7 @@ impl Purges {
 }
 
 impl Archivist {
-    /// Reads the whole log for the names that were purged.
+    /// Reads the whole log for the names that were purged. One that never had a document was misspelled, and is left out.
     pub async fn purges_in_the_log(
         &self,
         members: &Members,
@@ -81,13 +86,18 @@ impl Archivist {
         let unreadable = |why: &dyn std::fmt::Display| {
             Refusal::Unavailable(format!("cannot tell whether it was purged, as part of the log cannot be read: {why}"))
         };
-        let mut purged = BTreeSet::new();
+        let (mut purged, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        let (mut next, mut has_a_gap) = (1, false);
         for volume in archive.shelf(Shelf::Log) {
             let items = self.read(members, volume).await.map_err(|why| unreadable(&why))?;
             for item in items.iter().filter(|item| item.entry < Item::AFTER_A_MOVE) {
                 let LogPage { entries, .. } = item.open(keyring).map_err(|why| unreadable(&why))?;
-                let purges = entries.iter().filter(|entry| entry.action == Action::Purge);
-                purged.extend(purges.map(|entry| NameTag::of(keyring, &entry.name, false)));
+                has_a_gap |= std::mem::replace(&mut next, item.entry + entries.len() as u64) != item.entry;
+                for entry in entries.iter().filter(|it| matches!(it.action, Action::Delete | Action::Restore(None) | Action::Purge)) {
+                    let tag = NameTag::of(keyring, &entry.name, false);
+                    removed.extend(entry.existed.then_some(tag));
+                    purged.extend((entry.action == Action::Purge && (has_a_gap || removed.contains(&tag))).then_some(tag));
+                }
             }
         }
         Ok(purged)

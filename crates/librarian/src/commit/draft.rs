@@ -211,7 +211,7 @@ impl<'a> Draft<'a> {
     ) -> Result<bool, Refusal> {
         let logged =
             self.archivist.purges_in_the_log(self.members, &self.keyring, self.parent.seating.catalog.archive());
-        self.deeds.purges.check(barred_by, logged).await?;
+        self.deeds.purges.check(barred_by, logged).await.map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
         let content = if matches!(edit, Edit::Purge) { self.last_content_of(name).await } else { None };
         let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
         content.into_iter().for_each(|mark| self.deeds.purges.note(mark));
@@ -219,6 +219,16 @@ impl<'a> Draft<'a> {
             self.deeds.purges.keep_what_was_read();
         }
         Ok(existed)
+    }
+
+    /// To leave out purged bytes is no failure, unless a document stays that they were to replace, and that nobody has purged.
+    fn stranding(&self, barred_by: &[NameTag], name: &Name) -> Option<Refusal> {
+        let names = Vec::from_iter(name.of_text().iter().chain([name]).map(|it| NameTag::of(&self.keyring, it, false)));
+        let marks = Vec::from_iter(barred_by.iter().filter(|&&mark| self.deeds.purges.has(mark)));
+        let is_for_its_bytes = !marks.is_empty() && marks.iter().all(|mark| !names.contains(mark));
+        let why = "these bytes were purged under another name, so this document is NOT replaced; to replace it, `put` that one \
+                   file by itself";
+        (is_for_its_bytes && self.plan.has(name)).then(|| Refusal::Invalid(why.into()))
     }
 
     /// The mark of the document that a name has, or else of its newest version. A purge goes on if that cannot be read.

@@ -2,9 +2,10 @@
 //!
 //! Such a retrieval outlasts its snapshot. Nothing but the dropping of a row takes anything from it, so a dropped row is
 //! *leased* to the snapshots that had it, for as long as a slow line takes to get past its last range. Nobody asks for a
-//! lease or renews one, so every server has it, and no reader can make it longer.
+//! lease or renews one, so every server has it, and no reader can make it longer. Deleting one of its documents cuts it
+//! short.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,6 +50,14 @@ struct Dropped {
     at: Instant,
     /// Afterwards it only keeps its place among the rows.
     is_leased: bool,
+    /// When the first of its documents was deleted, if any has been.
+    deleted_at: Option<Instant>,
+}
+
+impl Dropped {
+    fn is_answered_from(&self) -> bool {
+        self.is_leased && self.deleted_at.is_none_or(|at| at.elapsed() <= RETENTION)
+    }
 }
 
 /// One stripe that a range takes in.
@@ -84,7 +93,7 @@ impl Leases {
             if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
                 row.roots.iter().for_each(|&root| volumes.release(root));
                 let is_leased = row.kept_by.is_none();
-                self.dropped.insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased });
+                self.dropped.insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased, deleted_at: None });
             }
         }
         let has_dropped_a_missing_one = volumes.missing() < missing;
@@ -92,6 +101,12 @@ impl Leases {
             row.roots.iter().for_each(|&root| volumes.need(root));
             self.shelved.values_mut().for_each(|(roots, _)| roots.retain(|root, _| !row.roots.contains(root)));
             self.rows.insert(id, (row.clone(), row.slots()));
+        }
+        let deleted = BTreeSet::from_iter(commit.moves.iter().filter(|it| it.to.is_none()).map(|it| it.key));
+        for (id, dropped) in &mut self.dropped {
+            if self.rows[id].0.lodgers.iter().any(|lodger| deleted.contains(&lodger.key)) {
+                dropped.deleted_at.get_or_insert_with(Instant::now);
+            }
         }
         // Any of them may hold what is purged.
         if !commit.archive.purged.is_empty() {
@@ -151,7 +166,7 @@ impl Leases {
             let (kind, stripe) = if row.is_shared() { (0, number) } else { (1, number / scheme.seats) };
             // Every server passes over the same rows, and a row that has ended has nothing more for any reader.
             if let Some(&root) = row.roots.get(stripe).filter(|_| number < *slots && counts[kind] < range.rows[kind]) {
-                dropped.is_none_or(|it| it.is_leased).then_some(())?;
+                dropped.is_none_or(Dropped::is_answered_from).then_some(())?;
                 needed.push(Needed { kind, row: counts[kind] as usize, root });
             }
             counts[kind] += 1;

@@ -129,7 +129,8 @@ export class Batch {
       const problem = await library.settle(outcome.receipt.snapshot);
       const lack =
         !problem && (entry.file?.size ?? 0) > library.about.slotBytes && (await library.displacedText(entry));
-      outcome = problem ? failed(problem) : { ...outcome, cautions: [...outcome.cautions, ...(lack ? [lack] : [])] };
+      const isNews = lack && outcome.cautions.every(({ message }) => message !== lack.message);
+      outcome = problem ? failed(problem) : { ...outcome, cautions: [...outcome.cautions, ...(isNews ? [lack] : [])] };
       this.#settling.delete(entry);
     }
     this.#conclude(entry, outcome);

@@ -170,3 +170,42 @@ async fn a_listing_on_which_manifests_have_piled_up_gives_way_to_a_checkpoint() 
         assert_eq!((listing.id(), listing.to_bytes().len() > Blob::MAX_BYTES), (manifest.id(), is_long));
     }
 }
+
+#[tokio::test]
+async fn whichever_part_hears_of_a_purge_the_store_keeps_its_title_in_neither() {
+    const TITLE: &[u8] = b"Marrowby v. Quince";
+    let mut parent = Digest::default();
+    let commit = |number| {
+        let mut commit = Commit { number, parent, ..Commit::default() };
+        commit.named = if number == 1 { TITLE.into() } else { Bytes::new() };
+        commit.archive.purged.extend((number == 2).then(lanternfold_protocol::catalog::NameTag::default));
+        Some(Arc::new(Manifest::new(commit))).inspect(|manifest| parent = manifest.id().manifest)
+    };
+    let source = Counting { chain: (1..=3).filter_map(commit).collect(), ..twenty_commits(Duration::ZERO) };
+    for is_the_index in [true, false] {
+        let state = State::new(Arc::new(crate::store::MemoryStore::default()));
+        let index = Mirror { state: state.clone(), ..new_mirror() };
+        let listing = Mirror::<SealedListing>::new(state.clone(), Arc::default());
+        *listing.current.lock() = Some(Arc::default());
+        let holders = async || {
+            let mut values = Vec::new();
+            for prefix in ["index/checkpoint", "index/changes/", "listing/checkpoint", "listing/changes/"] {
+                values.extend(state.store().get_all(prefix).await.unwrap());
+            }
+            values.iter().filter(|value| value.windows(TITLE.len()).any(|part| part == TITLE)).count()
+        };
+        let [first, last] = [0, 2].map(|at| source.chain[at].id());
+        index.advance(&source, first, patience()).await.unwrap();
+        listing.advance(&source, first, patience()).await.unwrap();
+        assert_eq!(holders().await, 2);
+        if is_the_index {
+            index.advance(&source, last, patience()).await.unwrap();
+        } else {
+            listing.advance(&source, last, patience()).await.unwrap();
+            *listing.updating.lock().await = LONGEST_LOG + 1;
+            listing.tidy().await;
+        }
+        assert_eq!((holders().await, state.last_purge().await), (0, 2));
+        assert_eq!(state.part::<Index>().await.is_some(), is_the_index);
+    }
+}
