@@ -137,7 +137,8 @@ fn main() -> ExitCode {
     let takes_a_collection = given.subcommand_name().is_some_and(|name| IN_A_COLLECTION.contains(&name));
     let Cli { session, command } = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit());
     lanternfold_node::allow_many_connections();
-    let may_hear_of_a_purge = takes_a_collection || matches!(command, Command::Export(_) | Command::GiveUp(_) | Command::Open(_));
+    let may_hear_of_a_purge =
+        takes_a_collection || matches!(command, Command::Export(_) | Command::GiveUp(_) | Command::Open(_));
     let outcome = match command {
         // What a node acknowledges rests on how Linux syncs files.
         Command::Up(_) | Command::Serve(_) | Command::Migrate(_) if !cfg!(target_os = "linux") => {

@@ -43,8 +43,10 @@ impl Purge {
             let name = client.scoped(name).await?;
             let catalog = client.admin().catalog(None).await?;
             // If the log cannot tell, the order is carried out all the same.
-            let was_there = if has_any_version(&catalog, &name) { Ok(true) } else { is_in_the_log(&client, &name).await };
-            let why = "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
+            let was_there =
+                if has_any_version(&catalog, &name) { Ok(true) } else { is_in_the_log(&client, &name).await };
+            let why =
+                "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
             anyhow::ensure!(!matches!(was_there, Ok(false)), Failure(Code::NotFound, why.into()));
             let receipt = client.admin().purge(name.clone()).await?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
@@ -60,7 +62,8 @@ impl Purge {
             let copies = report_on_servers(&client, erased).await?;
             report_on_relays(&client, erased).await?;
             if !receipt.existed {
-                was_there.context("no document had that name just now, and the log cannot tell whether one ever had")?;
+                was_there
+                    .context("no document had that name just now, and the log cannot tell whether one ever had")?;
                 eprintln!("The document had been deleted or purged before.");
             }
             report_on_copies(&client, &name, copies).await
@@ -77,7 +80,8 @@ fn has_any_version(catalog: &Catalog, name: &Name) -> bool {
 /// and from a purge that is repeated.
 async fn is_in_the_log(client: &Client, name: &Name) -> Result<bool> {
     let mut was_there = false;
-    let (log, ..) = client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await?;
+    let (log, ..) =
+        client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await?;
     let why = "a part of it was given up; check the spelling, and --collection";
     anyhow::ensure!(was_there || log.gap.is_none(), Failure(Code::NotFound, why.into()));
     Ok(was_there)
@@ -168,7 +172,8 @@ async fn report_on_relays(client: &Client, erased: u64) -> Result<()> {
 /// Returns what they cannot erase.
 async fn report_on_servers(client: &Client, erased: u64) -> Result<Remnants> {
     sleep(RETENTION).await;
-    let Erasing { done, down, late, mut remnants } = until_all_say_so(erased, async || client.admin().erased().await).await?;
+    let Erasing { done, down, late, mut remnants } =
+        until_all_say_so(erased, async || client.admin().erased().await).await?;
     eprintln!("{} servers have erased their pieces of it.", done.len());
     down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
     late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
@@ -188,7 +193,8 @@ async fn report_on_copies(client: &Client, name: &Name, mut copies: Remnants) ->
         copies.values_mut().for_each(|all| all.retain(|one| !is_old(one)));
     }
     name_each(&copies);
-    let why = "it is gone from the library, but not from those copies; have their operators delete them, and purge again";
+    let why =
+        "it is gone from the library, but not from those copies; have their operators delete them, and purge again";
     anyhow::ensure!(copies.values().all(Vec::is_empty), Failure(Code::Refused, why.into()));
     Ok(())
 }
@@ -198,7 +204,8 @@ async fn came_after_the_move(client: &Client, name: &Name) -> bool {
     let mut first = None;
     let note = |one: Logged| first = first.or((one.write.name == *name).then_some((one.number, one.write.existed)));
     let Ok((log, archive, pages)) = client.admin().pass_over_log(note).await else { return false };
-    let since_the_move = |first: Option<u64>, item: Item| (item.entry != Item::AFTER_A_MOVE).then(|| first.unwrap_or(item.entry));
+    let since_the_move =
+        |first: Option<u64>, item: Item| (item.entry != Item::AFTER_A_MOVE).then(|| first.unwrap_or(item.entry));
     let since = pages.items(&archive).fold(None, since_the_move);
     log.gap.is_none() && first.zip(since).is_some_and(|((entry, existed), since)| !existed && entry >= since)
 }

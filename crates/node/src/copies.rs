@@ -82,7 +82,8 @@ impl Copies for Nearby {
     fn find(&self) -> Vec<Copy> {
         let beside = self.beside();
         let of_up = Some(self.data.join("../..")).filter(|dir| dir.join(BEFORE_MIGRATION).join("nodes").exists());
-        let old = beside.iter().chain([&self.data]).chain(&of_up).flat_map(|it| it.join(BEFORE_MIGRATION).canonicalize());
+        let old =
+            beside.iter().chain([&self.data]).chain(&of_up).flat_map(|it| it.join(BEFORE_MIGRATION).canonicalize());
         let old = old.filter(|path| !names(path).is_ok_and(|names| names.is_empty()));
         let mut copies = Vec::from_iter(old.map(|path| Copy { path, purpose: Purpose::Migration, files: Vec::new() }));
         copies.extend(beside.into_iter().filter_map(|path| self.copy_in(path)).chain(self.founding()));

@@ -199,7 +199,8 @@ async fn start(
             let own = scan::open(settings, &roster.scheme, !crew.workers.is_empty())?;
             let scan = Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster)), crew.clone());
             let engaged = workers::Engaged::recall(&list, &scan, &crew);
-            let copies = Arc::new(copies::Nearby::new(settings, Mark { library: settings.library, server: key.public() }));
+            let copies =
+                Arc::new(copies::Nearby::new(settings, Mark { library: settings.library, server: key.public() }));
             let server = Server::open(key, schedule, membership, disk, scan.clone())
                 .await
                 .with_context(|| format!("cannot use {}", settings.data.display()))?;

@@ -155,7 +155,9 @@ impl Server {
         let copies = copies.clone();
         let remove = move |(copy, past): (Copy, Vec<File>)| {
             let outcome = copies.remove(&copy, &past);
-            outcome.inspect_err(|error| tracing::warn!(%error, copy = %copy.path.display(), "cannot clear a copy")).is_ok()
+            outcome
+                .inspect_err(|error| tracing::warn!(%error, copy = %copy.path.display(), "cannot clear a copy"))
+                .is_ok()
         };
         offload(move || outdated.into_iter().map(remove).filter(|is_cleared| !is_cleared).count() == 0).await
     }

@@ -21,7 +21,9 @@ pub fn hand_out(
     let (mut roster, mut vault) = (roster.clone(), vault(roster, tenant)?);
     // People keep their keys, so that copies of their profiles stay members.
     let person = |name: String, role| {
-        let earlier = Profile::load(dir.join(format!("{}.toml", name.replace('/', "%2F")))).ok().filter(|it| it.library == tenant.public());
+        let earlier = Profile::load(dir.join(format!("{}.toml", name.replace('/', "%2F"))))
+            .ok()
+            .filter(|it| it.library == tenant.public());
         let earlier = earlier.map(|it| it.secret_key).filter(|key| !roster.revoked.contains(&key.public()));
         (name, role, earlier.unwrap_or_else(SigningKey::generate))
     };

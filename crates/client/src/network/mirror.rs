@@ -244,7 +244,8 @@ impl<P: ReadersPart> Mirror<P> {
         let purge = manifests.iter().map(|manifest| manifest.purged_up_to()).max().unwrap_or(0);
         // Any of the commits that it passes over may have been one too.
         let log_start = manifests.last().map_or(0, |newest| newest.log_start());
-        let unseen = if self.id().is_none_or(|have| have.number < log_start) && section.is_some() { log_start } else { 0 };
+        let unseen =
+            if self.id().is_none_or(|have| have.number < log_start) && section.is_some() { log_start } else { 0 };
         if purge.max(unseen) > self.purge.load(SeqCst) {
             self.state.note_purge(purge.max(unseen)).await;
         }

@@ -124,15 +124,17 @@ impl Shortlist {
         let start = before.results + self.skipped.len() / MARK_DIGITS;
         let judge = |is_lenient| {
             // The words that found an outdated one may be those of a document that was deleted.
-            let judged = records.iter().filter(|(.., record)| is_by_name || !record.is_outdated).filter_map(|(found, name, record)| {
-                let segment = Segment::new([record.listed()].into_iter());
-                let verdict = segment.scan(&typed, court.as_ref(), years).matches(&[], is_lenient).pop()?;
-                let was_sought = is_by_name || found.identity.is_some();
-                let unconfirmed = verdict.is_unconfirmed || record.is_outdated && was_sought;
-                let hit = Hit { near: verdict.near, unconfirmed, ..record.hit() };
-                let hit = if is_by_name { hit } else { marked(hit, found) };
-                Some((verdict.rank, found, name, hit))
-            });
+            let judged = records.iter().filter(|(.., record)| is_by_name || !record.is_outdated).filter_map(
+                |(found, name, record)| {
+                    let segment = Segment::new([record.listed()].into_iter());
+                    let verdict = segment.scan(&typed, court.as_ref(), years).matches(&[], is_lenient).pop()?;
+                    let was_sought = is_by_name || found.identity.is_some();
+                    let unconfirmed = verdict.is_unconfirmed || record.is_outdated && was_sought;
+                    let hit = Hit { near: verdict.near, unconfirmed, ..record.hit() };
+                    let hit = if is_by_name { hit } else { marked(hit, found) };
+                    Some((verdict.rank, found, name, hit))
+                },
+            );
             let sorted =
                 judged.sorted_by_key(|(rank, _, name, hit)| (hit.near.is_some(), *rank, is_by_name.then_some(*name)));
             sorted.map(|(_, found, name, hit)| ((found.shelf, found.number), name, hit)).collect_vec()

@@ -93,10 +93,15 @@ impl Archivist {
             for item in items.iter().filter(|item| item.entry < Item::AFTER_A_MOVE) {
                 let LogPage { entries, .. } = item.open(keyring).map_err(|why| unreadable(&why))?;
                 has_a_gap |= std::mem::replace(&mut next, item.entry + entries.len() as u64) != item.entry;
-                for entry in entries.iter().filter(|it| matches!(it.action, Action::Delete | Action::Restore(None) | Action::Purge)) {
+                for entry in entries
+                    .iter()
+                    .filter(|it| matches!(it.action, Action::Delete | Action::Restore(None) | Action::Purge))
+                {
                     let tag = NameTag::of(keyring, &entry.name, false);
                     removed.extend(entry.existed.then_some(tag));
-                    purged.extend((entry.action == Action::Purge && (has_a_gap || removed.contains(&tag))).then_some(tag));
+                    purged.extend(
+                        (entry.action == Action::Purge && (has_a_gap || removed.contains(&tag))).then_some(tag),
+                    );
                 }
             }
         }

@@ -211,7 +211,11 @@ impl<'a> Draft<'a> {
     ) -> Result<bool, Refusal> {
         let logged =
             self.archivist.purges_in_the_log(self.members, &self.keyring, self.parent.seating.catalog.archive());
-        self.deeds.purges.check(barred_by, logged).await.map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
+        self.deeds
+            .purges
+            .check(barred_by, logged)
+            .await
+            .map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
         let content = if matches!(edit, Edit::Purge) { self.last_content_of(name).await } else { None };
         let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
         content.into_iter().for_each(|mark| self.deeds.purges.note(mark));

@@ -93,7 +93,8 @@ impl Leases {
             if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
                 row.roots.iter().for_each(|&root| volumes.release(root));
                 let is_leased = row.kept_by.is_none();
-                self.dropped.insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased, deleted_at: None });
+                self.dropped
+                    .insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased, deleted_at: None });
             }
         }
         let has_dropped_a_missing_one = volumes.missing() < missing;
