@@ -1,7 +1,6 @@
 # Bug 1117: whole parts of a file were not searched, and nothing said so
 
 **Partly fixed.** A PDF's font that maps letters to another alphabet is noticed only in some cases.
-`import` and Python still do not say when a long PDF's text was not stored since its name is taken.
 
 A review of ordinary files, made within the project, found it. Charts, pictures, attached files, a mailbox's later messages, pages of outlines and the end of a cut-off PDF were neither searched nor listed.
 
@@ -10,7 +9,9 @@ A review of ordinary files, made within the project, found it. Charts, pictures,
 **Fix.** `Prose::unread` writes a mark at the place and flags the file. A PDF has `has_unread_parts`, and a page of outlines is a scan. An upload looks at all pages.
 Mailboxes and RTF's older text boxes are read.
 
-**Tests.** `crates/formats/src/tests/unread.rs`, and `a_pdf_says_when_there_is_more_to_it_than_its_pages_words`.
+`Client::put_with` sees from its commit that a long PDF's text was not stored since the name is taken, so `import` and Python say that too.
+
+**Tests.** `1117-import-hides-a-missing-text.py`, `crates/formats/src/tests/unread.rs`, and `a_pdf_says_when_there_is_more_to_it_than_its_pages_words`.
 
 **Cost and limits.** A PDF of four pages or more is parsed a second time, in full, when it is uploaded.
 Marking every picture would mark every letter with a seal, so one under five square inches is passed over in silence. So is one on a PDF's page that is full of words.

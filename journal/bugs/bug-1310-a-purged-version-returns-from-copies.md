@@ -16,3 +16,6 @@ the copies is still listed, which a purge since would have taken off.
 
 **What is left.** An earlier release's purges have no marks until a folder or a table is first stored after the upgrade. To treat every name as marked until then would erase the older versions of documents
 that nobody purged. `known_bug_1310_a_version_that_an_earlier_release_purged_without_a_mark_stays_out` shows it.
+
+No rule can be right there. Take one history in which the name was purged, stored and replaced, and one in which two other names were stored and it was replaced. The old copies are the same in both, and the newest catalog lists
+one version of the name under the same entry. Only the log's pages since the copies differ, and those were lost with the disks. Reading the log during `give-up` would therefore not help.

@@ -1,8 +1,9 @@
 """One admin carries out a sealing order, and later another admin carries out a second one, of a collection's
-document. control: the same admin carries out both."""
+document. control: the same admin carries out both. With `indexed` the first has also run `index`."""
 
 import glob
 import hashlib
+import sys
 
 from harness.programs import do, must
 from harness.rehearsal import Pilot
@@ -17,6 +18,8 @@ pilot.put("ruling.txt", "Dismissed.")
 pilot.put("sealed.txt", secret, "--collection", "Family")
 must(pilot.issue("indexer", "indexer")("index"))
 deputy = pilot.issue("deputy", "admin")
+if "indexed" in sys.argv:
+    must(deputy("index"))
 must(deputy("purge", "first.txt"))
 print(must((deputy if CONTROL else pilot.admin)("purge", "--collection", "Family", "sealed.txt")))
 for words in (["ls"], ["log"], ["export", "after"]):
@@ -24,6 +27,6 @@ for words in (["ls"], ["log"], ["export", "after"]):
 left = glob.glob("state-deputy/**/" + hashlib.sha256(secret).hexdigest(), recursive=True)
 verdict(
     not left,
-    "a device that never ran `index` has nothing of the purged document's words",
+    "a device that has heard of the purge has nothing of the purged document's words",
     "its state folder has the document's stems and pairs, in a file named by its SHA-256" if left else "it has none",
 )
