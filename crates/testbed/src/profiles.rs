@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use lanternfold_node::settings::write;
-use lanternfold_node::{bad_input, require};
+use lanternfold_node::bad_input;
 use lanternfold_protocol::keyring::{Claimant, Collections, Member, Right, Vault};
 use lanternfold_protocol::trust::{Credential, Profile, Role, Roster, Signed, SigningKey};
 

@@ -15,7 +15,7 @@ use super::segment::Segment;
 use super::text::{MARK_DIGITS, MOST_RESULTS, mark, marked};
 use super::typed::Typed;
 use super::words::marker;
-use super::{Cursor, Hit, LENIENT, Near, Page, Record, SearchRequest, Years, labels};
+use super::{Cursor, Hit, LENIENT, Page, Record, SearchRequest, Years, labels};
 use crate::Name;
 
 /// A search fetches so many blocks of records, and so a page has no more results.
