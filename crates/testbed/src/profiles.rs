@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::Result;
-use lanternfold_node::settings::write;
 use lanternfold_node::bad_input;
+use lanternfold_node::settings::write;
 use lanternfold_protocol::keyring::{Claimant, Collections, Member, Right, Vault};
 use lanternfold_protocol::trust::{Credential, Profile, Role, Roster, Signed, SigningKey};
 
@@ -21,9 +21,7 @@ pub fn hand_out(
     let (mut roster, mut vault) = (roster.clone(), vault(roster, tenant)?);
     // People keep their keys, so that copies of their profiles stay members.
     let person = |name: String, role| {
-        let earlier = Profile::load(dir.join(format!("{}.toml", name.replace('/', "%2F"))))
-            .ok()
-            .filter(|it| it.library == tenant.public());
+        let earlier = Profile::load(dir.join(format!("{name}.toml"))).ok().filter(|it| it.library == tenant.public());
         let earlier = earlier.map(|it| it.secret_key).filter(|key| !roster.revoked.contains(&key.public()));
         (name, role, earlier.unwrap_or_else(SigningKey::generate))
     };
@@ -31,7 +29,7 @@ pub fn hand_out(
     for name in collections {
         let id = vault.collections.find(name).or_else(|_| vault.collections.create(name))?;
         for (role, right) in [(Role::Reader, Right::Read), (Role::Writer, Right::Write)] {
-            let member = person(format!("{role}-{name}"), role);
+            let member = person(format!("{role}-{}", name.replace('/', "%2F")), role);
             vault.collections.add(id, Member::Key(member.2.public()), right)?;
             people.push(member);
         }

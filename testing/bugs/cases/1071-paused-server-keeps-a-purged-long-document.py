@@ -8,7 +8,7 @@ import time
 
 from harness.programs import must, spawn
 from harness.rehearsal import LONG_DOCUMENTS, Rehearsal
-from harness.scene import CONTROL, NEW, no_scene, read, verdict, write
+from harness.scene import CONTROL, NEW, missed_the_moment, no_scene, read, verdict, write
 
 library = Rehearsal(settings=LONG_DOCUMENTS)
 away = library.servers[:6]
@@ -27,7 +27,9 @@ upload = spawn(
     "put.log",
 )
 while not CONTROL and not all(library.files(node, "volume-") for node in away):
-    time.sleep(0.002) if upload.poll() is None else no_scene(read("put.log"))
+    if upload.poll() is not None:
+        no_scene(read("put.log")) if upload.returncode else missed_the_moment("the upload was over")
+    time.sleep(0.002)
 if not CONTROL:
     send(signal.SIGSTOP)
 if upload.wait(100):

@@ -9,7 +9,7 @@ import time
 
 from harness.local import Up
 from harness.programs import must, spawn
-from harness.scene import CONTROL, NEW, no_scene, read, verdict, write
+from harness.scene import CONTROL, NEW, missed_the_moment, no_scene, read, verdict, write
 
 library = Up("--long-documents")
 record = os.urandom(60 << 20)
@@ -33,14 +33,14 @@ def received():
 
 while received() < 500_000:
     if reader.poll() is not None:
-        no_scene(read("get.log"))
+        no_scene(read("get.log")) if reader.returncode else missed_the_moment("the read was over")
 reader.send_signal(signal.SIGSTOP)
 began = time.time()
 must(library.admin("purge", "record.bin") if CONTROL else library.writer("rm", "record.bin"))
 time.sleep(max(0, began + 16 - time.time()))
 had = received()
 if had > len(record) * 3 // 4:
-    no_scene(f"the reader already had {had} bytes")
+    missed_the_moment(f"the reader already had {had} bytes")
 reader.send_signal(signal.SIGCONT)
 code = reader.wait(120)
 is_whole = code == 0 and read("copy") == record

@@ -7,7 +7,9 @@ from harness.local import Up
 from harness.scene import CONTROL, verdict
 
 library = Up("--large-from", 0)
-store(library.writer, [{"name": "report.txt", "text": "He lives in the lighthouse."}, {"name": "a", "text": "Granted."}])
+store(
+    library.writer, [{"name": "report.txt", "text": "He lives in the lighthouse."}, {"name": "a", "text": "Granted."}]
+)
 library.admin.must("index")
 library.writer.must("rm", "report.txt")
 if CONTROL:
