@@ -166,9 +166,9 @@ fn so_does_a_deletion_once_no_query_may_reach_the_document_even_if_it_was_replac
     for (target, is_replaced) in [("deleted", false), ("deleted", true), ("stays", false)] {
         holds_once(shape(), async |load| {
             let writer = load.person(Role::Writer).client;
-            put(&writer, "deleted", 64).await;
+            put(&writer, "deleted", 1024).await;
             let (document, (reader, starts), wanted) =
-                (put(&writer, "stays", 9).await, slowed(load, SECOND / 4), name(target));
+                (put(&writer, "stays", 9).await, slowed(load, SECOND / 15), name(target));
             let delete = async {
                 sleep(SECOND).await;
                 if is_replaced {
@@ -176,8 +176,9 @@ fn so_does_a_deletion_once_no_query_may_reach_the_document_even_if_it_was_replac
                 }
                 writer.delete(name("deleted")).await.unwrap()
             };
-            let (read, _) = tokio::join!(biased; reader.get_as(&wanted, Class::SixtyFour), delete);
-            assert!(read.unwrap().bytes == (target == "stays").then_some(document) && starts.load(Relaxed) == 2);
+            let (read, _) = tokio::join!(biased; reader.get_as(&wanted, Class::TenTwentyFour), delete);
+            let is_right = read.unwrap().bytes == (target == "stays").then_some(document);
+            assert_eq!((is_right, starts.load(Relaxed)), (true, 2), "{target} {is_replaced}");
         });
     }
 }
