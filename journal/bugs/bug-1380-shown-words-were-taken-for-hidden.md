@@ -2,9 +2,14 @@
 
 **Partly fixed.** It came with the fix of bug 1102, and a review of that, made within the project, found it. A sheet for phones or for print hid words on every screen, and a rule that showed words again was skipped if simplecss could not match it.
 
-**Fix.** A media query counts only if it is known to hold on a wide screen, also in a `media` attribute. A sheet in a `template` does not count. A rule that shows is widened until it can be matched: `:not(…)` and earlier siblings are dropped, and an escaped class becomes an attribute.
+**Fix.** Media queries are worked out for a screen of 1280 by 800, and `html/selectors.rs` matches selectors: siblings, places, attributes, escapes, `:not`, `:is` and `:where`. A sheet in a `template` does not count.
+A test that it does not know gives "perhaps". Of such a rule only what shows words counts, so that none is lost.
 
-**What is left,** by a second reading. A widened rule can show words that a browser hides, and hides too much if it also sets `visibility`. A rule that shows is skipped under `(width >= 768px)`, or with a function such as `:nth-child(2)`.
-The sound fix is a library that matches selectors and queries in full.
+**What failed.** The first fix widened a showing rule until simplecss could match it. That showed words which a browser hides, and skipped `:nth-child` and ranges of width.
+Servo's `selectors` was weighed. It wants a whole tree in the viewer's fixed memory, and would put code under the MPL into the page.
 
-**Tests.** `words_stay_that_a_sheet_hides_only_elsewhere_or_shows_again`, and the case `1380-…`.
+**Cost.** A page whose sheet counts children from the last is read twice.
+
+**What is left:** words stay that a sheet hides only by `:has()`, `:empty`, `:only-child`, `:last-of-type` or the like.
+
+**Tests.** `selectors_and_queries_hide_and_show_…`, whose 25 sheets were checked in Chromium, `words_stay_that_a_sheet_…`, `known_bug_1380_…` and the case `1380-…`.

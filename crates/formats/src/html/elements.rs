@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use html5gum::StartTag;
-use simplecss::{AttributeOperator, Declaration, DeclarationTokenizer, PseudoClass, StyleSheet};
+use simplecss::Declaration;
 
+use super::selectors::{Children, Passed};
+use super::sheets::{Sheets, declarations};
 use super::{BLOCKS, is_one_of};
 use crate::prose::Look;
 use crate::signs::SignFont;
@@ -12,8 +14,6 @@ use crate::signs::SignFont;
 const UNSEEN: &str = "datalist desc metadata annotation noembed noframes script style template title xml";
 /// They have no end.
 const EMPTY: &str = "area base br col embed frame hr img input link meta param source track wbr";
-const PROPERTIES: &str = "display visibility text-decoration text-decoration-line vertical-align font-family \
-    list-style list-style-type width height color background background-color";
 /// A tag of the first kind ends an open element of the second, unless one of the third was opened since.
 const IMPLIED_ENDS: [(&str, &str, &str); 8] = [
     ("li", "li", "ol ul menu table"),
@@ -39,76 +39,23 @@ pub struct Element {
     pub look: Look,
     /// The colour of its letters, as it is written.
     ink: Option<String>,
-    /// How many elements it has so far.
-    pub children: usize,
-    is_first_child: bool,
+    /// The page's first is 1.
+    number: usize,
+    pub passed: Passed,
+    pub children: Children,
     /// For a list, the number of its last item.
     pub count: Option<u32>,
 }
 
 pub struct Elements<'a> {
-    sheet: StyleSheet<'a>,
+    sheets: &'a Sheets,
+    /// Those that are within no other.
+    outermost: Children,
+    /// How many children the page and each of its elements has, as far as this reading or an earlier one has come.
+    pub families: Vec<usize>,
+    begun: usize,
     /// The outermost first.
     pub open: Vec<Element>,
-}
-
-/// An element, after those that it is within.
-struct Path<'a>(&'a [Element]);
-
-/// Those of a `style` attribute. One that cannot be read does not spoil the next.
-pub fn declarations(style: &str) -> impl Iterator<Item = Declaration<'_>> {
-    style.split(';').filter_map(|one| DeclarationTokenizer::from(one).next())
-}
-
-/// The rules of a style sheet that hold on a wide screen, with only the declarations that matter here. simplecss skips
-/// `@media`, and the rest of a rule after a value such as `12px/1.5`.
-pub fn plain_rules(sheet: &str) -> String {
-    let mut pieces = sheet.split("/*");
-    let first = pieces.next().into_iter();
-    let sheet = String::from_iter(first.chain(pieces.filter_map(|piece| Some(piece.split_once("*/")?.1))));
-    let (mut rules, mut open) = (String::new(), Vec::<(&str, bool)>::new());
-    let sheet = sheet.replace("<!--", "").replace("-->", "");
-    for piece in sheet.split_inclusive(['{', '}']) {
-        if let Some(head) = piece.strip_suffix('{') {
-            let head = head.rsplit(';').next().unwrap_or_default().trim();
-            let is_for_screen = head.strip_prefix("@media").is_some_and(holds_on_a_wide_screen);
-            let outer_holds = open.last().is_none_or(|(outer, holds)| *holds && outer.starts_with('@'));
-            open.push((head, outer_holds && (is_for_screen || !head.starts_with('@'))));
-        } else if let Some((selectors, true)) = open.pop() {
-            let kept = piece.split([';', '}']).filter(|one| declarations(one).any(|it| is_one_of(PROPERTIES, it.name)));
-            let kept = Vec::from_iter(kept).join(";");
-            let selectors = match declarations(&kept).any(shows) {
-                true => &Vec::from_iter(selectors.split(',').filter_map(widened)).join(","),
-                false => selectors,
-            };
-            // What a function such as `:not(a, b)` selects is not known.
-            if !kept.is_empty() && !selectors.is_empty() && !selectors.contains('(') {
-                rules.extend([selectors, "{", &kept, "}"]);
-            }
-        }
-    }
-    rules
-}
-
-/// Whether a list of media queries is known to.
-pub fn holds_on_a_wide_screen(queries: &str) -> bool {
-    let holds = |term: &str| matches!(term, "" | "all" | "screen" | "only screen") || term.starts_with("(min-");
-    queries.to_ascii_lowercase().split(',').any(|query| query.split(" and ").map(str::trim).all(holds))
-}
-
-fn shows(declaration: Declaration) -> bool {
-    is_one_of("display visibility", declaration.name) && !is_one_of("none hidden collapse", declaration.value)
-}
-
-/// One that simplecss can match, and that selects no less. To skip a rule that shows words again would lose them.
-fn widened(selector: &str) -> Option<String> {
-    let plain = selector.split(":not(").next()?;
-    let plain = if plain.contains('[') { plain } else { plain.rsplit(['+', '~']).next()? }.trim();
-    match plain.strip_prefix('.').filter(|class| class.contains('\\') && !class.contains([' ', '"'])) {
-        _ if plain.is_empty() || plain.contains(['(', ')']) => None,
-        Some(class) => Some(format!("[class~=\"{}\"]", class.replace('\\', ""))),
-        None => Some(plain.into()),
-    }
 }
 
 impl Element {
@@ -152,9 +99,8 @@ impl Element {
 }
 
 impl<'a> Elements<'a> {
-    /// With [`plain_rules`].
-    pub fn new(rules: &'a str) -> Self {
-        Self { sheet: StyleSheet::parse(rules), open: Vec::new() }
+    pub fn new(sheets: &'a Sheets, families: Vec<usize>) -> Self {
+        Self { sheets, outermost: Children::of(families.first().copied()), families, begun: 0, open: Vec::new() }
     }
 
     /// How many stay open when this tag comes.
@@ -194,14 +140,17 @@ impl<'a> Elements<'a> {
     pub fn push(&mut self, tag: &StartTag<()>) {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let attributes = tag.attributes.iter().map(|(name, value)| (text(name), text(value))).collect();
-        let is_first_child = self.open.last().is_none_or(|parent| parent.children == 0);
-        self.open.last_mut().into_iter().for_each(|parent| parent.children += 1);
-        self.open.push(Element { name: text(&tag.name), attributes, is_first_child, ..Element::default() });
+        self.begun += 1;
+        let (number, children) = (self.begun, Children::of(self.families.get(self.begun).copied()));
+        let element = Element { name: text(&tag.name), attributes, number, children, ..Element::default() };
+        let mut siblings = std::mem::take(self.siblings());
+        let passed = self.sheets.selectors.test(&element, &self.open, &mut siblings);
+        self.families.resize(self.families.len().max(number + 1), 0);
+        self.families[self.open.last().map_or(0, |parent| parent.number)] = siblings.count;
+        *self.siblings() = siblings;
 
-        let at = self.open.len() - 1;
-        let rules = self.sheet.rules.iter().filter(|rule| rule.selector.matches(&Path(&self.open)));
-        let own = declarations(self.open[at].get("style").unwrap_or_default());
-        let mut all = Vec::from_iter(rules.flat_map(|rule| rule.declarations.iter().copied()).chain(own));
+        let own = declarations(element.get("style").unwrap_or_default());
+        let mut all = Vec::from_iter(self.sheets.declarations(&passed).chain(own));
         all.sort_by_key(|declaration| declaration.important);
         let style = all.iter().map(|Declaration { name, value, .. }| {
             let name = name.to_ascii_lowercase();
@@ -213,30 +162,11 @@ impl<'a> Elements<'a> {
             };
             (short.into(), value.to_ascii_lowercase())
         });
-        self.open[at].style = style.collect();
-        let (outer, own) = self.open.split_at_mut(at);
-        own[0].inherit(outer.last());
-    }
-}
-
-impl simplecss::Element for Path<'_> {
-    fn parent_element(&self) -> Option<Self> {
-        self.0.split_last().map(|(_, outer)| Self(outer)).filter(|outer| !outer.0.is_empty())
+        let style = style.collect();
+        self.reopen([Element { style, passed, ..element }].into_iter());
     }
 
-    fn prev_sibling_element(&self) -> Option<Self> {
-        None
-    }
-
-    fn has_local_name(&self, name: &str) -> bool {
-        self.0.last().is_some_and(|own| own.name.eq_ignore_ascii_case(name))
-    }
-
-    fn attribute_matches(&self, name: &str, operator: AttributeOperator<'_>) -> bool {
-        self.0.last().and_then(|own| own.get(name)).is_some_and(|value| operator.matches(value))
-    }
-
-    fn pseudo_class_matches(&self, class: PseudoClass<'_>) -> bool {
-        class == PseudoClass::FirstChild && self.0.last().is_some_and(|own| own.is_first_child)
+    fn siblings(&mut self) -> &mut Children {
+        self.open.last_mut().map_or(&mut self.outermost, |parent| &mut parent.children)
     }
 }

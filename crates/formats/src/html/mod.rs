@@ -1,12 +1,15 @@
 //! Web pages, and the fragments of them that courts' sites and mail programs save.
 
 mod elements;
+mod selectors;
+mod sheets;
 
 use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 use mail_parser::decoders::base64::base64_decode;
 
-pub use self::elements::declarations;
 use self::elements::{Element, Elements};
+use self::sheets::Sheets;
+pub use self::sheets::declarations;
 use crate::prose::{Gap, Look, Prose};
 use crate::{numerals, pictures, signs};
 
@@ -77,27 +80,35 @@ fn tokens(page: &str) -> impl Iterator<Item = Token> {
     Tokenizer::new_with_emitter(page, emitter).flatten()
 }
 
-/// Those of all its style sheets, wherever they stand.
-fn rules_of(page: &str) -> String {
-    let (mut rules, mut is_in_sheet, mut templates) = (String::new(), false, 0_usize);
+/// All of them, wherever they stand.
+fn sheets_of(page: &str) -> Sheets {
+    let (mut sheets, mut is_in_sheet, mut templates) = (Sheets::default(), false, 0_usize);
     for token in tokens(page) {
         match token {
             Token::StartTag(tag) if *tag.name == b"template" => templates += 1,
             Token::EndTag(tag) if *tag.name == b"template" => templates = templates.saturating_sub(1),
             Token::StartTag(tag) => {
                 let media = tag.attributes.get(&b"media"[..]).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
-                is_in_sheet = *tag.name == b"style" && templates == 0 && elements::holds_on_a_wide_screen(&media);
+                is_in_sheet = *tag.name == b"style" && templates == 0 && sheets::holds_on_a_wide_screen(&media);
             }
-            Token::String(sheet) if is_in_sheet => rules += &elements::plain_rules(&String::from_utf8_lossy(&sheet)),
+            Token::String(sheet) if is_in_sheet => sheets.add(&String::from_utf8_lossy(&sheet)),
             _ => is_in_sheet = false,
         }
     }
-    rules
+    sheets
 }
 
 pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
-    let rules = rules_of(page);
-    let mut reader = Reader { prose, elements: Elements::new(&rules), is_mail, number: None, options: Vec::new() };
+    let (sheets, mut families) = (sheets_of(page), Vec::new());
+    if sheets.selectors.counts_from_last() {
+        families = read_with(Elements::new(&Sheets::default(), families), page, &mut Prose::default(), is_mail);
+    }
+    read_with(Elements::new(&sheets, families), page, prose, is_mail);
+}
+
+/// Returns [`Elements::families`].
+fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -> Vec<usize> {
+    let mut reader = Reader { prose, elements, is_mail, number: None, options: Vec::new() };
     for token in tokens(page) {
         match token {
             Token::String(text) => reader.text(&String::from_utf8_lossy(&text)),
@@ -109,10 +120,12 @@ pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
     // Where it was never closed, a browser may have guessed at its end.
     let is_cut =
         reader.elements.open.iter().find(|open| open.is_gone).is_some_and(|it| !is_one_of("p li dd dt", &it.name));
+    let families = reader.elements.families;
     prose.look = Look::default();
     if is_cut {
         prose.unread("the rest");
     }
+    families
 }
 
 impl Reader<'_> {
@@ -137,7 +150,7 @@ impl Reader<'_> {
     fn start(&mut self, tag: &StartTag<()>) {
         self.close_to(self.elements.depth_before(&String::from_utf8_lossy(&tag.name)));
         let depth = self.elements.open.len();
-        let joint = self.elements.open.last().map(|parent| match (&*parent.name, parent.children) {
+        let joint = self.elements.open.last().map(|parent| match (&*parent.name, parent.children.count) {
             ("mfrac", 0) => " ",
             ("mfrac", 1) => "/",
             ("msub" | "msubsup", 1) => "_",

@@ -95,3 +95,46 @@ fn words_stay_that_a_sheet_hides_only_elsewhere_or_shows_again() {
         assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Soto\n\nDeposit\n", "{sheet}");
     }
 }
+
+/// Chromium shows the same.
+#[test]
+fn selectors_and_queries_hide_and_show_what_a_browser_does() {
+    let body = "<div id=d><p class=a>one</p><p lang=en-US>two</p><h4>three</h4><p title='Last One'>four</p></div>";
+    for (sheet, shown) in [
+        ("p{display:none} p:nth-child(2){display:block}", "two three"),
+        ("p:nth-child(even){display:none}", "one three"),
+        ("div > :nth-child(-n + 2){display:none}", "three four"),
+        ("p:nth-of-type(3){display:none}", "one two three"),
+        ("p:last-child{display:none}", "one two three"),
+        ("div > :not(:last-child){display:none}", "four"),
+        ("div :nth-last-child(2){display:none}", "one two four"),
+        ("p{display:none} h4 + p{display:block}", "three four"),
+        ("p{display:none} p:not(.a, [title]){display:block}", "two three"),
+        (".a ~ p{visibility:hidden}", "one three"),
+        (":is(h4, .a){display:none} p.a{display:block}", "one two four"),
+        (":where(#d) p{display:none} .a{display:block}", "one three"),
+        ("#d p{display:none} p.a{display:block}", "three"),
+        ("[lang|=en], [title^='last' i]{display:none}", "one three"),
+        ("p{display:none} div:hover p{display:block}", "three"),
+        ("p::before, p:after{display:none}", "one two three four"),
+        ("p, 3x!{display:none}", "one two three four"),
+        (r".\61 {display:none}", "two three four"),
+        ("p{display:none} div:has(h4) p{display:block}", "one two three four"),
+        ("p{display:none} @media (width >= 768px){.a{display:block}}", "one three"),
+        ("@media (400px < width <= 100em){p{display:none}}", "three"),
+        ("@media (min-width:2000px), (max-width:40rem){p{display:none}}", "one two three four"),
+        ("@media not print{p{display:none}}", "three"),
+        ("@media not all and (min-width:640px){p{display:none}}", "one two three four"),
+        ("@layer base{.a{display:none}}", "two three four"),
+    ] {
+        let text = crate::read(format!("<html><style>{sheet}</style><body>{body}").as_bytes()).unwrap().text;
+        assert_eq!(Vec::from_iter(text.split_whitespace()).join(" "), shown, "{sheet}");
+    }
+}
+
+#[test]
+#[should_panic = "they are shown"]
+fn known_bug_1380_words_are_hidden_by_what_their_element_has() {
+    let page = "<html><style>p:has(b){display:none}</style><p>Granted<p><b>Denied</b></p>";
+    assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Granted\n", "they are shown");
+}
