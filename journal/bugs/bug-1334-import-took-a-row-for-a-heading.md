@@ -6,9 +6,8 @@
 
 **The cause.** Each row's first line was split by every separator, whatever its quotes, and one cell that could be a title was enough.
 
-**The fix.** A line is a heading if all its cells are titles, or if it lacks the table's separator. Any other needs a row below it that is no heading too, and must either have a title where the text or the name
-belongs, and no sentence as its text, or be followed by a row that does not fit the table before.
+**The fix.** What stands around the line must bear it out. The first such rule caused [bug 1401](bug-1401-import-took-a-heading-for-a-row.md), which has the present one.
 
 **The tests.** `a_row_with_the_words_of_a_heading_is_a_row`, and `1334-import-takes-a-row-for-a-heading.py`.
 
-**The cost.** A table cannot say which it is. A lone row such as `Court,file,text,Notes` still reads as a heading, since it could well be one.
+**The cost.** A table cannot say which it is. A lone row such as `Court,file,text,Notes` still reads as a heading, unless a neighbour has `file` or `text` there too. The same bytes are two joined tables, so no reader could get both right.

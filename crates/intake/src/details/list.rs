@@ -20,6 +20,8 @@ pub struct List {
     by_file: HashMap<PathBuf, usize>,
     /// The list's own folder, if it is an export's index.
     export: Option<PathBuf>,
+    /// The folder in which that was named. It is another if the index is a link.
+    named_in: Option<PathBuf>,
     /// Whether that is from a program that may have put texts into other/.
     is_older: bool,
     unread_columns: Vec<String>,
@@ -81,6 +83,7 @@ impl List {
         let is_named_so = path.ends_with("index.jsonl") || path.ends_with("index.partial.jsonl");
         if entries.iter().any(is_exported) || (entries.is_empty() && is_named_so) {
             list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
+            list.named_in = path.with_file_name(".").canonicalize().ok();
         }
         list.is_older = list.export.is_some() && !entries.iter().any(|entry| entry.contains_key("hashed"));
         if list.export.is_none() {
@@ -151,9 +154,13 @@ impl List {
         by_path.or_else(by_folder).or_else(|| Some(format!("with the SHA-256 {}", row.sha256?)))
     }
 
-    /// Whether this is an export's index, and `path` lies in that export.
+    /// Whether this is an export's index, and `path` lies in that export or leads through it. Whoever changed an export
+    /// may have put links in it.
     pub fn is_in_export(&self, path: &Path) -> bool {
-        self.export.as_ref().zip(resolved(path)).is_some_and(|(export, path)| path.starts_with(export))
+        let Some((export, named)) = self.export.as_ref().zip(std::path::absolute(path).ok()) else { return false };
+        let folders = named.ancestors().skip(1).take_while(|folder| !folder.ends_with(".."));
+        let mut places = resolved(path).into_iter().chain(folders.filter_map(|folder| folder.canonicalize().ok()));
+        places.any(|place| place.starts_with(export) || Some(&place) == self.named_in.as_ref())
     }
 
     /// Whether this row may be the text of a long PDF as well as an upload, for all that an older export says.

@@ -119,18 +119,38 @@ fn of_table(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
         table = before_quote.replace_all(&table, "$1$2").into();
     }
 
-    let mut rows = rows(&table, separator);
-    let (_, mut headings) = rows.next().ok_or(ListError::NoHeading)?;
-    headings.truncate(headings.iter().rposition(|heading| !heading.is_empty()).map_or(0, |last| last + 1));
-    let mut entries = Vec::new();
-    for (line, cells) in rows {
-        let place = Place { entry: entries.len() + 1, line: Some(lines_above + line) };
-        let is_blank = cells.iter().all(|cell| cell.chars().all(|c| "-=:".contains(c)));
-        if !(is_blank || cells == [END] || cells.starts_with(&headings)) {
-            entries.push((place, entry(&headings, cells).map_err(|why| ListError::Entry(place, why))?));
+    let is_blank =
+        |cells: &[String]| cells == [END] || cells.iter().all(|cell| cell.chars().all(|c| "-=:".contains(c)));
+    let rows = Vec::from_iter(rows(&table, separator).filter(|(_, cells)| !is_blank(cells)));
+    let (mut entries, mut rest) = (Vec::new(), &rows[..]);
+    // Lists may have been joined.
+    while let [(_, headings), below @ ..] = rest {
+        let own;
+        (own, rest) =
+            below.split_at(below.iter().take_while(|(_, cells)| !is_another_heading(cells, headings)).count());
+        // Some programs end every row with a separator. In one row alone, it comes of a separator within a value.
+        let fewest = own.iter().map(|(_, cells)| cells.len()).min().filter(|_| own.len() > 1);
+        let titled = &headings[..headings.iter().rposition(|heading| !heading.is_empty()).map_or(0, |last| last + 1)];
+        for (line, cells) in own {
+            let place = Place { entry: entries.len() + 1, line: Some(lines_above + line) };
+            let fits = cells.len() <= headings.len().max(fewest.unwrap_or(0));
+            let entry = entry(titled, cells.clone())
+                .and_then(|entry| fits.then_some(entry).ok_or(EntryError::ExtraCell(String::new())));
+            entries.push((place, entry.map_err(|why| ListError::Entry(place, why))?));
         }
     }
     Ok(entries)
+}
+
+/// Whether a row has a heading that tells the document, and either one where it should name a file or all of the `last`.
+fn is_another_heading(cells: &[String], last: &[String]) -> bool {
+    let column = |cell: &String| Column::headed(cell).map(|(column, _)| column);
+    let tells = |cell| column(cell).is_some_and(Column::tells_the_document);
+    let known = Vec::from_iter(cells.iter().filter_map(column));
+    (known.len() > 1 || cells.first() == last.first() && cells.get(1) == last.get(1))
+        && cells.iter().any(tells)
+        && (last.iter().zip(cells).any(|(old, new)| tells(old) && column(new).is_some())
+            || last.iter().filter_map(column).all(|old| known.contains(&old)))
 }
 
 /// Each with the number of its line.

@@ -5,8 +5,9 @@ use std::io::{self, Read};
 
 use super::cells::Tally;
 use super::input::Input;
+use super::joins::{self, Join};
 use super::layout::{Heading, Layout};
-use super::recovery::{Recovery, WEIGHED_BYTES};
+use super::recovery::{Recovery, WEIGHED_BYTES, begins_with_a_figure};
 use super::{Fault, Found, Lines, RecordError, object};
 use crate::details::table::Entry;
 
@@ -26,6 +27,12 @@ pub struct Entries<R> {
     pub was_unended: bool,
     /// Whether it had quotes around every value.
     was_all_quoted: Option<bool>,
+    /// How it began.
+    above: Vec<u8>,
+    /// The line that may have been another heading.
+    doubt: Option<u64>,
+    /// Of this table's cells that are not UTF-8.
+    code_page: Option<&'static str>,
     is_in_an_array: bool,
 }
 
@@ -43,6 +50,9 @@ impl<R: Read> Entries<R> {
             is_first_table: true,
             was_unended: false,
             was_all_quoted: None,
+            above: Vec::new(),
+            doubt: None,
+            code_page: None,
             is_in_an_array: false,
         }
     }
@@ -58,6 +68,9 @@ impl<R: Read> Entries<R> {
                 None => continue,
                 Some(Ok(entry)) => (Lines(first, self.input.line), entry),
                 Some(Err(why)) if self.heading.is_some() => (Lines(first, self.pass_bad_row()?), Err(why)),
+                Some(Err(why)) if self.is_in_an_array => {
+                    (Lines(first, self.pass_bad_object()?), Err(RecordError::WithItsLine(why.into())))
+                }
                 Some(Err(why)) => (Lines(first, self.pass_bad_object()?), Err(why)),
             }));
         }
@@ -91,10 +104,14 @@ impl<R: Read> Entries<R> {
     fn row(&mut self, layout: &Layout) -> io::Result<Option<Outcome>> {
         let Some(heading) = &self.heading else { return Ok(None) };
         self.input.look_ahead(Heading::MOST_BYTES)?;
-        if let Some((next, bytes)) = layout.heading_after(heading, self.input.ahead()) {
-            (self.heading, self.is_first_table) = (Some(next), false);
+        if let Some((join, bytes)) = joins::find(layout, heading, &self.above, self.input.ahead()) {
             self.input.pass(bytes);
-            return Ok(None);
+            (self.is_first_table, self.above, self.code_page, self.doubt) = Default::default();
+            match join {
+                Join::Heading(next) => self.heading = Some(next),
+                Join::Perhaps => self.doubt = Some(self.input.line),
+            }
+            return Ok(self.doubt.map(|line| Ok(Err(RecordError::Join(line)))));
         }
         let cells = match self.input.parse(|ahead, is_all| self.tally.read(ahead, is_all, heading.separator))? {
             Ok(cells) => cells,
@@ -103,20 +120,27 @@ impl<R: Read> Entries<R> {
         self.was_unended = cells.bytes == self.input.ahead().len();
         self.was_all_quoted = Some(cells.values.iter().all(|cell| cell.is_quoted || cell.bytes.is_empty()));
         *self.widths.entry(cells.values.len()).or_default() += usize::from(self.is_first_table);
+        if self.code_page.is_none() && cells.values.iter().any(|cell| str::from_utf8(&cell.bytes).is_err()) {
+            self.input.look_ahead(WEIGHED_BYTES)?;
+            self.code_page = code_page_of(self.input.ahead());
+        }
+        self.input.ahead()[..cells.bytes.min(Heading::MOST_BYTES)].clone_into(&mut self.above);
         self.input.pass(cells.bytes);
         let is_broken_off = self.is_piped && self.was_unended;
-        let entry = heading.entry(cells.values).transpose();
+        let entry = heading.entry(cells.values, self.code_page).transpose();
+        let entry = entry.map(|entry| self.doubt.map_or(entry, |line| Err(RecordError::Join(line))));
         Ok(entry.map(|entry| Ok(if is_broken_off { Err(RecordError::Unended) } else { entry })))
     }
 
     /// Returns its last line.
     fn pass_bad_row(&mut self) -> io::Result<u64> {
         let quotes_all = self.was_all_quoted == Some(true) && self.input.ahead().starts_with(b"\"");
+        let has_figures = [&self.above[..], self.input.ahead()].into_iter().any(begins_with_a_figure);
         loop {
             self.input.pass_line()?;
             let last = self.input.line;
             let (true, Some(heading)) = (self.pass_gap()?, &self.heading) else { return Ok(last) };
-            let recovery = Recovery { heading, tally: self.tally, quotes_all };
+            let recovery = Recovery { heading, tally: self.tally, quotes_all, has_figures };
             self.input.look_ahead(WEIGHED_BYTES)?;
             let next = self.input.parse(|ahead, is_all| match recovery.next_row(ahead, is_all) {
                 Err(0) => Err(Fault::Incomplete),
@@ -148,4 +172,11 @@ impl<R: Read> Entries<R> {
             }
         }
     }
+}
+
+/// One cell is too short to tell by, so this goes by many of the lines that are not UTF-8.
+fn code_page_of(ahead: &[u8]) -> Option<&'static str> {
+    let lines = ahead.split_inclusive(|byte| b"\r\n".contains(byte)).filter(|line| str::from_utf8(line).is_err());
+    let letters = lines.flatten().map(|&byte| byte.max(b' ')).take(WEIGHED_BYTES);
+    lanternfold_text::decode(&Vec::from_iter(letters))?.assumed
 }

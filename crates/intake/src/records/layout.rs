@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternfold_client::{DateHabits, Details};
+use lanternfold_text::{Decoded, decode_declared};
 use serde_json::Value;
 
 use super::cells::{Cell, Cells};
@@ -26,17 +27,17 @@ pub struct Layout {
 pub struct Heading {
     pub separator: u8,
     /// Up to the last that has a title.
-    columns: Vec<Title>,
+    pub columns: Vec<Title>,
     /// With the empty cells after those.
-    cells: usize,
+    pub cells: usize,
     /// As many as most of its rows have, if that is known. Some programs end each with a separator.
-    usual_cells: Option<usize>,
+    pub usual_cells: Option<usize>,
 }
 
 #[derive(Clone, PartialEq)]
-struct Title {
-    words: String,
-    used: Use,
+pub struct Title {
+    pub words: String,
+    pub used: Use,
     /// The spaces before it and after it. A table that is typed so has them around its texts too.
     padding: [usize; 2],
 }
@@ -81,41 +82,11 @@ impl Layout {
         Err(StreamError::NoHeading(self.names.join(", "), self.texts.join(", ")))
     }
 
-    /// The heading of another table, or the same again, at the start of `ahead`, and its length. Files may have been joined.
-    pub(super) fn heading_after(&self, last: &Heading, ahead: &[u8]) -> Option<(Heading, usize)> {
-        let line = ahead[..ahead.len().min(Heading::MOST_BYTES)].split(|byte| b"\r\n".contains(byte)).next()?;
-        // Most rows end here.
-        let mut words = line.split(|byte| SEPARATORS.contains(byte)).filter_map(|word| str::from_utf8(word).ok());
-        words
-            .find(|word| self.names.iter().any(|name| is_same(name, word)))
-            .filter(|_| line.len() < Heading::MOST_BYTES)?;
-        let next = SEPARATORS.into_iter().find_map(|separator| self.heading(line, separator))?;
-        if (next.separator, &next.columns) == (last.separator, &last.columns) {
-            return Some((last.clone(), line.len()));
-        }
-        let is_a_title = |new: &Title| new.used != Use::None || last.columns.iter().any(|old| old.words == new.words);
-        let is_no_row = if next.columns.iter().all(|new| new.words.is_empty() || is_a_title(new)) {
-            true
-        } else if next.separator != last.separator {
-            !line.contains(&last.separator)
-        } else {
-            // A row may have the values `file` and `text` too, so what follows must bear it out.
-            let below = ahead[line.len()..ahead.len().min(Heading::MOST_BYTES)].trim_ascii_start();
-            let width_below = Cells::read(below, ahead.len() < Heading::MOST_BYTES, last.separator, Quoting::Doubled);
-            let under = |used| last.columns.iter().zip(&next.columns).filter(move |(old, _)| old.used == used);
-            let has_a_title = |used| under(used).any(|(_, new)| !new.words.is_empty() && is_a_title(new));
-            let has_a_sentence = under(Use::Text).any(|(_, new)| new.words.ends_with(['.', '!', '?', '>']));
-            !below.is_empty()
-                && self.heading(below, last.separator).is_none()
-                && match last.fits(next.cells) {
-                    true => has_a_title(Use::Text) || has_a_title(Use::Name) && !has_a_sentence,
-                    false => !width_below.is_ok_and(|cells| last.fits(cells.values.len())),
-                }
-        };
-        is_no_row.then_some((Heading { usual_cells: Some(next.cells), ..next }, line.len()))
+    pub(super) fn is_a_name(&self, title: &str) -> bool {
+        self.names.iter().any(|name| is_same(name, title))
     }
 
-    fn heading(&self, line: &[u8], separator: u8) -> Option<Heading> {
+    pub(super) fn heading(&self, line: &[u8], separator: u8) -> Option<Heading> {
         let title = |Cell { bytes, is_quoted }: &Cell| {
             let words = String::from_utf8_lossy(bytes).trim().to_owned();
             let is_padding = |byte: &&u8| **byte == b' ' && !is_quoted;
@@ -196,8 +167,8 @@ impl Heading {
         self.columns.iter().any(|title| title.padding[0] > 0)
     }
 
-    /// `None` for an empty row or a rule.
-    pub fn entry(&self, cells: Vec<Cell>) -> Result<Option<Entry>, RecordError> {
+    /// `None` for an empty row or a rule. What is not UTF-8 is in the `code_page`.
+    pub fn entry(&self, cells: Vec<Cell>, code_page: Option<&'static str>) -> Result<Option<Entry>, RecordError> {
         if cells.iter().flat_map(|cell| &cell.bytes).all(|byte| b"-=: \t".contains(byte)) {
             return Ok(None);
         }
@@ -214,10 +185,12 @@ impl Heading {
                 (Use::None, _) | (Use::Text, b"") => {}
                 // A database's dump has these for no value, and puts quotes around a value that reads the same.
                 (_, b"NULL" | b"\\N") if !cell.is_quoted => {}
-                (Use::Text, _) => _ = texts.entry(&title.words).or_insert(Value::String(text(title.unpadded(cell))?)),
+                (Use::Text, _) => {
+                    _ = texts.entry(&title.words).or_insert(Value::String(text(title.unpadded(cell), code_page)?))
+                }
                 (Use::Name | Use::Detail, _) => {
                     titles.push(title.words.clone());
-                    others.push(text(cell.bytes)?.trim().into());
+                    others.push(text(cell.bytes, code_page)?.trim().into());
                 }
             }
         }
@@ -240,10 +213,11 @@ impl Title {
     }
 }
 
-fn text(cell: Vec<u8>) -> Result<String, RecordError> {
+fn text(cell: Vec<u8>, code_page: Option<&'static str>) -> Result<String, RecordError> {
     String::from_utf8(cell).or_else(|other| {
-        let decoded = lanternfold_text::decode(other.as_bytes()).filter(|decoded| decoded.garbled_word().is_none());
-        Ok(decoded.ok_or(RecordError::Garbled)?.text.into())
+        let decoded =
+            decode_declared(other.as_bytes(), code_page).map(|it| Decoded { assumed: it.assumed.or(code_page), ..it });
+        Ok(decoded.filter(|decoded| decoded.garbled_word().is_none()).ok_or(RecordError::Garbled)?.text.into())
     })
 }
 

@@ -4,6 +4,7 @@
 mod cells;
 mod entries;
 mod input;
+mod joins;
 mod layout;
 mod object;
 mod recovery;
@@ -92,6 +93,13 @@ pub enum RecordError {
     Width(usize, usize),
     #[error("the input ends before its array is closed, so records may be missing")]
     OpenArray,
+    #[error(
+        "line {0} may be a row or the heading of another table, so the columns from there on are in doubt; import each \
+         table by itself, or use JSON lines"
+    )]
+    Join(u64),
+    #[error("{0}. Any further records on that line were not read")]
+    WithItsLine(Box<Self>),
     #[error("it is not a sound JSON object: {0}")]
     Json(serde_json::Error),
     #[error(transparent)]

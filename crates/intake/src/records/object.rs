@@ -16,16 +16,46 @@ const MOST_OTHER_BYTES: usize = 1 << 20;
 
 /// The record at the start of `input`, and its length.
 pub fn read(input: &[u8], layout: &Layout) -> Result<(Result<Entry, RecordError>, usize), Fault> {
+    let entry =
+        |record: &[u8]| Deserializer::from_slice(record).deserialize_map(UsedFields(layout)).map_err(RecordError::Json);
     let mut values = Deserializer::from_slice(input).into_iter::<IgnoredAny>();
     match values.next() {
         Some(Ok(_)) => {
             let length = values.byte_offset();
-            let entry = Deserializer::from_slice(&input[..length]).deserialize_map(UsedFields(layout));
-            Ok((entry.map_err(RecordError::Json), length))
+            Ok((entry(&input[..length]), length))
         }
-        Some(Err(why)) if !why.is_eof() => Err(RecordError::Json(why).into()),
+        Some(Err(why)) if !why.is_eof() => {
+            let (record, length) = by_its_brackets(input)?.ok_or(RecordError::Json(why))?;
+            Ok((entry(&record), length))
+        }
         _ => Err(Fault::Incomplete),
     }
+}
+
+/// An object that is no sound JSON, and its length, if its quotes and brackets pair up. It has `null` for the `NaN` that
+/// Python writes for an empty cell.
+fn by_its_brackets(input: &[u8]) -> Result<Option<(Vec<u8>, usize)>, Fault> {
+    let (mut record, mut open, mut last, mut is_quoted, mut is_escaped) = (Vec::new(), Vec::new(), 0, false, false);
+    for (at, &byte) in input.iter().enumerate() {
+        record.push(byte);
+        match byte {
+            _ if at == 0 && byte != b'{' => return Ok(None),
+            b'\r' | b'\n' if is_quoted => return Ok(None),
+            _ if std::mem::take(&mut is_escaped) => {}
+            b'\\' => is_escaped = true,
+            b'"' => is_quoted = !is_quoted,
+            _ if is_quoted => {}
+            b'{' | b'[' if open.last() == Some(&b'}') && last != b':' => return Ok(None),
+            b'{' => open.push(b'}'),
+            b'[' => open.push(b']'),
+            b'}' | b']' if open.pop() != Some(byte) => return Ok(None),
+            b'}' if open.is_empty() => return Ok(Some((record, at + 1))),
+            _ if record.ends_with(b"NaN") => _ = record.splice(record.len() - 3.., *b"null"),
+            _ => {}
+        }
+        last = if byte.is_ascii_whitespace() { last } else { byte };
+    }
+    Err(Fault::Incomplete)
 }
 
 struct UsedFields<'a>(&'a Layout);

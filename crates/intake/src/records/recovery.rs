@@ -15,6 +15,8 @@ pub struct Recovery<'a> {
     pub tally: Tally,
     /// Whether it quotes every value, so that a line without quotes is no row.
     pub quotes_all: bool,
+    /// Whether its rows [begin as a figure does](begins_with_a_figure).
+    pub has_figures: bool,
 }
 
 impl Recovery<'_> {
@@ -51,9 +53,8 @@ impl Recovery<'_> {
     /// A line of prose may have as many commas as a row. But it has spaces after them, or they part thousands.
     fn looks_like_a_row(&self, line: &[u8]) -> bool {
         let cells = Vec::from_iter(line.splitn(self.heading.most_cells() + 1, |&byte| byte == self.heading.separator));
-        let [first, second, ..] = cells[..] else { return false };
-        let digits = second.iter().take_while(|byte| byte.is_ascii_digit()).count();
-        let is_a_figure = first.contains(&b' ') && first.last().is_some_and(u8::is_ascii_digit) && digits == 3;
+        let [_, second, ..] = cells[..] else { return false };
+        let is_a_figure = self.heading.separator == b',' && !self.has_figures && begins_with_a_figure(line);
         let is_prose = second.starts_with(b" ") && !second.starts_with(b"  ") && !self.heading.is_padded();
         // Another bad row, whose quoted values may have separators in them.
         let opens_a_value = cells.len() > self.heading.most_cells() && cells.iter().any(|cell| cell.starts_with(b"\""));
@@ -69,4 +70,11 @@ impl Recovery<'_> {
         let opens = |cell: &[u8]| cell.len() > 1 && cell.starts_with(b"\"") && !cell.starts_with(b"\"\"");
         is_odd && cells.find(|cell| opens(cell) || cell.ends_with(b"\"")).is_some_and(|cell| !opens(cell))
     }
+}
+
+/// Whether the first comma could part thousands, as in `paid $1,000 to`. But so could that of `Exhibit 7,566 U.S. 7`.
+pub fn begins_with_a_figure(line: &[u8]) -> bool {
+    let Some(comma) = memchr::memchr3(b',', b'\r', b'\n', line).filter(|&at| line[at] == b',') else { return false };
+    let (first, digits) = (&line[..comma], line[comma + 1..].iter().take_while(|byte| byte.is_ascii_digit()).count());
+    first.contains(&b' ') && first.last().is_some_and(u8::is_ascii_digit) && digits == 3
 }

@@ -200,3 +200,30 @@ fn a_field_that_is_not_used_is_not_built() {
     let deep = "[".repeat(1000) + &"]".repeat(1000);
     assert_eq!(read(format!(r#"{{"id":0,"places":{deep},"text":"x"}}"#)), ["0=x"]);
 }
+
+#[test]
+fn a_heading_with_unknown_titles_is_followed_or_else_nothing_below_it_is_stored() {
+    for title in ["Published?", "Bates No.", "Note 2"] {
+        assert_eq!(read(format!("name,title,text\na,A,x\nname,text,{title}\nb,y,yes\n")), ["a=x", "b=y"]);
+    }
+    let joined = "name,text,judge,notes\na,x,,\noffice,batch,id,body\nNorth,17,b,y\nname,text,judge,notes\nc,z,,\n";
+    assert_eq!(read(joined), ["a=x", "line 3", "line 4", "c=z"]);
+    let usual = "name,type,format,text\na1,file,pdf,x\nCourt,file,text,Title\nb,scan,pdf,y\n";
+    assert_eq!(read(usual), ["a1=x", "Court=Title", "b=y"]);
+}
+
+#[test]
+fn neither_a_nan_nor_rows_that_begin_as_figures_let_a_bad_record_take_others() {
+    let array =
+        r#"[{"id":0,"court":NaN,"text":"NaN }"},{"id":1,"text":NaN},{"id":2,"text":"a "b" c"},{"id":3,"text":"y"}]"#;
+    assert_eq!(read(array), ["0=NaN }", "line 1", "line 1", "3=y"]);
+    let table = "name,citation,text\nExhibit 1,566 U.S. 1,\"No\" he said\nExhibit 2,566 U.S. 2,y\n";
+    assert_eq!(read(table), ["line 2", "Exhibit 2=y"]);
+}
+
+#[test]
+fn short_cells_are_in_the_code_page_of_their_table() {
+    let table = "name,text\nСуд,Дело\nb,Суд постановил вернуть залог арендатору в течение тридцати дней\n";
+    let windows_1251 = table.chars().map(|c| if c.is_ascii() { c as u8 } else { (c as u32 - 0x350) as u8 });
+    assert_eq!(read(Vec::from_iter(windows_1251)), read(table));
+}

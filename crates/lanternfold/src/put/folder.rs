@@ -86,7 +86,7 @@ impl Walk {
         }
         let real = path.canonicalize()?;
         let from_root = self.way_to(&real);
-        if is_excluded(&self.excluded, &from_root) {
+        if is_excluded(&self.excluded, &from_root) || self.leads_through_an_excluded_link(path)? {
             return Ok(Some(Met::LeftOut("it is a link to what is excluded")));
         }
         if !real.is_dir() {
@@ -102,6 +102,21 @@ impl Walk {
         }
         self.enter(WalkDir::new(path).min_depth(1), Some(from));
         Ok(None)
+    }
+
+    /// For a link that leads somewhere. An excluded folder may itself be a link, whose name is in no real path.
+    fn leads_through_an_excluded_link(&self, link: &Path) -> std::io::Result<bool> {
+        let target = PathBuf::from_iter(link.with_file_name(link.read_link()?).components());
+        for next in target.ancestors().take_while(|&it| Some(it) != link.parent()).filter(|it| it.is_symlink()) {
+            let place = next.with_file_name(".").canonicalize()?.join(next.file_name().unwrap_or_default());
+            let below = target.strip_prefix(next).unwrap_or(Path::new(""));
+            if is_excluded(&self.excluded, &self.way_to(&place.join(below)))
+                || self.leads_through_an_excluded_link(&place)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A real path as it is judged. For one outside the root, the folders that hold the root too do not count.
@@ -164,6 +179,25 @@ mod tests {
         assert!(matches!(met(top.path())[..], [Met::LeftOut(_)]));
         assert!(matches!(met(&part)[..], [Met::Unreadable(_)]));
         assert!(matches!(met(&part.join("log"))[..], [Met::Unreadable(_)]));
+    }
+
+    #[test]
+    fn no_link_is_followed_through_an_excluded_one() {
+        let top = tempfile::tempdir().unwrap();
+        let root = top.path().join("office");
+        for folder in ["office", "vault/okafor"] {
+            std::fs::create_dir_all(top.path().join(folder)).unwrap();
+        }
+        std::fs::write(top.path().join("vault/okafor/a"), "").unwrap();
+        for (link, target) in [("sealed", "../vault"), ("b", "sealed/okafor/"), ("c", "b"), ("d", "./c/a")] {
+            std::os::unix::fs::symlink(target, root.join(link)).unwrap();
+        }
+        let files = |pattern| {
+            Walk::sorted(&root, None, &[Pattern::new(pattern).unwrap()])
+                .filter(|(_, met)| matches!(met, Met::File))
+                .count()
+        };
+        assert_eq!(["sealed", "/sealed/okafor", "other"].map(files), [0, 0, 4]);
     }
 
     #[test]
