@@ -13,6 +13,7 @@ mod listen;
 mod passes;
 mod provider;
 pub mod respond;
+mod signers;
 pub mod site;
 mod tokens;
 pub mod visit;
@@ -114,6 +115,7 @@ impl Front {
         tokio::select! {
             () = listen::serve(listener, self.certificate.clone().map(Certificate::acceptor), self.clone(), stop) => {}
             never = renew => match never {},
+            never = self.passes.keep_current() => match never {},
         }
     }
 }

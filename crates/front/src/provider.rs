@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE};
-use lanternfold_protocol::trust::{Credential, PublicKey, SignedIn, Web, unix_seconds};
+use lanternfold_protocol::trust::{Credential, PublicKey, SignedIn, Signers, Web, unix_seconds};
 use lanternfold_protocol::warrant::SignIns;
 use lanternfold_protocol::{Members, Membership, Refusal, offload};
 use parking_lot::RwLock;
@@ -62,6 +62,10 @@ impl SignIns for Provider {
     ) -> Result<(Credential, SignedIn), Refusal> {
         let members = self.membership.members();
         self.vouched_for(&members, key, id_token, renewal).await.map_err(|Rejection(_, refusal)| refusal)
+    }
+
+    fn signers(&self) -> Option<Signers> {
+        (!self.keys().is_empty()).then(|| Signers::now(|| self.keys().hashes()))
     }
 }
 

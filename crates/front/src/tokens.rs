@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation, dangerous, decode, decode_header};
-use lanternfold_protocol::trust::{Credential, PublicKey, SignIn, SignedIn};
+use lanternfold_protocol::trust::{Credential, Digest, PublicKey, SignIn, SignedIn, Signers};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -24,7 +24,7 @@ pub struct Keys {
     /// Rises whenever they change.
     pub version: u64,
     issuer: String,
-    keys: Vec<(Option<String>, DecodingKey)>,
+    keys: Vec<(Option<String>, DecodingKey, Digest)>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,14 +66,28 @@ pub struct Expected<'a> {
 struct Claims {
     iss: String,
     sub: String,
-    iat: u64,
-    exp: u64,
-    nbf: Option<u64>,
-    auth_time: Option<u64>,
+    iat: Seconds,
+    exp: Seconds,
+    nbf: Option<Seconds>,
+    auth_time: Option<Seconds>,
     azp: Option<String>,
     nonce: Option<String>,
     #[serde(flatten)]
     rest: Map<String, Value>,
+    /// The hash of the key that they were verified with.
+    #[serde(skip)]
+    signer: Digest,
+}
+
+/// A Unix time, less the fraction that it may have had.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(from = "f64")]
+struct Seconds(u64);
+
+impl From<f64> for Seconds {
+    fn from(time: f64) -> Self {
+        Self(time as u64)
+    }
 }
 
 impl Keys {
@@ -83,13 +97,18 @@ impl Keys {
             let jwk = Jwk::deserialize(published).ok()?;
             let key = DecodingKey::from_jwk(&jwk).ok()?;
             let signs = jwk.common.public_key_use.is_none_or(|purpose| purpose == PublicKeyUse::Signature);
-            (signs && key.family() != AlgorithmFamily::Hmac).then_some((jwk.common.key_id, key))
+            let hash = Digest::of(&serde_json::to_vec(&jwk.algorithm).ok()?);
+            (signs && key.family() != AlgorithmFamily::Hmac).then_some((jwk.common.key_id, key, hash))
         };
-        Self { version, issuer: issuer.into(), keys: published.iter().filter_map(usable).take(32).collect() }
+        Self { version, issuer: issuer.into(), keys: published.iter().filter_map(usable).take(Signers::MOST).collect() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
+    }
+
+    pub fn hashes(&self) -> Vec<Digest> {
+        self.keys.iter().map(|&(.., hash)| hash).collect()
     }
 }
 
@@ -101,9 +120,9 @@ impl Expected<'_> {
             Err(Fault::UnknownKey) if renewal.is_some() => Err(Fault::KeyWithdrawn),
             opened => opened,
         }?;
-        let (newest, last_moment) = (renewal.as_ref().unwrap_or(&first), first.iat + LONGEST_RENEWED_SECONDS);
+        let (newest, last_moment) = (renewal.as_ref().unwrap_or(&first), first.iat.0 + LONGEST_RENEWED_SECONDS);
         require(first.nonce == Some(SignIn::nonce(self.library, self.key)), Fault::Unbound)?;
-        let proof_age = first.auth_time.map_or(0, |proved| first.iat.saturating_sub(proved));
+        let proof_age = first.auth_time.map_or(0, |proved| first.iat.0.saturating_sub(proved.0));
         require(proof_age <= OLDEST_PROOF_SECONDS, Fault::Remembered)?;
         require(newest.sub == first.sub, Fault::Mismatched)?;
         require(self.now < last_moment, Fault::TooOld)?;
@@ -116,12 +135,13 @@ impl Expected<'_> {
             holder: first.sub.clone(),
             key: revoked_as.unwrap_or_else(|| self.sign_in.person(&first.sub)),
             role: self.sign_in.role(&groups).ok_or(Fault::NoRole)?,
-            expires_unix_seconds: newest.exp.min(newest.iat + LONGEST_SECONDS).min(last_moment),
+            expires_unix_seconds: newest.exp.0.min(newest.iat.0 + LONGEST_SECONDS).min(last_moment),
             retrievals_per_second: self.sign_in.retrievals_per_second,
             standing: 0,
         };
         let groups = groups.into_iter().map(Into::into).collect();
-        Ok((credential, SignedIn { page: self.key, alias, groups, ends_unix_seconds: last_moment }))
+        let signers = [first.signer, newest.signer];
+        Ok((credential, SignedIn { page: self.key, alias, groups, ends_unix_seconds: last_moment, signers }))
     }
 
     /// Checks all but the token's expiry, which a first token may be past.
@@ -139,13 +159,16 @@ impl Expected<'_> {
         rules.validate_exp = false;
         let mut fault = Fault::UnknownKey;
         let named =
-            keys.keys.iter().filter(|(id, _)| keys.issuer == *issuer && (header.kid.is_none() || *id == header.kid));
-        for (_, key) in named {
+            keys.keys.iter().filter(|(id, ..)| keys.issuer == *issuer && (header.kid.is_none() || *id == header.kid));
+        for &(_, ref key, signer) in named {
             match decode::<Claims>(token, key, &rules).map(|token| token.claims) {
                 Ok(claims) => {
                     require(claims.is_issued_to(client_id), Fault::Foreign)?;
-                    require(claims.iat.max(claims.nbf.unwrap_or(0)) <= self.now + SKEW_SECONDS, Fault::Early)?;
-                    return Ok(claims);
+                    require(
+                        claims.iat.0.max(claims.nbf.map_or(0, |it| it.0)) <= self.now + SKEW_SECONDS,
+                        Fault::Early,
+                    )?;
+                    return Ok(Claims { signer, ..claims });
                 }
                 Err(error) if matches!(error.kind(), ErrorKind::InvalidAudience) => return Err(Fault::Foreign),
                 Err(_) if header.kid.is_some() => fault = Fault::Forged,

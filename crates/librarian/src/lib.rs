@@ -267,6 +267,9 @@ impl Service for Librarian {
             }
             Request::GetClearance(_) => GetClearance::reply(self.clear().await),
             Request::GetKeys(wanted) => GetKeys::reply(self.hand_out_keys(wanted)),
+            Request::GetSigners(_) => {
+                GetSigners::reply(self.sign_ins.get().and_then(|it| it.signers()).ok_or(Refusal::Behind))
+            }
             Request::GetTicket(wanted) => GetTicket::reply(self.ticket(wanted)),
             Request::MayWrite(MayWrite { collection, by }) => MayWrite::reply(self.may_write(by, collection)),
             Request::GetUnheld(asked) => GetUnheld::reply(self.unheld(asked).await),

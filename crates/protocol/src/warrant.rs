@@ -7,7 +7,7 @@ use crate::catalog::{Change, Receipt, WriteId};
 use crate::keyring::CollectionId;
 use crate::messages::{Call, IndexChange, Request, Write, WriteIndex};
 use crate::trust::encoding::{at_most, encode};
-use crate::trust::{Credential, Digest, Profile, PublicKey, Role, Signature, SignedIn, Statement, Voucher};
+use crate::trust::{Credential, Digest, Profile, PublicKey, Role, Signature, SignedIn, Signers, Statement, Voucher};
 
 /// A request that a librarian applies at most once.
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,6 +104,9 @@ pub trait SignIns: Send + Sync {
         id_token: &str,
         renewal: Option<&str>,
     ) -> Result<(Credential, SignedIn), Refusal>;
+
+    /// `None` until it has any.
+    fn signers(&self) -> Option<Signers>;
 }
 
 impl AnyWrite {

@@ -72,6 +72,11 @@ impl Passes {
 
     /// A node remembers a pass that it has checked, so the same one is shown for as long as it can be.
     pub async fn made_out(&self, voucher: &Voucher, library: PublicKey, node: PublicKey) -> Result<Vec<u8>, Refusal> {
+        if let Voucher::Provider { id_token, renewal } = voucher
+            && renewal.iter().chain([id_token]).any(|token| token.len() > Pass::MOST_TOKEN_BYTES)
+        {
+            return Err(Refusal::Denied("your sign-in token is too long; have the provider send fewer groups".into()));
+        }
         let (now, made) = (unix_seconds(), self.made.borrow().get(&node).cloned());
         let is_good =
             |(at, pass): &(u64, Vec<u8>)| at.abs_diff(now) <= PASS_SECONDS / 2 && pass.starts_with(&encode(voucher));

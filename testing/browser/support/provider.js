@@ -173,10 +173,12 @@ retrievals_per_second = ${rate}
       response.on("close", () => (this.#grantsUnderWay -= 1));
     }
     if (!request.url.startsWith("/interaction/")) return provider.callback()(request, response);
-    const { params } = await provider.interactionDetails(request, response);
+    const { params, session, grantId } = await provider.interactionDetails(request, response);
     const accountId = new URLSearchParams(await text(request)).get("login");
     if (!this.people.has(accountId)) return response.writeHead(200, { "content-type": "text/html" }).end(FORM);
-    const grant = new provider.Grant({ accountId, clientId: params.client_id });
+    // A new grant would end the sign-in of the same person's other tab.
+    const earlier = grantId && session?.accountId === accountId && (await provider.Grant.find(grantId));
+    const grant = earlier || new provider.Grant({ accountId, clientId: params.client_id });
     grant.addOIDCScope(params.scope);
     const result = { login: { accountId }, consent: { grantId: await grant.save() } };
     return provider.interactionFinished(request, response, result);

@@ -17,6 +17,7 @@ const { launch, visit, signInAs, sees, fill } = await import(`${support}/browser
 Object.defineProperty(TestProvider.prototype, "issuer", { get: () => `https://localhost:${port + 50}` });
 const provider = await TestProvider.start({ port: port + 50 });
 const browser = await launch(`${work}/browser`, { acceptInsecureCerts: true });
+const tabs = [];
 let page;
 const shown = async () => (await page.evaluate(() => document.body.innerText)).replace(/\s+/g, " ");
 
@@ -24,12 +25,14 @@ const calls = {
   roles: (login, roles) => void provider.people.set(login, roles),
   tokenSeconds: (seconds) => void (provider.tokenSeconds = seconds),
   newestRoles: () => JSON.parse(Buffer.from(provider.issued.at(-1).id_token.split(".")[1], "base64url")).roles,
-  /** On a new device. Resolves to whether the library's list appears. */
-  async signIn(login) {
-    page = await visit(await browser.createBrowserContext(), `https://localhost:${port + 51}/`, { catchesUp: true });
+  /** In a new tab, which is on a new device unless it `isBeside` the last. Resolves to whether the library's list appears. */
+  async signIn(login, isBeside = false) {
+    const device = isBeside ? page.browserContext() : await browser.createBrowserContext();
+    tabs.push((page = await visit(device, `https://localhost:${port + 51}/`, { catchesUp: true })));
     await signInAs(page, login);
     return sees(page, "#count", /document|empty/).then(() => true, () => false);
   },
+  tab: (number) => (page = tabs[number]).bringToFront(),
   async choose(collection) {
     await sees(page, "#collections");
     await page.select("#collection", collection);
@@ -43,6 +46,7 @@ const calls = {
     return shown();
   },
   shown,
+  type: (words) => fill(page, "#query", words).then(() => sleep(1000)),
   /** Opens one document on a new device. Resolves to its text, and to the notice that some of it cannot be shown. */
   async sheet(address, name) {
     const device = await browser.createBrowserContext();

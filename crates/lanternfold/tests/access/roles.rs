@@ -91,6 +91,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (ReadRegister.into(), &[Server]),
         (Remind(head).into(), &[Relay, Librarian]),
         (Rebuild(GetPiece { root: digest, share: 0 }).into(), &[Server]),
+        (GetSigners.into(), &[Relay]),
         (GetLacking.into(), &[Admin]),
         (GetUnheld { snapshot: 0, keys: ShortKeys(Vec::new()) }.into(), &[Writer, Admin]),
         (Settle(1).into(), &[Writer, Admin]),
