@@ -9,7 +9,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down. If for good, see 'Replace a machine'." }
       - alert: FewSpareFailures
-        expr: min(lanternfold_spare_failures) <= 2
+        expr: min(lanternfold_spare_failures) <= 2 and max(lanternfold_servers_out) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The library can lose only {{ $value }} more servers. Restart nothing." }

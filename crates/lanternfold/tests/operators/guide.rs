@@ -11,6 +11,7 @@ use lanternfold_testbed::local::Plan;
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 
+use crate::mistakes::FOUNDING;
 use crate::{PROGRAM, turn};
 
 /// The pages, in the rehearsal's order.
@@ -85,19 +86,23 @@ impl Shell {
     /// With a library that runs, and holds the guide's two documents.
     pub fn with_library() -> Self {
         let mut shell = Self::new();
-        for title in ["Set up across operators", "Issue credentials", "Import a library"] {
+        for title in FOUNDING {
             shell.follow(title);
         }
         shell
     }
 
+    /// A section's, for a library with one librarian, whose register is a file that a test can copy or spoil.
     pub fn commands(title: &str) -> String {
-        [GUIDE, DISASTERS, LIBRARIANS, COLLECTIONS]
-            .into_iter()
-            .flat_map(sections)
-            .find(|section| section.0 == title)
-            .expect("a guide has this section")
-            .1
+        let find = |guides: &[_]| guides.iter().copied().flat_map(sections).find(|section| section.0 == title);
+        let Some((_, commands)) = find(&[GUIDE, DISASTERS, COLLECTIONS]) else {
+            return find(&[LIBRARIANS]).expect("a guide has this section").1;
+        };
+        let (before, others) = commands.split_once("\nstart_etcd\n").unwrap_or((&commands, "done"));
+        [before, others.split_once("done").unwrap().1]
+            .concat()
+            .replace(" --etcd $ETCD", "")
+            .replace("ETCDCTL_API=3 etcdctl --endpoints $ETCD del --prefix lanternfold/", "rm librarian/data/*")
     }
 
     pub fn follow(&mut self, title: &str) -> String {
@@ -163,12 +168,13 @@ fn the_guide_works_from_an_empty_folder() {
         "refused, with exit code 6",
         "It can take 6 more server failures.",
         "+ server of share 4",
-        "Roster 6 is in force on 42 of 42 nodes.",
+        "Roster 6 is in force on 44 of 44 nodes.",
         "The register was empty or damaged",
         "2 documents, in backup",
     ] {
         assert!(printed.contains(words), "nothing said {words:?} in\n{printed}");
     }
+    assert!(!printed.contains("Set up three librarians"), "{printed}");
     assert_eq!(shell.run("jobs -r"), "");
     assert_eq!(shell.run("grep -rlE '^(signing|secret_key) =' . | xargs stat -c %a | sort -u"), "600\n");
     shell.run("lanternfold completions bash >completions && source completions && complete -p lanternfold");
@@ -177,6 +183,7 @@ fn the_guide_works_from_an_empty_folder() {
 #[test]
 fn the_guide_sets_up_three_librarians_of_which_two_must_sign() {
     let mut shell = Shell::with_library();
+    shell.prints("lanternfold --profile ada.toml doctor", "only one librarian");
     shell.prints(&Shell::commands("Add two librarians"), "+ two librarians sign each commit");
     shell.run("stop librarian-1; echo Granted. >order; lanternfold --profile clerk.toml put order");
     shell.prints("lanternfold --profile ada.toml get order", "Granted.");
@@ -213,7 +220,8 @@ fn the_guide_to_undoing_writes_works() {
 
 #[test]
 fn the_guide_to_reading_in_a_browser_works() {
-    let mut shell = Shell::with_library();
+    let mut shell = Shell::new();
+    sections(GUIDE).filter(|(title, _)| FOUNDING.contains(title)).for_each(|(_, commands)| _ = shell.run(&commands));
     shell.refuses("tenant page site", 2, "no relay in the roster has a web address");
     shell.run("export LANTERNFOLD_PAGE=built; mkdir built; echo page >built/index.html; echo 'connect-src {connect}' >built/csp.txt");
     let printed = shell
@@ -221,7 +229,7 @@ fn the_guide_to_reading_in_a_browser_works() {
     for words in [
         "+ front at https://localhost:",
         "The front answers 204.",
-        "Roster 3 is in force on 43 of 43 nodes.",
+        "Roster 3 is in force on 45 of 45 nodes.",
         "content-security-policy \"connect-src https://login.quillmarsh.example\" always;",
     ] {
         assert!(printed.contains(words), "nothing said {words:?} in\n{printed}");

@@ -17,6 +17,7 @@ pub const PAUSE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub struct LibraryHealth {
     pub spare_failures: i64,
+    pub servers_out: i64,
     /// The newest snapshot that any of the servers has.
     pub newest: u64,
     /// How far our clock is ahead of the middle one of theirs.
@@ -45,6 +46,7 @@ async fn look(members: &Members) -> LibraryHealth {
     LibraryHealth {
         clock_offset_seconds: (now as i64).saturating_sub_unsigned(common),
         has_usual_build: 2 * statuses.iter().filter(|status| status.build == crate::BUILD).count() >= statuses.len(),
+        servers_out: members.roster.scheme.servers as i64 - ready as i64,
         spare_failures: ready as i64 - members.roster.scheme.write_quorum() as i64,
         newest: heads.iter().rfind(|head| members.verify(head).is_ok()).map_or(0, |head| head.number()),
     }

@@ -162,12 +162,13 @@ impl Monitor {
                 end as i64 - vitals.clock_unix_seconds as i64,
             );
         }
-        if let Some(LibraryHealth { spare_failures, newest, clock_offset_seconds, has_usual_build }) =
+        if let Some(LibraryHealth { spare_failures, servers_out, newest, clock_offset_seconds, has_usual_build }) =
             *self.library_health.lock()
         {
             gauge("clock_offset_seconds", "How far this clock is ahead of most servers'", clock_offset_seconds);
             gauge("build_differs", "Whether most servers run another build", (!has_usual_build).into());
             gauge("spare_failures", "Further servers that the library can lose, as seen from here", spare_failures);
+            gauge("servers_out", "Shares that have no ready server, as seen from here", servers_out);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }
         if let Some(scan) = &status.scan {

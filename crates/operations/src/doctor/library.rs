@@ -21,6 +21,7 @@ pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
         writes(status),
         archive(status),
         register(status),
+        librarians(status),
         pages(facts, norm),
         own_clock(facts, norm),
         signing_in(facts),
@@ -34,7 +35,8 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
     if spare >= 0 {
         let trouble = format!("Few servers can be spared: with {} more down, the library stops.", spare + 1);
         let advice = "Restart and upgrade nothing until more are back.";
-        return (spare <= FEW_SPARE).then_some(Finding::warning(subject, trouble, advice));
+        let is_any_out = with_role(status, Role::Server).any(|server| server.state != "ready");
+        return (spare <= FEW_SPARE && is_any_out).then_some(Finding::warning(subject, trouble, advice));
     }
     if status.has_few_whole() {
         let trouble =
@@ -114,6 +116,16 @@ fn register(status: &LibraryStatus) -> Option<Finding> {
         nodes: with_role(status, Role::Librarian).map(|librarian| Affected::new(librarian, String::new())).collect(),
         advice: "Stop all but one now. Give each the same [etcd] in node.toml, and run `lanternfold recover-register`.",
     })
+}
+
+fn librarians(status: &LibraryStatus) -> Option<Finding> {
+    let few = match with_role(status, Role::Librarian).count() {
+        1 => "one librarian",
+        2 => "two librarians",
+        _ => return None,
+    };
+    let trouble = format!("The library has only {few}. It takes three to outlast the loss or theft of one.");
+    Some(Finding::warning(Subject::Librarians, trouble, "The tenant should follow \"Set up three librarians\"."))
 }
 
 fn pages(facts: &Facts, norm: &Norm) -> Option<Finding> {

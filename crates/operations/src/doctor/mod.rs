@@ -100,6 +100,7 @@ pub enum Subject {
     TextIndex,
     Workers,
     Headroom,
+    Librarians,
 }
 
 /// Everything that is wrong, the worst first.

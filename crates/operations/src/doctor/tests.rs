@@ -8,14 +8,14 @@ const NOW: u64 = 1_800_000_000;
 const DAY: u64 = 86_400;
 /// Positions among the nodes, after 40 servers.
 const RELAYS: [usize; 2] = [40, 41];
-const LIBRARIANS: [usize; 2] = [42, 43];
+const LIBRARIANS: [usize; 3] = [42, 43, 44];
 
 fn key(at: usize) -> PublicKey {
     PublicKey([at as u8; 32])
 }
 
 fn healthy() -> Facts {
-    let roles = [(Role::Server, 40), (Role::Relay, 2), (Role::Librarian, 2)];
+    let roles = [(Role::Server, 40), (Role::Relay, 2), (Role::Librarian, 3)];
     let node = |(at, (role, index))| NodeStatus {
         role,
         index,
@@ -115,9 +115,13 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("!Pages 40 41, Reach 40 41", |it| it.stop(RELAYS)),
         ("Reach 40 41", |it| RELAYS.into_iter().for_each(|at| (it.node(at).front = None, it.stop([at])).1)),
         ("Reach 42", |it| it.stop([42])),
-        ("!Writes 42 43, Reach 42 43", |it| it.stop(LIBRARIANS)),
+        ("!Writes 42 43 44, Reach 42 43 44", |it| it.stop(LIBRARIANS)),
         ("Writes", |it| it.status.nodes.truncate(42)),
-        ("Writes 42 43", |it| it.vitals(43).register = Some(Digest::of(b"another"))),
+        ("Librarians", |it| it.status.nodes.truncate(43)),
+        ("Librarians", |it| it.status.nodes.truncate(44)),
+        // A pilot with all its servers.
+        ("", |it| it.status.spare_failures = 2),
+        ("Writes 42 43 44", |it| it.vitals(43).register = Some(Digest::of(b"another"))),
         ("Reach 40", |it| it.seen(40).front_failure = Some("refused".into())),
         ("State 5", |it| it.node(5).state = "starting"),
         ("State 5", |it| it.node(5).state = "catching-up"),
@@ -133,9 +137,9 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Certificate 40", |it| it.expire(40)),
         ("!Pages 40 41, Certificate 40 41", |it| RELAYS.into_iter().for_each(|at| it.expire(at))),
         ("Provider 42", |it| it.vitals(42).lacks_provider = true),
-        ("!Pages 42 43, Provider 42 43", |it| {
-            (42..44).for_each(|at| it.node(at).front = it.node(40).front.clone());
-            (42..44).for_each(|at| (it.node(at).state, it.vitals(at).lacks_provider) = ("no-pages", true))
+        ("!Pages 42 43 44, Provider 42 43 44", |it| {
+            (42..45).for_each(|at| it.node(at).front = it.node(40).front.clone());
+            (42..45).for_each(|at| (it.node(at).state, it.vitals(at).lacks_provider) = ("no-pages", true))
         }),
         ("Provider", |it| it.provider_failure = Some("refused".into())),
         ("Version 5", |it| it.node(5).build = Some("0.9".into())),
