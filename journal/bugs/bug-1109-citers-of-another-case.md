@@ -9,7 +9,7 @@
 **What is left:**
 
 - In a small library, a correction of details alone is not noticed until the next update.
-- A shelf that does not know the case cannot compare the parties.
+- A shelf that does not know the case cannot compare the parties. `known_bug_1109_…` shows that.
 - The page still reads a running head as the parties of a link across a page's end.
 
 The tests are `citers_are_those_of_the_case_…` in `crates/text/tests/shelves.rs`, and `a_page_of_a_table_that_nothing_marks_…` in `searching.rs` there.

@@ -10,4 +10,4 @@ A review of ordinary files, made within the project, found it. A page's `<meta c
 
 **Tests.** `crates/formats/src/tests/letters.rs`, and the tests of `crates/text/src/decoding.rs`.
 
-**Cost and limits.** `Mart’n` and `Ass’n` have the same bytes, so the check rests on spelling.
+**Cost and limits.** `Mart’n` and `Ass’n` have the same bytes, so the check rests on spelling. So have `aquí` and the end of `‘aqu’`, where only a dictionary could tell; `known_bug_1118_…` shows that.

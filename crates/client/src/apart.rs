@@ -54,11 +54,6 @@ impl Apart {
         self.client.network.keys.start_from(ring, owner);
     }
 
-    /// Whether a relay's news has lately come.
-    pub fn is_following(&self) -> bool {
-        self.client.network.is_following()
-    }
-
     /// For all but reading and searching, which it would do on this thread.
     pub fn client(&self) -> &Client {
         &self.client
@@ -120,9 +115,18 @@ impl Apart {
         Some((sealed.id().number, encode(&(&*keyring, scoped.scope(), Bytes::from(sealed.update_from(&older))))))
     }
 
-    /// Whether it has a listing, and knows of a later snapshot than that one's.
-    pub fn is_listing_behind(&self) -> bool {
-        self.client.network.listing.id().is_some_and(|id| Some(id.number) < self.client.steps().snapshot())
+    /// Whether it has a listing, and a relay's news tells of a later snapshot. Where writes do not settle no news comes by
+    /// itself, and so it asks for some if it `may_ask`.
+    ///
+    /// Without news the index moves only when a document is opened, and then a refresh would follow each opening.
+    pub async fn is_listing_behind(&self, may_ask: bool) -> bool {
+        let network = &self.client.network;
+        let Some(listed) = network.listing.id().filter(|_| !self.client.is_large()) else { return false };
+        let newest = match may_ask && self.client.members().roster.settling_ms == 0 {
+            true => network.rumoured_snapshot().await,
+            false => self.client.steps().snapshot().filter(|_| network.is_following()),
+        };
+        Some(listed.number) < newest
     }
 
     /// Whether there is a listing to be had without sending.

@@ -80,6 +80,11 @@ impl<'a> Steps<'a> {
         self.0.network.index.id().map(|id| id.number)
     }
 
+    /// How many documents a large library has at that snapshot, if the device knows.
+    pub fn documents(self) -> Option<u64> {
+        self.0.network.index.view()?.documents()
+    }
+
     /// The newest snapshot of the index that no later retrieval goes back behind. The index may be further by a relay's
     /// news, and so must not be shown.
     pub fn seen_snapshot(self) -> Option<u64> {

@@ -66,7 +66,8 @@ impl Client {
             other => other,
         };
         let subject = Subject { about, citations: Vec::new(), collection, query };
-        let mut search = TextSearch::new(index, self.keyring(), self.directories.clone(), subject)?;
+        let mut search =
+            TextSearch::new(index, self.steps().documents(), self.keyring(), self.directories.clone(), subject)?;
         let listings = match search.has_records() {
             true => Vec::new(),
             false if is_by_name => return Ok(nothing),

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use lanternfold_client::{Client, Listed, Options, Profile};
 use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
 use lanternfold_intake::pdf::Sandbox;
@@ -61,6 +61,9 @@ impl Index {
         if !without_text.is_empty() {
             writeln!(out, "These {} are scans, or their text could not all be read:", without_text.len())?;
             without_text.iter().try_for_each(|name| writeln!(out, "{}", name.as_str()))?;
+            if let Some(fault) = indexer.fault_of_tesseract() {
+                bail!("all else is indexed, but no scan was read: {fault}");
+            }
         }
         Ok(())
     }

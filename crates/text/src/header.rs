@@ -43,6 +43,9 @@ pub struct Header {
     pub has_outdated: bool,
     /// The main part, and then those that bring it up to date.
     pub parts: Vec<Part>,
+    /// How many documents that snapshot has in all collections. It is stored after the other fields, if it is known.
+    #[serde(skip)]
+    pub documents: Option<u64>,
     /// Whether it is of the format before this one, which knows less of phrases and of names.
     #[serde(skip)]
     pub is_former: bool,
@@ -157,14 +160,16 @@ impl Header {
 
     /// A format's number, and then the fields in postcard, sealed for everybody.
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
-        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &encode(self))?].concat())
+        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &encode(&(self, self.documents)))?].concat())
     }
 
     /// Reads what [`Self::seal`] wrote.
     pub fn open(bytes: &[u8], keys: &dyn Keys) -> Result<Self, Unreadable> {
         let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMER_FORMAT].contains(format);
         let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
-        let header = Self { is_former: format != FORMAT, ..decode(&Sealed::Header.open(keys, EVERYBODY, sealed)?)? };
+        let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
+        let (header, rest) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Format)?;
+        let header = Self { is_former: format != FORMAT, documents: decode(rest).unwrap_or_default(), ..header };
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 

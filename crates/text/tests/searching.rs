@@ -631,6 +631,13 @@ fn a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
 }
 
 #[test]
+#[should_panic = "it was misread in silence"]
+fn known_bug_1118_a_macintosh_accent_passes_for_a_closing_quote() {
+    let decoded = lanternfold_text::decode(b"Firme aqu\x92\r").unwrap();
+    assert!(decoded.text.contains("aquí") || decoded.garbled_word().is_some(), "it was misread in silence");
+}
+
+#[test]
 fn a_title_with_first_names_or_an_agency_written_out_is_cited_by_its_short_form() {
     for (title, cited, other) in [
         ("Federal Communications Commission v. Fox Television", "FCC v. Fox Television", "FTC v. Fox Television"),

@@ -112,6 +112,28 @@ fn citers_are_those_of_the_case_that_has_the_name_now_whichever_part_they_are_in
     }
 }
 
+/// What cites a case that is newer than the part which has a brief with these words.
+fn citers_of_a_newer_case(brief: &str) -> Vec<String> {
+    let mut index = index_of([document(EVERYBODY, 1, "brief", brief)]);
+    let mut ruling = document(EVERYBODY, 2, "ruling", "Affirmed.");
+    let citations = vec!["900 F.2d 250".into()];
+    ruling.case = Case { title: Some("Vale v. Orr".into()), year: Some(1990), citations, ..ruling.case };
+    add(&mut index, Scratch::MEMORY, [ruling], &[]);
+    answer(&index, &SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, "ruling", &[], 24)).0
+}
+
+#[test]
+#[should_panic = "it is missed"]
+fn known_bug_1108_an_older_part_cites_a_case_by_its_parties_alone() {
+    assert_eq!(citers_of_a_newer_case("See Vale v. Orr, 12 U.S. 5 (1990)."), ["brief"], "it is missed");
+}
+
+#[test]
+#[should_panic = "it is taken for a citer"]
+fn known_bug_1109_an_older_part_cites_other_parties_on_a_cases_page() {
+    assert!(citers_of_a_newer_case("See Kemp v. Lusk, 900 F.2d 250 (1990).").is_empty(), "it is taken for a citer");
+}
+
 #[test]
 fn later_parts_hide_what_was_replaced_or_deleted_without_a_listing() {
     let mut index =

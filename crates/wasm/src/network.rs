@@ -189,7 +189,8 @@ impl NetworkHalf {
         let index = self.half.run(self.half.apart.text_index()).await?;
         let switched = if index.exists() { index.switched } else { 0 };
         let plain = json!({ "switched": switched, "generations": index.generations });
-        let searchable = Uint8Array::from(&encode(&(&*index, &*self.client().keyring()))[..]);
+        let searchable =
+            Uint8Array::from(&encode(&(&*index, self.client().steps().documents(), &*self.client().keyring()))[..]);
         Ok(js_sys::Array::of2(&with_field(&plain, "header", Uint8Array::from(&index.header[..])), &searchable).into())
     }
 
@@ -215,7 +216,7 @@ impl NetworkHalf {
 
     #[wasm_bindgen(js_name = keepCurrent)]
     pub fn keep_current(&self, every_ms: f64) {
-        let upkeep = Rc::new(Upkeep::new(self.half.clone()));
+        let upkeep = Rc::new(Upkeep::new(self.half.clone(), self.follows.clone()));
         if self.upkeep.set(upkeep.clone()).is_ok() {
             spawn(upkeep.run(every_ms));
         }
@@ -340,7 +341,7 @@ async fn watch(half: Rc<Half>, follows: Rc<Cell<bool>>) {
     loop {
         half.line.activity.notified().await;
         half.report();
-        // Where writes do not settle, news would save no round trip, so a page then sends nothing by the clock.
+        // Where writes do not settle, news would save no round trip, so only the upkeep then asks, for the listing's sake.
         if follows.get() && half.client().members().roster.settling_ms > 0 {
             half.client().steps().follow();
         }

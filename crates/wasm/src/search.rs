@@ -54,7 +54,7 @@ impl Search {
     /// `searchable` is the network half's. `directories` are those of another thread, if that has fetched them.
     #[wasm_bindgen(constructor)]
     pub fn begin(searchable: &[u8], directories: Option<Vec<u8>>, subject: JsValue, request: JsValue) -> Outcome<Self> {
-        let (index, keyring): (TextIndex, Keyring) = decode(searchable).map_err(Problem::input)?;
+        let (index, documents, keyring): (TextIndex, _, Keyring) = decode(searchable).map_err(Problem::input)?;
         let kept = directories.map_or(Ok(DIRECTORIES.with(Clone::clone)), |bytes| decode(&bytes));
         let Asked { text, names, citing, in_collection, collection, citations } = from_js(&subject)?;
         let collection = collection.map(|title| keyring.find(&title).unwrap_or(CollectionId::NONE)).unwrap_or_default();
@@ -66,7 +66,7 @@ impl Search {
         };
         let query = SearchRequest { text: names.unwrap_or(text), ..from_js(&request)? };
         let subject = Subject { about, citations, collection, query };
-        Ok(Self(TextSearch::new(Arc::new(index), Arc::new(keyring), kept.map_err(Problem::input)?, subject)?))
+        Ok(Self(TextSearch::new(index.into(), documents, keyring.into(), kept.map_err(Problem::input)?, subject)?))
     }
 
     pub fn directories() -> Vec<u8> {

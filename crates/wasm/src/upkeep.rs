@@ -20,6 +20,8 @@ const OUTAGE_RETRY_MS: f64 = 30_000.0;
 
 pub struct Upkeep {
     half: Rc<Half>,
+    /// Whether the caller allows asking for news.
+    follows: Rc<Cell<bool>>,
     is_held: Cell<bool>,
     next_round: Cell<f64>,
     hastened: Notify,
@@ -28,8 +30,9 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(half: Rc<Half>) -> Self {
-        Self { half, is_held: false.into(), next_round: now().into(), hastened: Notify::new(), turn: Mutex::default() }
+    pub fn new(half: Rc<Half>, follows: Rc<Cell<bool>>) -> Self {
+        let (is_held, hastened, turn) = Default::default();
+        Self { half, follows, is_held, next_round: now().into(), hastened, turn }
     }
 
     pub async fn run(self: Rc<Self>, every_ms: f64) {
@@ -46,7 +49,7 @@ impl Upkeep {
                 let can_search = self.half.client().is_large() || self.half.apart.has_listing().await;
                 let wait = if can_search { wait } else { FIRST_LISTING_RETRY_MS };
                 self.next_round.set(now() + roughly(wait.min(every_ms)));
-            } else if now() >= next_catch_up && self.is_listing_behind() {
+            } else if now() >= next_catch_up && self.half.apart.is_listing_behind(self.follows.get()).await {
                 // Each costs a pin, for every open page. So while writes or failures go on, they thin out to one a round.
                 let was_calm = now() - next_catch_up > every_ms;
                 gap_ms = if was_calm { look_ms } else { (2.0 * gap_ms).min(every_ms) };
@@ -89,12 +92,6 @@ impl Upkeep {
         };
         self.half.tell(json!({ "check": check }));
         outcome.is_ok()
-    }
-
-    /// Whether a relay's news has told of a snapshot that the listing lacks. Without news the index moves only when a
-    /// document is opened, and then a refresh would follow each opening.
-    fn is_listing_behind(&self) -> bool {
-        self.half.apart.is_listing_behind() && !self.half.client().is_large() && self.half.apart.is_following()
     }
 
     /// Returns whether all is well.

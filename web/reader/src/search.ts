@@ -116,7 +116,9 @@ function resultsOf(
     const listed = listedOf(hit, listing);
     if (delivery.found && filter && !filter(listed)) return;
     const hint = hints && { hint: hints[at], fingerprint: hit.fingerprint };
-    (hit.near ? near : documents).push({ ...listed, score: scores[at], inferred: hit.inferred ?? false, ...hint });
+    const { inferred = false, unconfirmed, outdated } = hit;
+    const doubts = { ...(unconfirmed && { unconfirmed }), ...(outdated && { outdated }) };
+    (hit.near ? near : documents).push({ ...listed, score: scores[at], inferred, ...doubts, ...hint });
   });
   return {
     total,

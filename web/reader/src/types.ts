@@ -110,11 +110,19 @@ export type Subject =
   /** The documents that cite the one of this name, by its parties or by any of these citations. */
   | { citing: string; citations?: string[]; inCollection?: boolean };
 
+/** Each is there only if it holds. */
+interface Doubts {
+  /** A typed citation, docket number or year is not among its details, so it may be another case of that name. */
+  unconfirmed?: true;
+  /** It has changed since it was indexed, so no details are given. */
+  outdated?: true;
+}
+
 export interface TextResults {
   /** How many documents were found. */
   total: number;
   /** The best 1,000 of them (12 in a large library), best first. `inferred` marks the case of a typed citation, if only other documents say so. */
-  documents: (Listed & { score: number; inferred: boolean; hint?: Hint; fingerprint?: string })[];
+  documents: (Listed & Doubts & { score: number; inferred: boolean; hint?: Hint; fingerprint?: string })[];
   /** If there are any, near misses: they have a phrase's words apart, or cite a name that several cases have. */
   near?: TextResults["documents"];
   /** If there are any, citations whose reporter or form is not known, so that their other spellings are not found. */

@@ -87,6 +87,8 @@ pub struct TextSearch {
     kept: Directories,
     subject: Subject,
     shortlisting: Duration,
+    /// By how many documents a large library has grown since its index was made.
+    growth: usize,
     /// What the last step asked for.
     asked: Option<Wants>,
     plan: Option<SearchPlan>,
@@ -150,9 +152,10 @@ impl Round {
 }
 
 impl TextSearch {
-    /// It fails for nothing that depends on the subject.
+    /// A large library has so many `documents` now. It fails for nothing that depends on the subject.
     pub fn new(
         index: Arc<TextIndex>,
+        documents: Option<u64>,
         keyring: Arc<Keyring>,
         kept: Directories,
         subject: Subject,
@@ -164,8 +167,22 @@ impl TextSearch {
             }
         }
         let shortlisting = if header.has_records { time_to_shortlist() } else { Duration::ZERO };
+        let growth = documents.zip(header.documents).map_or(0, |(now, then)| now.saturating_sub(then) as usize);
         let (asked, plan, shortlist, records, failure) = Default::default();
-        Ok(Self { index, header, keyring, kept, subject, shortlisting, asked, plan, shortlist, records, failure })
+        Ok(Self {
+            index,
+            header,
+            keyring,
+            kept,
+            subject,
+            shortlisting,
+            growth,
+            asked,
+            plan,
+            shortlist,
+            records,
+            failure,
+        })
     }
 
     /// Whether it ends with [records](Self::take_records). Otherwise it ends with [a listing](Self::rank).
@@ -309,7 +326,7 @@ impl TextSearch {
         }
         let is_cited_gone = of_cited.is_some_and(|hint| !hint.exists());
         let changed = self.records.iter().filter(|(.., record)| record.is_outdated && !self.is_by_name()).count();
-        Ok((self.text_page(Page { snapshot, ..page }, changed, is_cited_gone), places))
+        Ok((self.text_page(Page { snapshot, ..page }, changed + self.growth, is_cited_gone), places))
     }
 
     /// Fails if any step has. Call it only when no round is left.

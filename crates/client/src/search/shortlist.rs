@@ -45,8 +45,9 @@ pub struct Shortlist {
 
 /// What a cursor holds. Every write changes the scores and the numbers, so it lists documents and gives no position.
 struct Progress<'a> {
-    /// How many results came before, and whether they may lack words.
+    /// How many results came before, how many of those were no near misses, and whether they may lack words.
     results: usize,
+    matches: usize,
     is_lenient: bool,
     /// The marks of their names, so that none is repeated.
     names: &'a str,
@@ -57,8 +58,15 @@ struct Progress<'a> {
 impl<'a> Progress<'a> {
     fn of(query: &'a SearchRequest) -> Self {
         let (rank, marks) = query.after.as_ref().map_or((0, ""), |after| (after.rank, &*after.name));
-        let (names, places) = marks.split_once('-').unwrap_or((marks, ""));
-        Self { results: (rank & !LENIENT) as usize, is_lenient: rank & LENIENT != 0, names, places }
+        let (names, places, matches) = marks.splitn(3, '-').pad_using(3, |_| "").collect_tuple().unwrap_or_default();
+        let results = (rank & !LENIENT) as usize;
+        Self {
+            results,
+            matches: results.min(matches.parse().unwrap_or(0)),
+            is_lenient: rank & LENIENT != 0,
+            names,
+            places,
+        }
     }
 }
 
@@ -150,7 +158,8 @@ impl Shortlist {
         let in_lists = (self.total - (self.best.len() - hits.len()), others_sure + sure(&hits));
         let shown = set_of(before.names);
         hits.retain(|(_, name, _)| !shown.contains(mark(name.collection(), name.as_str()).as_bytes()));
-        let sure_before = if is_lenient { 0 } else { start };
+        // What an offset has skipped was never fetched. It ranks above this page, and so matches if any of that does.
+        let sure_before = before.matches + if sure(&hits) > 0 { start - before.results } else { 0 };
         let (total, found) = if is_by_name { (start + hits.len(), sure_before + sure(&hits)) } else { in_lists };
 
         let left_over = hits.split_off(self.offset.saturating_add(query.limit).min(hits.len()));
@@ -161,7 +170,7 @@ impl Shortlist {
         let is_at_end = !has_more && left_over.is_empty();
         let next = (!is_at_end && places.len() < MOST_RESULTS * MARK_DIGITS).then(|| Cursor {
             rank: (start + hits.len()) as u32 | if is_lenient { LENIENT } else { 0 },
-            name: format!("{}{names}-{places}", before.names),
+            name: format!("{}{names}-{places}-{}", before.names, sure_before + sure(&hits)),
         });
         // Only in the text do the lists themselves count the matches.
         let is_counted = is_at_end || next.is_some() && (!has_more || !is_by_name && self.all_pass);

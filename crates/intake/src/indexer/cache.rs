@@ -8,17 +8,27 @@ use std::time::SystemTime;
 
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{FORMAT, Text};
+use parking_lot::Mutex;
 
 pub struct Cache {
     folder: PathBuf,
-    _turn: File,
+    turn: Mutex<File>,
 }
 
 impl Cache {
     /// Fails if another indexer uses the folder.
     pub fn open(folder: &Path) -> io::Result<Self> {
         lanternfold_disk::create_private_folder(folder)?;
-        Ok(Self { folder: folder.into(), _turn: lanternfold_disk::claim(folder)? })
+        Ok(Self { folder: folder.into(), turn: lanternfold_disk::claim(folder)?.into() })
+    }
+
+    /// Makes its folder again if that has been removed.
+    pub fn mend(&self) -> io::Result<()> {
+        let mut turn = self.turn.lock();
+        if !self.folder.try_exists()? {
+            *turn = Self::open(&self.folder)?.turn.into_inner();
+        }
+        Ok(())
     }
 
     pub fn folder(&self) -> &Path {

@@ -1,8 +1,10 @@
 //! Reads the documents of one part, builds it, and stores its blocks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
@@ -12,7 +14,6 @@ use lanternfold_protocol::catalog::{Generation, GenerationId, WriteId};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{Builder, Built, Case, Contents, Document, Layout, Part, Scratch, Source, Text};
-use parking_lot::Mutex;
 
 use super::cache::Cache;
 use super::{Error, Settings, reading};
@@ -29,8 +30,8 @@ pub struct Maker {
     pub client: Client,
     pub settings: Settings,
     pub cache: Arc<Cache>,
-    /// The contents whose files in the cache were found missing or damaged.
-    pub lost: Mutex<BTreeSet<[u8; 32]>>,
+    /// Once a file of the cache has been found missing or damaged, each is checked before a build relies on it.
+    pub doubts_cache: AtomicBool,
 }
 
 /// What a part is to be made of.
@@ -63,6 +64,8 @@ pub struct Stored {
     pub snapshot: u64,
     /// See [`lanternfold_text::Header::contents`].
     pub hash: [u8; 8],
+    /// See [`lanternfold_text::Header::documents`].
+    pub documents: Option<u64>,
     pub part: Part,
     pub generation: Generation,
     pub contents: Contents,
@@ -71,6 +74,7 @@ pub struct Stored {
 impl Maker {
     pub async fn read(&self, order: Order) -> Result<Draft, Error> {
         let (catalog, names, began) = (order.catalog.clone(), order.names.clone(), SystemTime::now());
+        self.cache.mend().map_err(|error| self.failure(error))?;
         let scratch = Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY };
         let builder = Builder::new(scratch, catalog.is_large());
         let mut draft = Draft { order, builder, has_text: false, unread: Vec::new(), cached: Vec::new() };
@@ -116,9 +120,8 @@ impl Maker {
         let known =
             Contents::find(&mut draft.order.known, listed.collection.0, listed.name).map_err(|it| self.failure(it))?;
         let has_copy = copy_of_text(&draft.order.catalog, listed).is_some();
-        let is_read = |it: &Document| {
-            it.content != [0; 32] && !self.lost.lock().contains(&it.content) && it.fingerprints[1].is_some() == has_copy
-        };
+        let is_lost = |it: &Document| self.doubts_cache.load(Relaxed) && self.text(it).is_err();
+        let is_read = |it: &Document| it.content != [0; 32] && it.fingerprints[1].is_some() == has_copy && !is_lost(it);
         match known.filter(|known| known.serial == listed.serial && is_read(known)) {
             Some(known) => self.add(draft, &name, listed, known)?,
             None => _ = batch.insert(name, listed),
@@ -146,7 +149,6 @@ impl Maker {
             while let Some(outcome) = readings.next().await {
                 let Ok((name, reading, of_text)) = outcome.map_err(|error| failure = Some(error)) else { continue };
                 let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
-                self.lost.lock().remove(&reading.content.0);
                 draft.has_text |= reading.is_pdf;
                 let content = if reading.failure.is_some() { [0; 32] } else { reading.content.0 };
                 let fingerprints = [Some(reading.fingerprint), of_text];
@@ -239,7 +241,9 @@ impl Maker {
             let some = some.collect::<io::Result<_>>().map_err(|error| self.failure(error))?;
             self.client.admin().store_blocks(id, WriteId::random(), first, some).await?;
         }
-        Ok(Stored { snapshot: catalog.snapshot(), hash, part, generation: Generation { id, blocks: count }, contents })
+        let documents = catalog.is_large().then(|| (catalog.names() - catalog.blocks().count()) as u64);
+        let generation = Generation { id, blocks: count };
+        Ok(Stored { snapshot: catalog.snapshot(), hash, documents, part, generation, contents })
     }
 
     pub fn failure(&self, error: io::Error) -> Error {
@@ -259,7 +263,7 @@ impl Source for Maker {
             return Ok(Text::new(""));
         }
         self.cache.get(Digest(document.content)).ok_or_else(|| {
-            self.lost.lock().insert(document.content);
+            self.doubts_cache.store(true, Relaxed);
             io::Error::other(Error::Lost(document.case.name.clone()))
         })
     }

@@ -105,7 +105,7 @@ pub enum Error {
     /// The cache could not be.
     #[error("cannot use the indexer's cache in {}: {}", .0.display(), .1)]
     Cache(PathBuf, io::Error),
-    /// This document's file in the cache is missing or damaged. The next update reads the document again.
+    /// This document's file in the cache is missing or damaged. The next update reads all such documents again.
     #[error("the indexer's cache has lost {0:?}; try again")]
     Lost(String),
     /// The index was brought up to date without the text of this PDF, and perhaps of others. The next update reads them again.
@@ -139,7 +139,7 @@ impl Indexer {
     /// `client` has an indexer's profile or an admin's. No other indexer may use the folder `cache`.
     pub fn new(client: Client, cache: &Path, settings: Settings) -> Result<Self, Error> {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
-        let maker = Arc::new(Maker { client, settings, cache, lost: Default::default() });
+        let maker = Arc::new(Maker { client, settings, cache, doubts_cache: false.into() });
         let (catalog, epochs, done, known, changed, changed_since, own) = Default::default();
         Ok(Self { maker, catalog, epochs, done, known, changed, changed_since, own })
     }
@@ -157,6 +157,7 @@ impl Indexer {
                     pause = self.between_switches();
                 }
                 Ok(_) => {}
+                Err(Error::Lost(_)) if failures == 1 => {}
                 Err(error) => {
                     tracing::warn!(%error, "the index of the text is not up to date");
                     let is_published = matches!(error, Error::Unread(..));
@@ -204,6 +205,9 @@ impl Indexer {
                 .keep_only(Vec::new(), std::time::SystemTime::now())
                 .map_err(|it| self.maker.failure(it))?;
         }
+        if self.maker.settings.pdfs.has_gained_tesseract().await {
+            (self.done, self.known, self.own) = Default::default();
+        }
         let catalog = self.newest_catalog().await?;
         // Only who built a part knows what is in it, and since when it has been due for purging.
         if self.own.take_if(|own| own.switched != catalog.text_index().switched).is_some() {
@@ -249,6 +253,11 @@ impl Indexer {
         });
         without_text.sort();
         counted.map(|()| (with_words, without_text)).map_err(|error| self.maker.failure(error))
+    }
+
+    /// Why the last update read no scans, although Tesseract is installed.
+    pub fn fault_of_tesseract(&self) -> Option<String> {
+        self.maker.settings.pdfs.fault_of_tesseract()
     }
 
     async fn newest_catalog(&mut self) -> Result<Catalog, Error> {
@@ -396,10 +405,10 @@ impl Indexer {
         let (client, mut new) =
             (&self.maker.client, Own { switched: 0, base, recent, jobs: [None, None], outdated_since: None });
         self.known = new.parts().map(|part| part.contents.clone()).collect();
-        let &Stored { snapshot, hash: contents, .. } = new.parts().last().expect("it has a main part");
+        let &Stored { snapshot, hash: contents, documents, .. } = new.parts().last().expect("it has a main part");
         let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
         let parts = new.parts().map(|stored| stored.part.clone()).collect();
-        let header = Header { snapshot, contents, has_records, has_outdated, parts, is_former: false };
+        let header = Header { snapshot, contents, has_records, has_outdated, parts, documents, is_former: false };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
         // A generation that is listed, with no blocks as yet, stays open for storing.

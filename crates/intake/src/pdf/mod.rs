@@ -10,31 +10,35 @@ mod scans;
 
 use std::ffi::{OsStr, OsString};
 use std::io;
-use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use lanternfold_pdf::Inspection;
 pub(crate) use lanternfold_pdf::MAX_PAGES;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;
 
 use self::job::Job;
 pub use self::job::run_job;
+use self::scans::Tesseract;
 
 /// A process that has neither ended nor used up its time after so long is being kept from running.
 const PATIENCE_SECONDS: u32 = 300;
 const OUTPUT_LIMIT_BYTES: u64 = 32 << 20;
-/// All that a process is given of the environment. Some installations of Python cannot start without these.
-const LOADER_VARIABLES: [&str; 4] = ["LD_LIBRARY_PATH", "DYLD_LIBRARY_PATH", "DYLD_FRAMEWORK_PATH", "SYSTEMROOT"];
+/// All that a process is given of the environment. Some installations of Python or Tesseract cannot start without these.
+const LOADER_VARIABLES: [&str; 5] =
+    ["LD_LIBRARY_PATH", "DYLD_LIBRARY_PATH", "DYLD_FRAMEWORK_PATH", "SYSTEMROOT", "TESSDATA_PREFIX"];
 
 /// Parses documents, each in a process of its own.
 pub struct Sandbox {
     command: Vec<OsString>,
     turns: Semaphore,
-    tesseract: Option<PathBuf>,
+    /// Where Tesseract is looked for.
+    path: OsString,
+    tesseract: Mutex<Tesseract>,
     /// One scan is finished before the next is begun, since an indexer that is short of time drops what is half read.
     scan_turn: Semaphore,
 }
@@ -43,7 +47,8 @@ impl Sandbox {
     /// `command` is a program and its arguments that calls [`run_job`]. No more than `at_once` run at a time.
     /// With an empty command, no document is readable.
     pub fn new(command: Vec<OsString>, at_once: usize) -> Self {
-        Self { command, turns: Semaphore::new(at_once), tesseract: None, scan_turn: Semaphore::new(1) }
+        let (path, tesseract) = Default::default();
+        Self { command, turns: Semaphore::new(at_once), path, tesseract, scan_turn: Semaphore::new(1) }
     }
 
     /// The metadata of a PDF, and the text of up to `most_pages` from its start. An office's file is all one page.

@@ -89,6 +89,37 @@ async fn larger_parts_are_made_anew_while_the_recent_one_goes_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn documents_that_no_indexer_has_seen_count_as_unsearched() {
+    let small = Small::empty(Some(0)).await;
+    let unsearched = async || {
+        let query = SearchRequest { text: "quashed".into(), ..SearchRequest::default() };
+        let count = async |about| small.writer.search_text(about, query.clone()).await.unwrap().unsearched;
+        [count(About::Words).await, count(About::Names).await]
+    };
+    small.put("brief".into(), "void").await;
+    for round in ["first", "second"] {
+        // A new indexer's blocks, and the erasing of the last one's, count for nothing.
+        small.indexer(round, PURGING).update(Goal::Following).await.unwrap();
+        assert_eq!(unsearched().await, [0, 0]);
+        for count in 1..=2 {
+            small.put(format!("{round} ruling {count}"), "quashed").await;
+            assert_eq!(unsearched().await, [count, count]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it is not counted"]
+async fn known_bug_1116_a_replacement_that_no_indexer_has_seen_counts_as_unsearched() {
+    let small = Small::empty(Some(0)).await;
+    small.put("ruling".into(), "void").await;
+    small.indexer("cache", PURGING).update(Goal::Following).await.unwrap();
+    small.put("ruling".into(), "quashed").await;
+    let query = SearchRequest { text: "quashed".into(), ..SearchRequest::default() };
+    assert_eq!(small.writer.search_text(About::Words, query).await.unwrap().unsearched, 1, "it is not counted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_result_has_the_details_that_its_document_has_now_or_none() {
     let small = Small::start_with(Some(0)).await;
     let mut indexer = small.indexer("cache", PURGING);

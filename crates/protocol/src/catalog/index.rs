@@ -35,6 +35,8 @@ pub struct Index {
     text_index: Arc<TextIndex>,
     wide: WideIndex,
     guide: Guide,
+    /// As the last commit that was applied here counts them, those of blocks too.
+    names: Option<u64>,
     /// Oldest first.
     steps: VecDeque<Arc<Step>>,
     empty: OnceLock<Digest>,
@@ -88,6 +90,11 @@ impl Index {
     /// Whether the library is [large](crate::catalog::Sizing::large_from), so that [`Self::find`] finds only blocks.
     pub fn is_large(&self) -> bool {
         self.guide.is_large()
+    }
+
+    /// How many documents a large library has in all its collections. A checkpoint alone does not tell.
+    pub fn documents(&self) -> Option<u64> {
+        self.names.filter(|_| self.is_large())?.checked_sub(self.keys.len() as u64)
     }
 
     /// For look-ups at the snapshot `pinned`. `None` as for [`Self::find`].
@@ -282,7 +289,7 @@ impl Part for Index {
             slots.push((slot, NONE, key));
         }
         self.stripes.truncate(count);
-        self.id = manifest.id();
+        (self.id, self.names) = (manifest.id(), Some(manifest.documents));
         self.wide.apply(manifest, manifest.number.saturating_sub(STEPS_KEPT as u64));
         if let Some(new) = &manifest.text_index {
             self.text_index = new.clone().into();
