@@ -122,3 +122,12 @@ fn releases_with_no_version_in_common_say_who_must_upgrade() {
     shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
     shell.refuses("--profile clerk.toml put cases", 4, "must upgrade");
 }
+
+#[test]
+#[ignore = "needs the planted build"]
+fn the_guide_leads_to_a_release_with_no_wire_version_in_common() {
+    let mut shell = crate::mistakes::small_library(&["Upgrade"]);
+    install(&mut shell, RELEASE_AFTER_NEXT);
+    shell.follow("Upgrade");
+    shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+}
