@@ -19,6 +19,7 @@ pub use crate::secret::apart::{Opened, PostedHint, Retrieval, SecretHalf, Wish};
 pub use crate::secret::listing::PostedListing;
 use crate::state::Mark;
 use crate::threads::Threads;
+use crate::turnstile::Turnstile;
 use crate::{Class, Client, Error, Given, Options};
 
 /// A client that is told no name to read. It runs on the caller's runtime, which must do no secret work.
@@ -28,6 +29,8 @@ pub struct Apart {
     posted_index: Mutex<Option<SnapshotId>>,
     /// The listing that the last update led to.
     posted_listing: Mutex<SealedListing>,
+    /// For plain retrievals and for long ones, so that a plain one never waits for minutes.
+    turnstiles: [Turnstile; 2],
 }
 
 impl Apart {
@@ -35,7 +38,12 @@ impl Apart {
     pub fn open(given: &Given, options: Options, network: Arc<dyn Network>) -> Result<Self, Error> {
         let client = Client::build(given, options, Threads::Simulated, network, Arc::default())?;
         client.network.take_recent();
-        Ok(Self { client, posted_index: Mutex::default(), posted_listing: Mutex::default() })
+        Ok(Self {
+            client,
+            posted_index: Mutex::default(),
+            posted_listing: Mutex::default(),
+            turnstiles: Default::default(),
+        })
     }
 
     /// Reads the stored roster and index, which every call does that needs them.
@@ -170,8 +178,9 @@ impl Apart {
             }
         };
         let network = &self.client.network;
-        let (received, ()) =
-            tokio::join!(network.remembering(network.retrieve(&self.client.marks, purpose, aimer)), aim_on_order);
+        let is_long = matches!(purpose, Purpose::Document(class) if class != Class::Plain);
+        let retrieval = Box::pin(network.remembering(network.retrieve(&self.client.marks, purpose, aimer)));
+        let (received, ()) = tokio::join!(self.turnstiles[usize::from(is_long)].pass(retrieval), aim_on_order);
         posted(received?.replies)
     }
 

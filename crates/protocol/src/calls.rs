@@ -1,6 +1,7 @@
 //! The calls on one link, and what they show of its health. A network adds only the connection that carries them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use crate::timing::{BEAT, LINK_PATIENCE, REDIAL_PAUSE};
-use crate::{Health, Refusal};
+use crate::{Health, LineClock, Refusal};
 
 /// A sign of life shows that its node was there so long after it was asked for, at the most. One that is read later may
 /// have lain in a buffer while we ourselves were paused.
@@ -38,6 +39,8 @@ struct State {
     waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
     unsent: VecDeque<Outgoing>,
     silent_since: Option<Instant>,
+    /// A device's clock, and what it showed then.
+    clock: Option<(Arc<LineClock>, Duration)>,
     /// When the node was last known to be there, and when we read what showed it.
     heard_at: Option<Instant>,
     read_at: Option<Instant>,
@@ -59,6 +62,11 @@ struct Backlog {
 }
 
 impl Calls {
+    /// For a link whose silence counts by this clock.
+    pub fn timed_by(clock: Arc<LineClock>) -> Self {
+        Self { state: State { clock: Some((clock, Duration::ZERO)), ..State::default() }.into(), ..Self::default() }
+    }
+
     /// As [`Link::call`](crate::Link::call).
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (sender, receiver) = oneshot::channel();
@@ -70,7 +78,7 @@ impl Calls {
             state.last += 1;
             state.waiting.insert(state.last, sender);
             state.unsent.push_back(Outgoing::Call(state.last, request));
-            state.silent_since.get_or_insert_with(Instant::now);
+            state.begin_silence();
             CancelOnDrop { calls: self, call: state.last }
         };
         self.queued.notify_one();
@@ -84,7 +92,7 @@ impl Calls {
         let now = Instant::now();
         Health {
             down: state.down,
-            silence: state.silent_since.map_or(Duration::ZERO, |since| now - since),
+            silence: state.silence().unwrap_or_default(),
             unheard: state.heard_at.map_or(Duration::MAX, |at| now - at),
         }
     }
@@ -145,15 +153,15 @@ impl Calls {
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             beats.tick().await;
-            let silent_since = {
+            let silence = {
                 let mut state = self.state.lock();
                 if !state.waiting.is_empty() {
-                    state.silent_since.get_or_insert_with(Instant::now);
+                    state.begin_silence();
                 }
-                state.silent_since
+                state.silence()
             };
-            match silent_since {
-                Some(since) if since.elapsed() > LINK_PATIENCE => return,
+            match silence {
+                Some(silence) if silence > LINK_PATIENCE => return,
                 Some(_) => {}
                 None => self.begun.notified().await,
             }
@@ -176,7 +184,26 @@ impl Calls {
 }
 
 impl State {
+    fn begin_silence(&mut self) {
+        if self.silent_since.is_none() {
+            self.silent_since = Some(Instant::now());
+            self.clock.iter_mut().for_each(|(clock, then)| *then = clock.now());
+        }
+    }
+
+    fn silence(&self) -> Option<Duration> {
+        self.silent_since.map(|since| match &self.clock {
+            Some((clock, then)) if !self.down => clock.now() - *then,
+            _ => since.elapsed(),
+        })
+    }
+
     fn fail_calls(&mut self, verdict: Option<Refusal>) {
+        // TCP waits as long again after the time in which a full line lost its packets. A new connection shows the truth.
+        if let Some((since, silence)) = self.silent_since.zip(self.silence()).filter(|_| !self.down) {
+            let excused = since.elapsed().saturating_sub(silence);
+            self.silent_since = Some((since + 2 * excused).min(Instant::now()));
+        }
         self.down = true;
         self.unsent.clear();
         for (call, caller) in std::mem::take(&mut self.waiting) {

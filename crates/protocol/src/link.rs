@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Refusal;
 use crate::messages::Call;
 use crate::timing::{BEAT, LINK_PATIENCE};
 use crate::trust::Node;
 use crate::trust::encoding::{decode_sharing, encode};
+use crate::{LineClock, Refusal};
 
 /// A way to reach nodes: TLS over TCP, or a simulation.
 pub trait Network: Send + Sync {
@@ -20,6 +20,11 @@ pub trait Network: Send + Sync {
     /// The bytes that have come over all its links, if it counts them. They tell a slow link from a stalling node.
     fn received_bytes(&self) -> Option<u64> {
         None
+    }
+
+    /// The clock of the line that its links share. Without one of its own, only pauses are left out.
+    fn clock(&self) -> Arc<LineClock> {
+        Arc::default()
     }
 
     /// Whether its links lead to servers too. A page's lead only to relays and librarians.
@@ -55,7 +60,7 @@ pub trait Link: Send + Sync {
 pub struct Health {
     /// The last connection, or the last try at one, failed.
     pub down: bool,
-    /// How long ago the oldest request was made that nothing at all has been heard since.
+    /// How long ago the oldest request was made that nothing at all has been heard since. A device counts that by its [`LineClock`].
     pub silence: Duration,
     /// How long ago anything was last heard from the node, asked for or not.
     pub unheard: Duration,
@@ -109,6 +114,11 @@ impl Peer {
             self.denies.store(reply.is_err(), Relaxed);
         }
         reply
+    }
+
+    /// The clock by which to wait for it.
+    pub fn clock(&self) -> Arc<LineClock> {
+        self.network.clock()
     }
 
     /// Whether it has denied a call, and has served none since.

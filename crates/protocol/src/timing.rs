@@ -24,6 +24,14 @@ pub const REFUSAL_DUE: Duration = ms(5000);
 /// Such a retrieval is refused within this time if all its routes are honest and near.
 pub const OUTAGE_REFUSAL_DUE: Duration = ms(2000);
 
+/// Bytes a second. On such a line an operation still completes.
+pub const SLOWEST_LINE: u64 = 16 << 10;
+
+/// How long a line needs for so many bytes.
+pub fn time_for(bytes: u64, bytes_a_second: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_a_second as f64)
+}
+
 // How long a call takes if all is well. Whoever has waited longer asks another node too, or does without.
 
 /// A small call to one of the quickest nodes.

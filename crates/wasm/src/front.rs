@@ -10,11 +10,11 @@ use js_sys::{Reflect, Uint8Array};
 use lanternfold_protocol::catalog::Blob;
 use lanternfold_protocol::messages::{GetBlob, MOST_REPLY_BYTES, Request};
 use lanternfold_protocol::runtime::{Instant, spawn, timeout};
-use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE, SLOWEST_LINE, time_for};
 use lanternfold_protocol::trust::encoding::{decode, decode_sharing, encode};
 use lanternfold_protocol::trust::{Digest, Node, PublicKey};
 use lanternfold_protocol::warrant::{Autograph, Intent, Signer};
-use lanternfold_protocol::{Health, Link, Network, Refusal, Versions, offload};
+use lanternfold_protocol::{Health, LineClock, Link, Network, Refusal, Versions, offload};
 use send_wrapper::SendWrapper;
 use wasm_bindgen::prelude::*;
 
@@ -28,7 +28,6 @@ const A_BEAT: u8 = 0;
 const A_REPLY: u8 = 1;
 const A_REFUSAL: u8 = 2;
 const HEADER_BYTES: usize = 5;
-const SLOWEST_UPLOAD_BYTES_PER_MS: f64 = 32.0;
 
 /// The client's way to the nodes.
 pub struct Fronts(pub SendWrapper<Rc<Line>>);
@@ -42,15 +41,25 @@ struct Front {
     is_down: Cell<bool>,
     heard: Cell<Option<Instant>>,
     /// When the oldest request was made that nothing at all has been heard since, or else when it was last heard.
-    silent_since: Cell<Instant>,
+    /// That is by the line's clock.
+    silent_since: Cell<Duration>,
     /// Each request that is under way holds a clone.
     under_way: Rc<()>,
     is_probing: Cell<bool>,
 }
 
+/// A request that counts among the line's bytes that are leaving, until it is dropped.
+struct Leaving<'a>(&'a Cell<u64>, u64);
+
+impl Drop for Leaving<'_> {
+    fn drop(&mut self) {
+        self.0.update(|all| all - self.1);
+    }
+}
+
 impl Network for Fronts {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
-        let (line, silent_since) = (Rc::clone(&self.0), Instant::now().into());
+        let (line, silent_since) = (Rc::clone(&self.0), self.0.clock.now().into());
         let (is_down, heard, under_way, is_probing) = Default::default();
         let front = Front { line, node: node.key, is_down, heard, silent_since, under_way, is_probing };
         Arc::new(FrontLink(SendWrapper::new(front.into())))
@@ -58,6 +67,10 @@ impl Network for Fronts {
 
     fn received_bytes(&self) -> Option<u64> {
         Some(self.0.received_bytes.get())
+    }
+
+    fn clock(&self) -> Arc<LineClock> {
+        self.0.clock.clone()
     }
 
     fn reaches_servers(&self) -> bool {
@@ -157,13 +170,14 @@ impl Front {
         self.line.activity.notify_one();
         self.line.pace.turn_of(kind).await;
         if Rc::strong_count(&self.under_way) == 1 {
-            self.silent_since.set(Instant::now());
+            self.silent_since.set(self.line.clock.now());
         }
         let (_under_way, cancel) = (self.under_way.clone(), Cancel::new());
-        // We cannot see how far an upload has come, so it has the time that a slow link needs, until the response begins.
-        let upload =
-            of_ms(call.map_or(0, |(pass, request)| pass.len() + request.len()) as f64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        let patience = Cell::new(LINK_PATIENCE + upload);
+        // We cannot see how far an upload has come, so until its response begins it has the time that a slow line needs for all.
+        let (all, own) =
+            (&self.line.bytes_leaving, call.map_or(0, |(pass, request)| pass.len() + request.len()) as u64);
+        all.update(|others| others + own);
+        let (leaving, patience) = (Leaving(all, own), Cell::new(LINK_PATIENCE + time_for(all.get(), 2 * SLOWEST_LINE)));
         let transfer = async {
             let (pass, request) = call.map(|(pass, request)| (pass.into(), request.into())).unzip();
             // All other calls are made for a relay to see.
@@ -176,6 +190,7 @@ impl Front {
             );
             let arriving: Arriving = sent.await.ok()?.unchecked_into();
             self.hear();
+            drop(leaving);
             patience.set(LINK_PATIENCE);
             Some((arriving.status(), self.read(&arriving).await?))
         };
@@ -190,13 +205,16 @@ impl Front {
     }
 
     async fn read(&self, arriving: &Arriving) -> Option<Bytes> {
-        let mut body = Vec::new();
+        let (mut body, mut arrival) = (Vec::new(), None);
         while let Ok(chunk) = arriving.read().await.ok()?.dyn_into::<Uint8Array>() {
             self.hear();
             let chunk = chunk.to_vec();
             let beats = if body.is_empty() { chunk.iter().take_while(|&&byte| byte == A_BEAT).count() } else { 0 };
             body.extend_from_slice(&chunk[beats..]);
             self.line.received_bytes.set(self.line.received_bytes.get() + (chunk.len() - beats) as u64);
+            if !body.is_empty() {
+                arrival.get_or_insert_with(|| self.line.clock.begin_arrival()).note(chunk.len() - beats);
+            }
             if body.len() > HEADER_BYTES + MOST_REPLY_BYTES {
                 return None;
             }
@@ -205,13 +223,13 @@ impl Front {
     }
 
     async fn until_silent_for(self: &Rc<Self>, patience: &Cell<Duration>) {
-        let began = Instant::now();
+        let began = self.line.clock.now();
         loop {
             let looked = now();
             sleep(roughly(in_ms(BEAT))).await;
             // If this thread has stood still, a reply may be waiting to be read.
             let has_stood_still = now() - looked > in_ms(Health::DOUBTFUL_AFTER);
-            if !has_stood_still && self.silence().min(began.elapsed()) > patience.get() {
+            if !has_stood_still && self.silence().min(self.line.clock.now() - began) > patience.get() {
                 return;
             }
             // By holding back a call that nobody waits for, a relay could have the page send several times a second.
@@ -238,13 +256,14 @@ impl Front {
     /// For how long it has owed a reply and sent nothing. During a quiet we cannot ask, so that does not count.
     fn silence(&self) -> Duration {
         let is_owing = Rc::strong_count(&self.under_way) > 1;
-        let silence = self.silent_since.get().elapsed().min(of_ms(now() - self.line.pace.quiet_until()));
+        let silence =
+            (self.line.clock.now() - self.silent_since.get()).min(of_ms(now() - self.line.pace.quiet_until()));
         if is_owing { silence } else { Duration::ZERO }
     }
 
     fn hear(&self) {
         self.is_down.set(false);
         self.heard.set(Some(Instant::now()));
-        self.silent_since.set(Instant::now());
+        self.silent_since.set(self.line.clock.now());
     }
 }

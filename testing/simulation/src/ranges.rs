@@ -10,7 +10,7 @@ use lanternfold_client::{Class, Client, Error};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Answer, Ask, Call, Queries, Request, Retrieve};
 use lanternfold_protocol::queries::Span;
-use lanternfold_protocol::timing::{RETENTION, lease};
+use lanternfold_protocol::timing::{REFUSAL_DUE, RETENTION, lease};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
 use tokio::time::{Instant, sleep};
@@ -258,4 +258,24 @@ fn until_the_tenant_allows_it_long_documents_are_stored_and_no_class_shows() {
         assert!(matches!(reader.get_as(&name("read"), Class::SixtyFour).await, Err(Error::Long { .. })));
         assert!(reader.get_as(&load.name(0), Class::Four).await.unwrap().bytes.is_some() && reader.classes().is_none());
     });
+}
+
+/// Without a librarian the servers then wait for ever, and refuse each call for a pin.
+#[test]
+fn a_read_under_way_is_refused_in_time_when_every_server_restarts() {
+    for (relays, tenths) in (0..3).flat_map(|relays| [1, 4, 9, 25].map(|tenths| (relays, tenths))) {
+        holds_once(full_slots(relays), async |load| {
+            let (library, (reader, _), name) = (&load.library, reader_on_a_line(load, 20_000), load.name(0));
+            let restart = async {
+                sleep(SECOND * tenths / 10).await;
+                let machines = [library.machines_of(&library.roster().librarians), library.servers()].concat();
+                machines.iter().for_each(|machine| inject(library, machine, MachineFault::Kill));
+                library.servers().iter().for_each(|server| restore(library, server));
+                Instant::now()
+            };
+            let (read, outage) = tokio::join!(biased; reader.get_as(&name, Class::SixtyFour), restart);
+            let took = outage.elapsed();
+            assert!(read.is_err() && took <= REFUSAL_DUE, "{took:?}, with {relays} relays and after {tenths} tenths");
+        });
+    }
 }

@@ -13,7 +13,7 @@ use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
-use lanternfold_protocol::runtime::sleep;
+use lanternfold_protocol::runtime::{Instant, sleep};
 use lanternfold_protocol::timing::RETRY_PAUSE;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,7 +21,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError, Failover};
 use super::following::Ready;
-use super::retries::Phase;
+use super::retries::{LONGEST_DOWNLOAD, Phase};
 use super::retrieval::Snapshot;
 use super::route::Route;
 use super::transfers::Transfer;
@@ -76,13 +76,23 @@ impl NetworkHalf {
         let (missing, proven, has_expired) = Default::default();
         let ranges = Ranges { half: self, aimer, snapshot, finding, first, missing, proven, has_expired, transfer };
 
-        let (turn, mut failover) = (failover.turn, Some(failover));
+        let (mut turn, mut failover) = (failover.turn, Some(failover));
+        let missing = || ranges.missing.lock().len();
         for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
             ranges.missing.lock().extend(stretch);
-            let failover = failover.take().unwrap_or_else(|| Failover::new(self, turn));
-            match failover.run(|attempt| ranges.attempt(attempt)).await {
-                Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
-                outcome => *ranges.proven.lock() = Some(outcome?),
+            while let lacked @ 1.. = missing() {
+                let (failover, began) = (failover.take().unwrap_or_else(|| Failover::new(self, turn)), Instant::now());
+                match failover.run(|attempt| ranges.attempt(attempt)).await {
+                    Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
+                    // On the slowest lines a stretch outlasts any cap.
+                    Err(Error::Refused(_))
+                        if began.elapsed() >= self.options.deadline.saturating_add(LONGEST_DOWNLOAD)
+                            && missing() < lacked =>
+                    {
+                        turn += 1
+                    }
+                    outcome => *ranges.proven.lock() = Some(outcome?),
+                }
             }
         }
         Ok(true)

@@ -2,6 +2,8 @@
 //!
 //! - **It hedges on silence.** An attempt ages, and each byte that is due makes it younger again, by the time that a slow
 //!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
+//! - **Time in which the device could not hear counts against nobody:** while it is paused, or its line is full of what is
+//!   due. An attempt that a pause has spoiled is made again.
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
 //!   or the loads that the servers sign in a pin. A relay serves hedges last, so one that had no room for a hedge is
@@ -19,15 +21,13 @@ use std::time::Duration;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::timing::{
     ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, QUEUE_WAIT, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE,
-    ROLL_CALL_LIMIT, USUAL_CALL,
+    ROLL_CALL_LIMIT, SLOWEST_LINE, USUAL_CALL, time_for,
 };
 
 /// Bytes put off the cap by no more than this, however many are due.
 pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
-/// Bytes a second. Folds that come so quickly are not asked for twice, so a relay that sends filler gains 7 s for each.
+/// Bytes a second. So many make an attempt a second younger, whether or not they fill the line.
 const SLOW_LINE: u64 = 48 << 10;
-/// Bytes a second. On such a line an operation still completes.
-pub const SLOWEST_LINE: u64 = 16 << 10;
 
 const WITNESSES: usize = 2;
 const MOST_RELAYS: usize = 5;
@@ -52,12 +52,30 @@ pub struct Retries {
     /// The bytes of large sets that the device has sent meanwhile.
     uploaded: u64,
     knows_roster: bool,
-    /// When an outage was reported, unless that has been refuted.
+    /// All the time in which the device could not hear, and the part of it that is news to the attempts' ages.
+    excused: Duration,
+    newly_excused: Duration,
+    /// When a pin or a slot last came, or a roll call showed enough servers.
+    progressed: Duration,
+    /// When an outage was reported, unless that has been refuted, and the best ground for it.
     reported: Option<Duration>,
+    ground: Ground,
     /// A route that has refuted it, and has yet to be tried.
     has_a_proven_route: bool,
     /// Whether a route that failed has been given another attempt.
     has_forgiven: bool,
+}
+
+/// What speaks of an outage, the weakest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ground {
+    /// The servers keep us waiting for a pin.
+    #[default]
+    Waiting,
+    /// A relay hears hardly any server, which may be its own trouble.
+    CutOffRelay,
+    /// A route has found too few. No full line puts this off, or a relay could hide an outage behind filler.
+    Word,
 }
 
 #[derive(Default)]
@@ -67,6 +85,10 @@ struct Attempt {
     /// When it came to that phase.
     reached: Duration,
     has_pinned: bool,
+    /// Whether it has started afresh since its last pin.
+    pins_again: bool,
+    /// When the device last woke from a pause in the middle of it.
+    woke: Option<Duration>,
     /// Whether its relay was last asked to serve it after all others.
     is_hedge: bool,
     began: Duration,
@@ -104,6 +126,7 @@ pub struct Situation {
     /// The servers themselves or, for a page, a librarian.
     pub has_untried_last_resort: bool,
     pub servers_are_busy: bool,
+    pub is_line_full: bool,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
 }
@@ -155,9 +178,40 @@ impl Retries {
         Self { spent: self.now, ..Self::new(self.time_left()) }
     }
 
-    /// Comes before every other call. So many `bytes` have come since the last time, and the device awaits those `due`.
+    /// The device has been paused for this much of the time up to the next [`Self::advance`].
+    pub fn excuse_pause(&mut self, span: Duration) {
+        (self.deadline, self.end) = (self.deadline.saturating_add(span), self.end.saturating_add(span));
+        self.attempts.iter_mut().for_each(|attempt| attempt.woke = Some(self.now + span));
+        self.reported.iter_mut().for_each(|at| *at += span);
+        self.excuse_attempts(span);
+    }
+
+    /// Likewise, its line was full or its processor busy.
+    pub fn excuse_crowding(&mut self, span: Duration) {
+        self.excuse_rumour(span);
+        if self.attempts.iter().any(|attempt| self.awaits_bytes(attempt)) {
+            self.excuse_attempts(span);
+        }
+    }
+
+    /// Likewise, no route could have refuted a rumour. Attempts still age, since another route may be easier to reach.
+    pub fn excuse_rumour(&mut self, span: Duration) {
+        self.reported.iter_mut().filter(|_| self.ground < Ground::Word).for_each(|at| *at += span);
+    }
+
+    fn excuse_attempts(&mut self, span: Duration) {
+        let times = [&mut self.excused, &mut self.newly_excused, &mut self.progressed];
+        times.into_iter().chain(self.attempts.iter_mut().map(|attempt| &mut attempt.began)).for_each(|it| *it += span);
+    }
+
+    fn awaits_bytes(&self, attempt: &Attempt) -> bool {
+        attempt.phase == Phase::Downloading || attempt.is_running() && attempt.credited < self.due
+    }
+
+    /// Comes before every other call but the excuses. So many `bytes` have come since the last time, and the device awaits those `due`.
     pub fn advance(&mut self, now: Duration, bytes: u64, due: u64) {
         let span = now - std::mem::replace(&mut self.now, now);
+        let counted = span.saturating_sub(std::mem::take(&mut self.newly_excused));
         self.due = self.due.max(due);
         for attempt in self.attempts.iter_mut().filter(|attempt| attempt.is_running()) {
             let credit = if attempt.phase == Phase::Downloading {
@@ -167,7 +221,7 @@ impl Retries {
                 attempt.credited += bytes;
                 time_for(bytes, SLOW_LINE)
             };
-            let waited = if attempt.preparing > 0 { Duration::ZERO } else { span };
+            let waited = if attempt.preparing > 0 { Duration::ZERO } else { counted };
             // Once it is late, the bytes may be those of its hedge.
             let least = if attempt.age >= ATTEMPT_LATE { ATTEMPT_LATE } else { Duration::ZERO };
             attempt.age = (attempt.age + waited).saturating_sub(credit).max(least);
@@ -177,8 +231,8 @@ impl Retries {
         }
         let allowed = (time_for(self.due + self.uploaded, SLOWEST_LINE) + self.downloading).min(LONGEST_DOWNLOAD);
         let latest = self.deadline.saturating_add(allowed.min(now));
-        // Before a pin nothing is due, however many refusals the servers send.
-        let bytes = if self.attempts.iter().any(|attempt| attempt.has_pinned) { bytes } else { 0 };
+        // Without a pin nothing is due, however many refusals the servers send.
+        let bytes = if self.attempts.iter().any(|it| it.has_pinned && !it.pins_again) { bytes } else { 0 };
         self.end = self.end.saturating_add(time_for(bytes, SLOWEST_LINE)).min(latest);
     }
 
@@ -190,6 +244,11 @@ impl Retries {
 
     pub fn reach(&mut self, number: usize, phase: Phase) {
         let attempt = &mut self.attempts[number];
+        let has_just_woken = attempt.woke.is_some_and(|at| self.now < at + RELAY_SILENCE);
+        let phase = match phase {
+            Phase::Refused(why) if has_just_woken && why.is_passing() => Phase::Withdrawn,
+            phase => phase,
+        };
         if attempt.is_running() && attempt.phase != phase {
             attempt.steps += 1;
             if attempt.steps <= STEPS && matches!(phase, Phase::Downloading | Phase::Working) {
@@ -212,7 +271,12 @@ impl Retries {
 
     /// Returns whether the attempt goes on. The first to pin carries the operation, and others stand back unless it is late.
     pub fn note_pinned(&mut self, number: usize, situation: &Situation) -> bool {
+        // Servers that restart in quick turn make a reader pin again and again, and are seldom all there for a roll call.
+        if self.ground == Ground::Waiting && self.attempts[number].has_pinned {
+            self.reported = None;
+        }
         (self.attempts[number].has_pinned, self.knows_roster) = (true, true);
+        (self.attempts[number].pins_again, self.progressed) = (false, self.now);
         let leads =
             |(other, standing): (&Attempt, _)| other.phase != Phase::Pinning && matches!(standing, Standing::Timely(_));
         let stands_back = self.attempts[number].phase == Phase::Pinning && self.standings(situation).any(leads);
@@ -222,6 +286,7 @@ impl Retries {
 
     /// One slot of a long retrieval has come. After the first seconds only its bytes count, or a relay could dawdle over each.
     pub fn note_slot(&mut self, number: usize) {
+        self.progressed = self.now;
         let attempt = &mut self.attempts[number];
         let spent = if number == 0 { self.spent } else { Duration::ZERO };
         if spent + self.now - attempt.began < REFUSAL_DUE {
@@ -258,6 +323,7 @@ impl Retries {
     /// The pause after which a try that was refused starts afresh by the same route, if it does.
     pub fn pause_after(&mut self, number: usize, refusal: &Refusal) -> Option<Duration> {
         self.attempts[number].has_the_line_until = Duration::ZERO;
+        self.attempts[number].pins_again = true;
         let starts = &mut self.attempts[number].fresh_starts;
         let before = std::mem::replace(starts, *starts + 1);
         match refusal {
@@ -272,6 +338,12 @@ impl Retries {
 
     /// Some route says that too few servers are up.
     pub fn note_outage(&mut self) {
+        self.note_rumour(Ground::Word);
+    }
+
+    /// Something speaks of an outage.
+    pub fn note_rumour(&mut self, ground: Ground) {
+        self.ground = if self.reported.is_some() { self.ground.max(ground) } else { ground };
         self.reported.get_or_insert(self.now);
     }
 
@@ -283,7 +355,7 @@ impl Retries {
         {
             (attempt.phase, self.has_forgiven) = (Phase::Withdrawn, true);
         }
-        self.reported = None;
+        (self.reported, self.progressed) = (None, self.now);
         self.has_a_proven_route =
             !is_last_resort && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
     }
@@ -312,7 +384,7 @@ impl Retries {
         let may_try_relay = by_relays().count() < MOST_RELAYS && overloaded < WITNESSES;
         // Readers whom an overloaded relay turns away must not fall on the servers, or on a librarian.
         let may_try_last_resort = overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
-        let were_all_reset = self.now < OUTAGE_REFUSAL_DUE
+        let were_all_reset = self.now < self.excused + OUTAGE_REFUSAL_DUE
             && standings.iter().all(|(it, _)| matches!(it.refusal(), Some(Refusal::Broken | Refusal::Unreachable)));
         let check_left = self.reported.and_then(|at| (at + 2 * OUTAGE_CHECK_LIMIT).checked_sub(self.now));
 
@@ -354,10 +426,17 @@ impl Retries {
     pub fn time_left(&self) -> Duration {
         let refusal_due = self.reported.map(|at| {
             // The servers are the last route, so their word comes late. It cannot be timed by a relay.
-            let is_theirs = self.attempts.iter().any(|attempt| attempt.is_direct && attempt.refusal().is_some());
+            let theirs = self.attempts.iter().find(|attempt| attempt.is_direct && attempt.refusal().is_some());
             let is_under_way = self.attempts.iter().any(|attempt| attempt.has_pinned && attempt.is_running());
             let due = at + ROLL_CALL_LIMIT;
-            if is_theirs && !is_under_way { (2 * OUTAGE_REFUSAL_DUE).clamp(at, due) } else { due }
+            match theirs {
+                Some(_) if !is_under_way => (self.excused + 2 * OUTAGE_REFUSAL_DUE).clamp(at, due),
+                // We have heard from most of them, so no firewall of ours is to blame.
+                Some(theirs) if theirs.has_pinned => {
+                    (self.excused + REFUSAL_DUE - USUAL_CALL).clamp(at + ATTEMPT_LATE, due)
+                }
+                _ => due,
+            }
         });
         refusal_due.map_or(self.end, |due| due.min(self.end)).saturating_sub(self.now)
     }
@@ -374,10 +453,11 @@ impl Retries {
         self.attempts[number].has_pinned
     }
 
-    /// Whether nothing has pinned, though an attempt is trying to, or one `by_the_servers` themselves.
+    /// Whether no pin and no slot has come for long, though an attempt is trying to pin, or one `by_the_servers` themselves.
     pub fn lacks_a_pin(&self, by_the_servers: bool) -> bool {
-        let is_pinning = |it: &Attempt| it.phase == Phase::Pinning && (it.is_direct || !by_the_servers);
-        self.attempts.iter().any(is_pinning) && self.attempts.iter().all(|it| !it.has_pinned)
+        let is_pinning = |it: &&Attempt| it.phase == Phase::Pinning || it.pins_again && it.is_running();
+        self.now >= self.progressed + OUTAGE_REFUSAL_DUE
+            && self.attempts.iter().filter(is_pinning).any(|it| it.is_direct || !by_the_servers)
     }
 
     pub fn is_late(&self, number: usize) -> bool {
@@ -432,6 +512,8 @@ impl Retries {
         let until_overdue = ATTEMPT_LATE.saturating_sub(attempt.age);
         let until_late = match &attempt.phase {
             Phase::Pinning => pin_patience.saturating_sub(self.now - attempt.began),
+            // However late its reply began, another would only share the line with it.
+            Phase::Working if situation.is_line_full && self.awaits_bytes(attempt) => until_silent,
             Phase::Downloading | Phase::Working => until_silent.min(until_overdue),
             Phase::Refused(Refusal::Busy | Refusal::Throttled) if !relay.serves_nothing => return Standing::Overloaded,
             Phase::Refused(why) if is_overload(why) && situation.servers_are_busy && !relay.serves_nothing => {
@@ -474,10 +556,6 @@ impl Phase {
 /// Whether an overloaded relay would refuse in this way.
 pub fn is_overload(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Behind | Refusal::TimedOut)
-}
-
-fn time_for(bytes: u64, bytes_a_second: u64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / bytes_a_second as f64)
 }
 
 #[cfg(test)]

@@ -12,13 +12,14 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{GetStatus, Pin, State, Status};
-use lanternfold_protocol::runtime::{Instant, sleep, timeout, timeout_at};
+use lanternfold_protocol::runtime::{Instant, sleep, timeout};
 use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, OUTAGE_CHECK_LIMIT, ROLL_CALL_LIMIT, WATCH_PAUSE};
 use lanternfold_protocol::trust::{KeyOffer, Role, SealingKeys};
 use lanternfold_protocol::{Members, Peer, Refusal};
 
 use super::NetworkHalf;
 use super::relays::IN_TURN;
+use super::retries::Ground;
 use super::route::Route;
 
 pub enum Verdict {
@@ -68,20 +69,20 @@ impl NetworkHalf {
         }
     }
 
-    /// Asks the relays in turn, in case ours keeps an outage to itself. A lone one is asked only if the operation `lacks_a_pin`.
+    /// Asks the relays in turn, in case ours keeps an outage to itself.
     /// One that is cut off counts too, since that is how it looks when most servers are down.
-    pub(super) async fn until_a_relay_is_blocked(&self, lacks_a_pin: bool) {
+    pub(super) async fn until_a_relay_is_blocked(&self) -> Ground {
         let watch = async |relay: Arc<Peer>| loop {
-            if relay.call(GetStatus).await.is_ok_and(|status| status.state == State::Blocked) {
-                break;
+            if let Ok(Status { state: State::Blocked, reaches_servers, .. }) = relay.call(GetStatus).await {
+                break if reaches_servers { Ground::Word } else { Ground::CutOffRelay };
             }
             sleep(WATCH_PAUSE).await;
         };
         let relays = self.relays.in_order(&self.members(), 0);
-        if self.options.direct || relays.len() < if lacks_a_pin { 1 } else { 2 } {
+        if self.options.direct || relays.is_empty() {
             return pending().await;
         }
-        FuturesUnordered::from_iter(relays.into_iter().take(IN_TURN).map(watch)).next().await;
+        FuturesUnordered::from_iter(relays.into_iter().take(IN_TURN).map(watch)).select_next_some().await
     }
 }
 
@@ -153,7 +154,8 @@ async fn ask_servers(members: &Members, is_patient: bool) -> Seen {
 
 /// What the servers show, when we ask them ourselves.
 async fn look(members: &Members, limit: Duration) -> Seen {
-    let (scheme, until) = (members.roster.scheme, Instant::now() + limit);
+    let (scheme, clock) = (members.roster.scheme, members.servers[0].clock());
+    let until = clock.now() + limit;
     let is_up = async |server: &Peer| {
         let mut refused = 0;
         loop {
@@ -169,7 +171,7 @@ async fn look(members: &Members, limit: Duration) -> Seen {
     let mut replies = FuturesUnordered::from_iter((0..scheme.servers).map(|share| is_up(&members.servers[share])));
     let (mut up, mut heard) = (0, 0);
     while up < scheme.write_quorum() {
-        let Ok(Some(is_up)) = timeout_at(until, replies.next()).await else {
+        let Some(Some(is_up)) = clock.within(until.saturating_sub(clock.now()), replies.next()).await else {
             return if heard >= scheme.servers / 2 { Seen::TooFew } else { Seen::Nothing };
         };
         (up, heard) = (up + usize::from(is_up), heard + 1);

@@ -10,13 +10,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use lanternfold_protocol::runtime::{sleep, spawn, timeout};
-use lanternfold_protocol::timing::{LINK_PATIENCE, SEND_LIMIT};
+use lanternfold_protocol::timing::{LINK_PATIENCE, SEND_LIMIT, SLOWEST_LINE};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-
-use super::retries::SLOWEST_LINE;
 
 type Download = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 

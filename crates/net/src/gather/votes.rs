@@ -2,7 +2,7 @@
 
 use lanternfold_protocol::catalog::{Certificate, Head, Vote};
 use lanternfold_protocol::messages::GetVote;
-use lanternfold_protocol::runtime::{sleep, timeout};
+use lanternfold_protocol::runtime::sleep;
 use lanternfold_protocol::timing::{RETRY_PAUSE, STRAGGLER_LIMIT};
 use lanternfold_protocol::{Members, Peer, Refusal};
 
@@ -12,7 +12,10 @@ use crate::gather::quorum::of_cell;
 pub async fn certify(members: &Members, head: Head) -> Result<Certificate, Refusal> {
     let (roster, scheme) = (&members.roster, members.roster.scheme);
     let ask = |share: usize| vote_of(members, &members.servers[share], share, head);
-    let votes = timeout(STRAGGLER_LIMIT, of_cell(&members.servers, scheme.vote_quorum(), None, ask)).await;
+    let votes = members.servers[0]
+        .clock()
+        .within(STRAGGLER_LIMIT, of_cell(&members.servers, scheme.vote_quorum(), None, ask))
+        .await;
     Ok(Certificate { roster: roster.version, votes: votes.unwrap_or(Err(Refusal::TimedOut))? })
 }
 

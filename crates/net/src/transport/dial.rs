@@ -14,15 +14,18 @@ use lanternfold_protocol::messages::MOST_REPLY_BYTES;
 use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
-use lanternfold_protocol::{Calls, Health, Incompatible, Link, Network, Outgoing, Refusal, Versions};
+use lanternfold_protocol::{
+    Arrival, Calls, Health, Incompatible, LineClock, Link, Network, Outgoing, Refusal, Versions,
+};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::transport::frame::{Batch, Frame, Kind};
+use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{Traffic, congestion, tls, version};
+use crate::transport::{Traffic, congestion, names, tls, version};
 
 /// Makes links to nodes, as one identity.
 #[derive(Clone)]
@@ -32,13 +35,15 @@ pub struct Dialer {
     is_node: bool,
     source: Option<IpAddr>,
     traffic: Arc<Traffic>,
+    /// Only a person's device has one. A node must not let one peer's slow replies excuse the silence of others.
+    clock: Option<Arc<LineClock>>,
 }
 
 impl Dialer {
     /// Dials as the holder of `key`. A person shows a credential, and a node needs none.
     pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
-        let is_node = credential.is_none();
-        Self { key, hello: encode(&credential).into(), is_node, source: None, traffic: Arc::default() }
+        let (is_node, clock) = (credential.is_none(), credential.is_some().then(Arc::default));
+        Self { key, hello: encode(&credential).into(), is_node, source: None, traffic: Arc::default(), clock }
     }
 
     /// Dials from this address, so that a firewall can tell apart the nodes of one machine.
@@ -57,8 +62,13 @@ impl Network for Dialer {
         Some(self.traffic.received_bytes())
     }
 
+    fn clock(&self) -> Arc<LineClock> {
+        self.clock.clone().unwrap_or_default()
+    }
+
     fn link(&self, node: &Node) -> Arc<dyn Link> {
-        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Calls::default() });
+        let calls = self.clock.clone().map(Calls::timed_by).unwrap_or_default();
+        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls, arrival: Mutex::default() });
         let carrier = Carrier(line.clone());
         Arc::new(Connection {
             task: tokio::spawn(async move {
@@ -88,6 +98,8 @@ struct Line {
     dialer: Dialer,
     node: Node,
     calls: Calls,
+    /// The handshake or the frame that is coming in.
+    arrival: Mutex<Option<Arrival>>,
 }
 
 /// How a connection, or a try at one, ended.
@@ -135,6 +147,7 @@ impl Line {
                     if was_hung_up_on { Ending::Displaced } else { Ending::Lost }
                 }
             };
+            self.arrival.lock().take();
             // Thousands of devices that come back at once displace each other, so they spread out. A node that is down
             // loses nothing by being dialled, and should be found as soon as it is back.
             back_off = match ending {
@@ -152,10 +165,33 @@ impl Line {
         let socket = Socket::new(self.open_socket().await?, self.clone())?;
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
-        let mut stream = timeout(LINK_PATIENCE, connector.connect(name, socket)).await??;
+        let mut stream = self.arriving(self.within(LINK_PATIENCE, connector.connect(name, socket))).await?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         self.calls.note_connected();
         Ok(stream)
+    }
+
+    async fn within<T>(&self, limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        self.dialer.clock().within(limit, step).await.ok_or(io::ErrorKind::TimedOut)?
+    }
+
+    /// Tells the clock of the bytes that come during `step`.
+    async fn arriving<T>(&self, step: impl Future<Output = T>) -> T {
+        *self.arrival.lock() = self.dialer.clock.as_ref().map(LineClock::begin_arrival);
+        let outcome = step.await;
+        self.arrival.lock().take();
+        outcome
+    }
+
+    async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = self.node.address.parse() {
+            return Ok(vec![address]);
+        }
+        let first_wait =
+            self.dialer.clock.as_deref().filter(|_| !self.calls.health().down).map(LineClock::begin_name_wait);
+        let addresses = self.within(LINK_PATIENCE, names::addresses_of(&self.node.address)).await?;
+        first_wait.into_iter().for_each(|wait| wait.note_found());
+        Ok(addresses)
     }
 
     async fn open_socket(&self) -> io::Result<TcpStream> {
@@ -163,7 +199,7 @@ impl Line {
         if self.node.address.ends_with(Node::NOWHERE) {
             return outcome;
         }
-        for address in timeout(LINK_PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
+        for address in self.addresses().await? {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.
             socket.set_reuseaddr(true)?;
@@ -174,7 +210,7 @@ impl Line {
             if let Some(source) = self.dialer.source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
                 socket.bind(SocketAddr::new(source, 0))?;
             }
-            outcome = timeout(CONNECT_LIMIT, socket.connect(address)).await.unwrap_or_else(|late| Err(late.into()));
+            outcome = self.within(CONNECT_LIMIT, socket.connect(address)).await;
             if outcome.is_ok() {
                 break;
             }
@@ -212,13 +248,15 @@ impl Line {
 
     async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Ending {
         let mut ending = Ending::Displaced;
-        while let Ok(frame) = Frame::read(reader, MOST_REPLY_BYTES).await {
+        while let Ok(frame) = FrameHeader::read(reader, MOST_REPLY_BYTES).await
+            && let Ok(body) = self.arriving(frame.read_body(reader)).await
+        {
             ending = Ending::Lost;
             let outcome = match frame.kind {
                 Kind::Beat => continue,
-                Kind::Reply => Ok(frame.body),
-                Kind::Refusal if frame.call == 0 => return decode(&frame.body).map_or(ending, Ending::TurnedAway),
-                Kind::Refusal => Err(decode(&frame.body).unwrap_or(Refusal::Malformed)),
+                Kind::Reply => Ok(body),
+                Kind::Refusal if frame.call == 0 => return decode(&body).map_or(ending, Ending::TurnedAway),
+                Kind::Refusal => Err(decode(&body).unwrap_or(Refusal::Malformed)),
                 Kind::Hello | Kind::Call | Kind::Cancel => break,
             };
             self.calls.note_reply(frame.call, outcome);
@@ -236,6 +274,7 @@ async fn mismatch_with(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Optio
 impl Observer for Arc<Line> {
     fn received(&self, bytes: usize) {
         self.dialer.traffic.received.fetch_add(bytes as u64, Relaxed);
+        self.arrival.lock().iter().for_each(|arrival| arrival.note(bytes));
         self.calls.note_heard();
     }
 

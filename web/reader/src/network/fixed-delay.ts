@@ -16,6 +16,9 @@ const LOOK_UPS_ALLOWED = 6;
 /** The least time allowed for opening: so much, and so much more for each 256 KiB that was fetched. */
 const OPENING_MS = 6;
 const OPENING_A_SLOT_MS = 4;
+/** No device takes longer to look a name up, or to unmask one set of replies. One that seems to was paused meanwhile. */
+const LONGEST_LOOK_UP_MS = 150;
+const LONGEST_UNMASKING_MS = 900;
 
 export class FixedDelay {
   readonly #secret: Handover;
@@ -30,7 +33,7 @@ export class FixedDelay {
   /** The aim for one order. */
   aim(retrieval: number, order: Bytes): Promise<Uint8Array> {
     return this.#inTurn(async () => {
-      const lookUp = await this.#secret.takeOrder(retrieval, order);
+      const lookUp = Math.min(await this.#secret.takeOrder(retrieval, order), LONGEST_LOOK_UP_MS);
       return atFixedMoment(Math.max(AIMING_MS, LOOK_UPS_ALLOWED * lookUp), () => this.#secret.aim(retrieval));
     });
   }
@@ -48,14 +51,22 @@ export class FixedDelay {
       try {
         if (!replies) return;
         const bytes = ranges.reduce((sum, range) => sum + range.length, replies.length);
-        const [least, began] = [OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10), now()];
-        while (ranges.length > 0) await this.#secret.unmask(retrieval, ranges.shift()!, true);
-        await this.#secret.unmask(retrieval, replies, false);
-        await atFixedMoment(Math.max(least, now() - began), () => this.#secret.open(retrieval));
+        const least = OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10);
+        let took = 0;
+        while (ranges.length > 0) took += await this.#unmask(retrieval, ranges.shift()!, true);
+        took += await this.#unmask(retrieval, replies, false);
+        await atFixedMoment(Math.max(least, took), () => this.#secret.open(retrieval));
       } finally {
         await this.#secret.release(retrieval);
       }
     });
+  }
+
+  /** Returns how long that took the device. */
+  async #unmask(retrieval: number, replies: Uint8Array, isRange: boolean): Promise<number> {
+    const began = now();
+    await this.#secret.unmask(retrieval, replies, isRange);
+    return Math.min(now() - began, LONGEST_UNMASKING_MS);
   }
 
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */

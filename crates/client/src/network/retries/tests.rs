@@ -86,6 +86,7 @@ fn story(world: &World) -> String {
                 has_untried_relay: untried.is_some(),
                 has_untried_last_resort: world.servers.is_some() && attempts.iter().all(|it| it.0.is_some()),
                 servers_are_busy: world.are_busy,
+                is_line_full: false,
                 pin_patience: ms(50),
             };
             let relay = match retries.next(&situation) {
@@ -246,4 +247,47 @@ fn a_relay_that_was_full_a_whole_wait_ago_is_tried_again_but_only_once() {
         Vec::from_iter((0..=number).filter(|&at| *retries.phase(at) == Phase::Withdrawn))
     };
     assert_eq!([3000, 5900, 6700, 10_000].map(&mut may_be_tried_again), [vec![], vec![], vec![0], vec![0]]);
+}
+
+/// One attempt by the only relay has pinned, and the servers are yet to be tried.
+fn pinned() -> (Retries, Situation) {
+    let situation = Situation { relays: vec![Relay::default()], has_untried_last_resort: true, ..Situation::default() };
+    let mut retries = Retries::new(ms(20_000));
+    let number = retries.begin(false);
+    retries.advance(ms(0), 0, FOLD);
+    retries.note_pinned(number, &situation);
+    (retries, situation)
+}
+
+#[test]
+fn a_line_that_is_full_of_what_is_due_draws_no_hedge_and_filler_beyond_that_does() {
+    let (mut retries, situation) = pinned();
+    let situation = Situation { is_line_full: true, ..situation };
+    let hedged = (1..).find(|second| {
+        retries.excuse_crowding(ms(1000));
+        retries.advance(ms(1000 * second), SLOWEST_LINE, FOLD);
+        !matches!(retries.next(&situation), Next::Wait(_))
+    });
+    assert_eq!(hedged, Some(FOLD / SLOWEST_LINE + 2));
+}
+
+#[test]
+fn a_pause_uses_up_no_time_and_no_route() {
+    let (mut retries, _) = pinned();
+    retries.excuse_pause(ms(60_000));
+    retries.advance(ms(60_100), 0, FOLD);
+    assert_eq!((retries.time_left(), retries.is_late(0)), (ms(19_900), false));
+    retries.reach(0, Phase::Refused(Refusal::Broken));
+    assert_eq!(*retries.phase(0), Phase::Withdrawn);
+}
+
+#[test]
+fn a_full_line_puts_off_a_rumour_but_not_a_routes_word_that_it_has_found_too_few() {
+    for (ground, left) in [(Ground::CutOffRelay, 2500), (Ground::Word, 500)] {
+        let (mut retries, _) = pinned();
+        retries.note_rumour(ground);
+        retries.excuse_crowding(ms(2000));
+        retries.advance(ms(2000), 2 * SLOWEST_LINE, FOLD);
+        assert_eq!(retries.time_left(), ms(left));
+    }
 }
