@@ -76,7 +76,8 @@ impl Apart {
         aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
         spool: impl Fn(usize, Vec<u8>) + Send + Sync + 'static,
     ) -> Result<Vec<u8>, Error> {
-        let spool = move |Spooled { range, set, replies }| spool(range, posted([(set, replies)]).unwrap_or_default());
+        let spool =
+            move |Spooled { range, set, replies, .. }| spool(range, posted([(set, replies)]).unwrap_or_default());
         self.fetch_for(Purpose::Document(class), aim, spool).await
     }
 

@@ -4,10 +4,10 @@
 //! never learns which ranges are empty. An attempt by another route has fresh queries, and fetches only what is missing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Class, Limits};
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{ParkingId, Queries};
@@ -15,6 +15,7 @@ use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::runtime::{Instant, sleep};
 use lanternfold_protocol::timing::RETRY_PAUSE;
+use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -27,6 +28,8 @@ use super::route::Route;
 use super::transfers::Transfer;
 use crate::Error;
 use crate::handover::{Aim, Aimer, Finding, Order, Replies, Spooled};
+use crate::put_by::PutBy;
+use crate::scratch::Scratch;
 
 /// So many have a budget of retries and a cap between them.
 const RANGES_IN_A_STRETCH: usize = 64;
@@ -46,6 +49,7 @@ struct Ranges<'a> {
     /// Whether any route has said that the lease on the snapshot is over.
     has_expired: AtomicBool,
     transfer: Transfer<'a>,
+    scratch: Arc<Mutex<Scratch>>,
 }
 
 /// A set of queries that has been aimed.
@@ -73,8 +77,9 @@ impl NetworkHalf {
     ) -> Result<bool, Error> {
         let first = snapshot.index.wide().first_range(class, snapshot.head.number());
         let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
-        let (missing, proven, has_expired) = Default::default();
-        let ranges = Ranges { half: self, aimer, snapshot, finding, first, missing, proven, has_expired, transfer };
+        let (missing, proven, has_expired, scratch) = Default::default();
+        let ranges =
+            Ranges { half: self, aimer, snapshot, finding, first, missing, proven, has_expired, transfer, scratch };
 
         let (mut turn, mut failover) = (failover.turn, Some(failover));
         let missing = || ranges.missing.lock().len();
@@ -187,16 +192,17 @@ impl Ranges<'_> {
                 outcome => break outcome?,
             }
         };
-        let replies = match answered.with_spares().await {
-            // There is no room for so many spare sums.
-            Replies::Answers((sums, _)) if self.first.class.slots() > Limits::ENCLOSED_SLOTS => {
-                Replies::Fold(sums.fold(&scheme).ok_or(Refusal::Malformed)?)
+        let (replies, put_by) = match answered.with_spares().await {
+            // Memory has no room for so many spare sums.
+            Replies::Answers(answers) if self.first.class.slots() > Limits::ENCLOSED_SLOTS => {
+                let (fold, scratch) = (answers.0.fold(&scheme).ok_or(Refusal::Malformed)?, self.scratch.clone());
+                (Replies::Fold(fold), offload(move || PutBy::new(scratch, answers)).await)
             }
-            replies => replies,
+            replies => (replies, None),
         };
         attempt.note_slot();
         if self.missing.lock().remove(&number) {
-            self.aimer.spool(Spooled { range: number.into(), set: set.number, replies });
+            self.aimer.spool(Spooled { range: number.into(), set: set.number, replies, put_by });
             self.transfer.advance(scheme.slot_bytes);
         }
         Ok(())
