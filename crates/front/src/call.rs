@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
-use lanternfold_protocol::timing::{BODY_LIMIT, STRANGER_LIMIT};
+use lanternfold_protocol::timing::{STRANGER_LIMIT, body_limit};
 use lanternfold_protocol::trust::{Credential, Pass, unix_seconds};
 use lanternfold_protocol::{Caller, Incompatible, Refusal, Reservation, Versions};
 use tokio::time::timeout;
@@ -60,14 +60,15 @@ impl Front {
         let caller = timeout(STRANGER_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
         connection.note_caller(&caller);
         // Memory is set aside before the body is read, so bodies that never end count against their sender.
+        let length =
+            timeout(body_limit(0), upload.length(caller.request_limit())).await.map_err(|_| Refusal::Broken)??;
         let read = async {
-            let length = upload.length(caller.request_limit()).await?;
             let reservation = caller.reserve(length)?;
             let request = upload.last_bytes(length).await?;
             caller.pay_for_message(length).await;
             Ok::<_, Rejection>((request, reservation))
         };
-        let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
+        let (request, reservation) = timeout(body_limit(length), read).await.map_err(|_| Refusal::Broken)??;
         if caller.is_too_late_for(&request) {
             return Err(expired());
         }

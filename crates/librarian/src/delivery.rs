@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Difference, Head, Manifest, Patch, Piece};
 use lanternfold_protocol::messages::{Call, Publish, Restage, Stage};
-use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
+use lanternfold_protocol::timing::{STRAGGLER_LIMIT, staging_limit};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
@@ -60,11 +60,12 @@ pub async fn stage(
     coded: &[Parcel],
     is_committed: bool,
 ) -> Result<(), Refusal> {
+    let limit = staging_limit(coded.iter().map(Parcel::bytes).sum::<usize>() / members.servers.len());
     let send = |peer: Arc<Peer>, share: usize| {
         let pieces: Vec<_> = coded.iter().filter_map(|parcel| parcel.pieces.get(share).cloned()).collect();
         let patches = coded.iter().filter_map(|parcel| parcel.patches.get(share).cloned()).collect();
         let stage = Stage { manifest: manifest.bytes().clone(), pieces: patches };
-        let staging = stage_one(librarian.clone(), peer.clone(), stage, pieces.clone(), is_committed);
+        let staging = stage_one(librarian.clone(), peer.clone(), stage, pieces.clone(), is_committed, limit);
         let (server, snapshot) = (peer.node.key, manifest.number);
         let librarian = librarian.clone();
         let keep = move || {
@@ -82,7 +83,7 @@ pub async fn stage(
             staging.await.inspect_err(|_| keep())
         }
     };
-    to_a_quorum(members, STAGING_CALL_LIMIT, STRAGGLER_LIMIT, send).await
+    to_a_quorum(members, limit, STRAGGLER_LIMIT, send).await
 }
 
 /// Patches only ever save us the sending: a server that cannot use them is sent the `whole` pieces after all.
@@ -92,14 +93,13 @@ async fn stage_one(
     stage: Stage,
     pieces: Vec<Piece>,
     is_committed: bool,
+    limit: Duration,
 ) -> Result<(), Refusal> {
     let (manifest, has_patches) = (stage.manifest.clone(), stage.pieces.iter().any(|patch| patch.base().is_some()));
     let whole = || Stage { manifest, pieces: pieces.into_iter().map(Patch::from).collect() };
-    match call(peer.clone(), stage, STAGING_CALL_LIMIT).await {
-        Err(Refusal::Missing | Refusal::Malformed) if has_patches => call(peer, whole(), STAGING_CALL_LIMIT).await,
-        Err(Refusal::Changed | Refusal::Unavailable(_)) if is_committed => {
-            call(peer, Restage(whole()), STAGING_CALL_LIMIT).await
-        }
+    match call(peer.clone(), stage, limit).await {
+        Err(Refusal::Missing | Refusal::Malformed) if has_patches => call(peer, whole(), limit).await,
+        Err(Refusal::Changed | Refusal::Unavailable(_)) if is_committed => call(peer, Restage(whole()), limit).await,
         Err(Refusal::Changed) => {
             _ = librarian.membership.learn_from(&peer).await;
             Err(Refusal::Unavailable("the servers hold a newer roster than this librarian".into()))

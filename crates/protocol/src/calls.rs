@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use crate::timing::{BEAT, LINK_PATIENCE, REDIAL_PAUSE};
+use crate::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE, REDIAL_PAUSE};
 use crate::{Health, LineClock, Refusal};
 
 /// A sign of life shows that its node was there so long after it was asked for, at the most. One that is read later may
@@ -49,6 +49,8 @@ struct State {
     backlog: Option<Backlog>,
     connected_at: Option<Instant>,
     down: bool,
+    /// It has failed in a way that our own line does not explain, so all of its silence counts.
+    is_gone: bool,
     closed: bool,
 }
 
@@ -90,9 +92,10 @@ impl Calls {
     pub fn health(&self) -> Health {
         let state = self.state.lock();
         let now = Instant::now();
+        let (silence, was_excused) = state.silence().unwrap_or_default();
         Health {
             down: state.down,
-            silence: state.silence().unwrap_or_default(),
+            silence: if was_excused { silence.min(LINK_PATIENCE) } else { silence },
             unheard: state.heard_at.map_or(Duration::MAX, |at| now - at),
         }
     }
@@ -118,7 +121,7 @@ impl Calls {
     pub fn note_connected(&self) {
         let mut state = self.state.lock();
         (state.down, state.silent_since, state.connected_at) = (false, None, Some(Instant::now()));
-        state.backlog = None;
+        (state.backlog, state.is_gone) = (None, false);
     }
 
     /// Anything at all has come from the node.
@@ -161,7 +164,7 @@ impl Calls {
                 state.silence()
             };
             match silence {
-                Some(silence) if silence > LINK_PATIENCE => return,
+                Some((silence, _)) if silence > LINK_PATIENCE => return,
                 Some(_) => {}
                 None => self.begun.notified().await,
             }
@@ -191,18 +194,21 @@ impl State {
         }
     }
 
-    fn silence(&self) -> Option<Duration> {
-        self.silent_since.map(|since| match &self.clock {
-            Some((clock, then)) if !self.down => clock.now() - *then,
-            _ => since.elapsed(),
-        })
+    /// Also whether the clock has stood still for much of it.
+    fn silence(&self) -> Option<(Duration, bool)> {
+        let whole = self.silent_since?.elapsed();
+        let counted = self.clock.as_ref().filter(|_| !self.is_gone).map_or(whole, |(clock, then)| clock.now() - *then);
+        Some((counted, whole > counted + Health::DOUBTFUL_AFTER))
     }
 
     fn fail_calls(&mut self, verdict: Option<Refusal>) {
-        // TCP waits as long again after the time in which a full line lost its packets. A new connection shows the truth.
-        if let Some((since, silence)) = self.silent_since.zip(self.silence()).filter(|_| !self.down) {
-            let excused = since.elapsed().saturating_sub(silence);
-            self.silent_since = Some((since + 2 * excused).min(Instant::now()));
+        match self.silence().filter(|&(silence, _)| silence >= CONNECT_LIMIT) {
+            // Once a full line has lost its packets, TCP waits for as long again. Only a new connection shows the truth.
+            Some((_, true)) => {
+                self.silent_since = None;
+                self.begin_silence();
+            }
+            timed_out => self.is_gone = self.down || timed_out.is_some(),
         }
         self.down = true;
         self.unsent.clear();
@@ -242,6 +248,20 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_fell_silent_while_we_could_not_hear_is_lost_only_once_a_new_connection_is_silent_too() {
+        let calls = Calls::timed_by(Arc::default());
+        for (pause, is_lost) in [(10 * LINK_PATIENCE, false), (Duration::ZERO, true)] {
+            calls.note_connected();
+            timeout(BEAT, calls.call(Bytes::new())).await.unwrap_err();
+            tokio::time::advance(pause).await;
+            calls.until_silent().await;
+            assert_eq!(calls.health().is_lost(), is_lost);
+            calls.hang_up(None).await;
+            assert_eq!(calls.health().is_lost(), is_lost);
+        }
+    }
 
     /// Seed 90 with hostile nodes and open readers: a relay that had been paused answered during an outage.
     #[tokio::test(start_paused = true)]

@@ -1,13 +1,13 @@
 //! The calling end.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::messages::Call;
-use crate::timing::{BEAT, LINK_PATIENCE};
+use crate::timing::{BEAT, LINK_PATIENCE, SLOWEST_LINE};
 use crate::trust::Node;
 use crate::trust::encoding::{decode_sharing, encode};
 use crate::{LineClock, Refusal};
@@ -93,12 +93,37 @@ pub struct Peer {
     network: Arc<dyn Network>,
     link: OnceLock<Arc<dyn Link>>,
     denies: AtomicBool,
+    unanswered: Outstanding,
+}
+
+/// The bytes of the requests that may still be on their way.
+#[derive(Default)]
+pub struct Outstanding(AtomicU64);
+
+impl Outstanding {
+    /// So many more count until `call` ends or is dropped.
+    pub async fn during<T>(&self, bytes: usize, call: impl Future<Output = T>) -> T {
+        struct Counted<'a>(&'a AtomicU64, u64);
+        impl Drop for Counted<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(self.1, Relaxed);
+            }
+        }
+        self.0.fetch_add(bytes as u64, Relaxed);
+        let _counted = Counted(&self.0, bytes as u64);
+        call.await
+    }
+
+    /// Of all of them.
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Peer {
     /// A peer that `network` makes a link to when it is first called.
     pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
-        Self { node, network, link: OnceLock::new(), denies: false.into() }
+        Self { node, network, link: OnceLock::new(), denies: false.into(), unanswered: Outstanding::default() }
     }
 
     /// Sends one request, and decodes its reply.
@@ -107,9 +132,24 @@ impl Peer {
         Ok(decode_sharing(&self.call_encoded(request.into()).await?)?)
     }
 
+    /// As [`Self::call`], or `None` if the node is alive and takes longer than `limit`. That does not count the time which
+    /// the slowest line needs for this request, and for ours ahead of it.
+    pub async fn call_within<C: Call>(&self, limit: Duration, call: C) -> Option<Result<C::Reply, Refusal>> {
+        let request = encode(&call.into());
+        let limit = limit + self.time_to_send(request.len());
+        let reply = self.clock().within(limit, self.call_encoded(request.into())).await?;
+        Some(reply.and_then(|reply| Ok(decode_sharing(&reply)?)))
+    }
+
+    /// The longest that a request of so many bytes may need to reach it now.
+    pub fn time_to_send(&self, bytes: usize) -> Duration {
+        Duration::from_secs((self.unanswered.bytes() + bytes as u64) / SLOWEST_LINE)
+    }
+
     /// For passing on somebody else's request.
     pub async fn call_encoded(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let reply = self.link.get_or_init(|| self.network.link(&self.node)).call(request).await;
+        let link = self.link.get_or_init(|| self.network.link(&self.node));
+        let reply = self.unanswered.during(request.len(), link.call(request)).await;
         if matches!(reply, Ok(_) | Err(Refusal::Denied(_))) {
             self.denies.store(reply.is_err(), Relaxed);
         }

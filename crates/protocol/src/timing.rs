@@ -67,12 +67,17 @@ const SYN_RETRY: Duration = ms(1000);
 pub const CONNECT_LIMIT: Duration = ms(1400);
 /// How long a node attends to someone whom it has not admitted.
 pub const STRANGER_LIMIT: Duration = ms(5000);
-/// How long a request may take to arrive at a node: a whole document's worth at 5 KB a second.
-pub const BODY_LIMIT: Duration = ms(60_000);
+/// How long a request of one slot may take to arrive at a node, at 5 KB a second.
+const BODY_LIMIT: Duration = ms(60_000);
 /// How long a reply, or one batch of frames, may take: a megabyte's worth on the slowest link that we expect.
 pub const SEND_LIMIT: Duration = ms(30_000);
 /// How long a program waits for its connections to close. An address lookup that hangs is not worth waiting out.
 pub const CLOSING_LIMIT: Duration = ms(500);
+
+/// How long a request of so many bytes may take to arrive. Several may share the slowest line.
+pub fn body_limit(bytes: usize) -> Duration {
+    BODY_LIMIT.max(time_for(bytes as u64, SLOWEST_LINE / 3))
+}
 
 // One lost SYN does not fail a connection.
 fit!(SYN_RETRY + BEAT, within CONNECT_LIMIT);
@@ -195,7 +200,7 @@ pub const WRITER_PATIENCE: Duration = ms(2000);
 pub const WRITER_SHORT_PATIENCE: Duration = ms(1500);
 /// How long a writer goes on trying to find out whether a write was applied, or to find the librarian that commits.
 pub const WRITER_PATIENCE_IN_DOUBT: Duration = ms(12_000);
-/// How long a writer waits for a librarian that shows signs of life but does not finish. That includes the upload.
+/// How long a writer waits for a librarian that shows signs of life but does not finish. The upload has its own time besides.
 /// No librarian countersigns a write for longer than this after it gave the stamp in its warrant.
 pub const WRITER_CALL_LIMIT: Duration = ms(120_000);
 
@@ -217,6 +222,11 @@ pub const REGISTER_LOOK_LIMIT: Duration = ms(1000);
 pub const STRAGGLER_LIMIT: Duration = ms(3500);
 /// How long a librarian waits for a server that shows signs of life but does not finish staging.
 pub const STAGING_CALL_LIMIT: Duration = ms(20_000);
+
+/// The same for a commit that sends each server so many bytes. Its writers must still be waiting at the end.
+pub fn staging_limit(bytes: usize) -> Duration {
+    time_for(bytes as u64, SLOWEST_LINE).clamp(STAGING_CALL_LIMIT, BODY_LIMIT + STAGING_CALL_LIMIT)
+}
 
 // Staging fails, for servers that are gone or that stall, and the writers are still refused in time.
 fit!(LINK_PATIENCE + REGISTER_LOOK_LIMIT, within REFUSAL_DUE);

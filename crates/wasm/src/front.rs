@@ -48,15 +48,6 @@ struct Front {
     is_probing: Cell<bool>,
 }
 
-/// A request that counts among the line's bytes that are leaving, until it is dropped.
-struct Leaving<'a>(&'a Cell<u64>, u64);
-
-impl Drop for Leaving<'_> {
-    fn drop(&mut self) {
-        self.0.update(|all| all - self.1);
-    }
-}
-
 impl Network for Fronts {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let (line, silent_since) = (Rc::clone(&self.0), self.0.clock.now().into());
@@ -174,10 +165,8 @@ impl Front {
         }
         let (_under_way, cancel) = (self.under_way.clone(), Cancel::new());
         // We cannot see how far an upload has come, so until its response begins it has the time that a slow line needs for all.
-        let (all, own) =
-            (&self.line.bytes_leaving, call.map_or(0, |(pass, request)| pass.len() + request.len()) as u64);
-        all.update(|others| others + own);
-        let (leaving, patience) = (Leaving(all, own), Cell::new(LINK_PATIENCE + time_for(all.get(), 2 * SLOWEST_LINE)));
+        let (leaving, own) = (&self.line.bytes_leaving, call.map_or(0, |(pass, request)| pass.len() + request.len()));
+        let patience = Cell::new(LINK_PATIENCE + time_for(leaving.bytes() + own as u64, 2 * SLOWEST_LINE));
         let transfer = async {
             let (pass, request) = call.map(|(pass, request)| (pass.into(), request.into())).unzip();
             // All other calls are made for a relay to see.
@@ -188,9 +177,8 @@ impl Front {
                 request,
                 matches!(kind, "Write" | "StoreChunk"),
             );
-            let arriving: Arriving = sent.await.ok()?.unchecked_into();
+            let arriving: Arriving = leaving.during(own, sent).await.ok()?.unchecked_into();
             self.hear();
-            drop(leaving);
             patience.set(LINK_PATIENCE);
             Some((arriving.status(), self.read(&arriving).await?))
         };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use lanternfold_client::apart::Apart;
 use lanternfold_protocol::trust::{PublicKey, Role, Web};
-use lanternfold_protocol::{LineClock, Members};
+use lanternfold_protocol::{LineClock, Members, Outstanding};
 use serde::Deserialize;
 use tokio::sync::Notify;
 
@@ -33,7 +33,7 @@ pub struct Line {
     pub received_bytes: Cell<u64>,
     pub clock: Arc<LineClock>,
     /// Those of the requests whose responses have yet to begin.
-    pub bytes_leaving: Cell<u64>,
+    pub bytes_leaving: Outstanding,
     /// Is told whenever a request begins or ends.
     pub activity: Notify,
     /// What each node said last when it found the sign-in expired.

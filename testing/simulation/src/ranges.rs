@@ -263,6 +263,7 @@ fn until_the_tenant_allows_it_long_documents_are_stored_and_no_class_shows() {
 /// Without a librarian the servers then wait for ever, and refuse each call for a pin.
 #[test]
 fn a_read_under_way_is_refused_in_time_when_every_server_restarts() {
+    let late = parking_lot::Mutex::new(Vec::new());
     for (relays, tenths) in (0..3).flat_map(|relays| [1, 4, 9, 25].map(|tenths| (relays, tenths))) {
         holds_once(full_slots(relays), async |load| {
             let (library, (reader, _), name) = (&load.library, reader_on_a_line(load, 20_000), load.name(0));
@@ -274,8 +275,9 @@ fn a_read_under_way_is_refused_in_time_when_every_server_restarts() {
                 Instant::now()
             };
             let (read, outage) = tokio::join!(biased; reader.get_as(&name, Class::SixtyFour), restart);
-            let took = outage.elapsed();
-            assert!(read.is_err() && took <= REFUSAL_DUE, "{took:?}, with {relays} relays and after {tenths} tenths");
+            assert!(read.is_err());
+            late.lock().extend((outage.elapsed() > REFUSAL_DUE).then(|| (relays, tenths, outage.elapsed())));
         });
     }
+    assert_eq!(late.into_inner(), []);
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use lanternfold_net::gather::certify;
 use lanternfold_net::gather::history::{Peers, Source};
@@ -113,7 +114,7 @@ impl NetworkHalf {
     pub(super) async fn note_written(&self, marks: &Marks, head: Head) -> Result<(), Error> {
         let members = self.members();
         let librarians = members.librarians.iter().filter(|it| !members.roster.revoked.contains(&it.node.key));
-        let source = Brief(Peers::new(librarians, self.librarian.load(Relaxed)));
+        let source = Brief::new(librarians, self.librarian.load(Relaxed));
         let noted = marks.add(head, Evidence { roster: &members.roster, source: &source }).await;
         noted.map_err(|error| Error::UnknownOutcome(Doubt::Unremembered(error.to_string())))
     }
@@ -121,7 +122,7 @@ impl NetworkHalf {
     /// Fails unless `head` lies in one history with every provisional write of ours.
     pub(super) async fn confirm_held(&self, librarian: &Peer, head: Head) -> Result<(), Refusal> {
         let members = self.members();
-        let source = Brief(Peers::new(members.librarians.iter().filter(|it| it.node == librarian.node), 0));
+        let source = Brief::new(members.librarians.iter().filter(|it| it.node == librarian.node), 0);
         let newest = self.unsettled.last().map_or(0, |newest| newest.number());
         match self.unsettled.check(head, Evidence { roster: &members.roster, source: &source }).await {
             Ok(()) => Ok(()),
@@ -135,7 +136,14 @@ impl NetworkHalf {
 }
 
 /// A source of proofs alone, for which a write does not wait long.
-struct Brief(Peers);
+struct Brief(Peers, Duration);
+
+impl Brief {
+    fn new<'a>(librarians: impl Iterator<Item = &'a Arc<Peer>> + Clone, first: usize) -> Self {
+        let behind_uploads = librarians.clone().map(|librarian| librarian.time_to_send(0)).max().unwrap_or_default();
+        Self(Peers::new(librarians, first), WRITER_SHORT_PATIENCE + behind_uploads)
+    }
+}
 
 #[async_trait::async_trait]
 impl Source for Brief {
@@ -148,7 +156,7 @@ impl Source for Brief {
     }
 
     async fn ancestry(&self, wanted: GetAncestry) -> Result<Ancestry, Refusal> {
-        timeout(WRITER_SHORT_PATIENCE, self.0.ancestry(wanted)).await.unwrap_or(Err(Refusal::Broken))
+        timeout(self.1, self.0.ancestry(wanted)).await.unwrap_or(Err(Refusal::Broken))
     }
 }
 

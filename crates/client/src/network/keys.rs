@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::MayWrite;
-use lanternfold_protocol::runtime::{Instant, timeout, timeout_at};
-use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, RELAY_SILENCE, WATCH_PAUSE};
+use lanternfold_protocol::runtime::Instant;
+use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{Peer, Refusal};
 
@@ -29,7 +29,7 @@ impl NetworkHalf {
         let collection = write.collection();
         let is_known = self.keys.writable.lock().is_some_and(|(it, at)| it == collection && at.elapsed() < WATCH_PAUSE);
         if collection != CollectionId::EVERYBODY && (write.is_settled() || !is_known) {
-            let reply = timeout(NODE_PATIENCE, librarian.call(MayWrite { collection, by: None })).await;
+            let reply = librarian.call_within(NODE_PATIENCE, MayWrite { collection, by: None }).await;
             reply.unwrap_or(Err(Refusal::Unreachable))?;
             *self.keys.writable.lock() = Some((collection, Instant::now()));
         }
@@ -65,11 +65,7 @@ impl NetworkHalf {
             asking.get_or_insert_with(begin).clone()
         };
         // Reads go on while every librarian is down, so they wait only for the first try.
-        let patience = match keys.has_everybodys(&members) {
-            true if is_repeat => Duration::ZERO,
-            true => RELAY_SILENCE,
-            false => LINK_PATIENCE,
-        };
-        _ = timeout_at(began + patience, outcome).await;
+        let patience = if is_repeat && keys.has_everybodys(&members) { Duration::ZERO } else { LINK_PATIENCE };
+        self.network.clock().within(patience.saturating_sub(began.elapsed()), outcome).await;
     }
 }

@@ -366,6 +366,10 @@ impl Retries {
     }
 
     pub fn next(&mut self, situation: &Situation) -> Next {
+        let is_answered = |it: &Attempt| it.phase == Phase::Working && !it.pins_again && situation.is_line_full;
+        if self.ground == Ground::Waiting && self.attempts.iter().any(|it| it.is_direct && is_answered(it)) {
+            self.reported = None;
+        }
         let (left, standings) = (self.time_left(), Vec::from_iter(self.standings(situation)));
         let wait = |longest: Duration| Next::Wait(longest.min(left));
         let by_relays = || standings.iter().filter(|(attempt, _)| !attempt.is_direct);
@@ -455,9 +459,13 @@ impl Retries {
 
     /// Whether no pin and no slot has come for long, though an attempt is trying to pin, or one `by_the_servers` themselves.
     pub fn lacks_a_pin(&self, by_the_servers: bool) -> bool {
-        let is_pinning = |it: &&Attempt| it.phase == Phase::Pinning || it.pins_again && it.is_running();
-        self.now >= self.progressed + OUTAGE_REFUSAL_DUE
-            && self.attempts.iter().filter(is_pinning).any(|it| it.is_direct || !by_the_servers)
+        let waited = self.now.saturating_sub(self.progressed);
+        let lacks_it = |it: &&Attempt| match it.phase {
+            Phase::Pinning => waited >= OUTAGE_REFUSAL_DUE,
+            // What came last may have left the servers well before it arrived.
+            _ => it.pins_again && it.is_running() && waited >= ATTEMPT_LATE,
+        };
+        self.attempts.iter().filter(lacks_it).any(|it| it.is_direct || !by_the_servers)
     }
 
     pub fn is_late(&self, number: usize) -> bool {

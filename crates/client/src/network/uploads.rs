@@ -7,8 +7,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternfold_protocol::catalog::{ChunkId, Name, Shelved};
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::StoreChunk;
-use lanternfold_protocol::runtime::{Instant, sleep, timeout};
-use lanternfold_protocol::timing::{RETRY_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT};
+use lanternfold_protocol::runtime::{Instant, sleep};
+use lanternfold_protocol::timing::{
+    RETRY_PAUSE, WATCH_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT, WRITER_SHORT_PATIENCE,
+};
 use lanternfold_protocol::{Refusal, offload};
 
 use super::NetworkHalf;
@@ -40,23 +42,30 @@ impl NetworkHalf {
         Ok(Shelved { salt, labels, hashes: hashes.concat() })
     }
 
-    /// Any librarian will do, any number of times. Once some of an upload is stored, it is worth waiting out an outage.
+    /// Any librarian will do, any number of times. Once some of an upload is stored, it is worth waiting for one to
+    /// return. An outage of the servers ends it as soon as it does any write.
     async fn send_chunk(&self, chunk: &StoreChunk) -> Result<(), Error> {
         let (mut failing_since, mut failures, mut told) = (None, 0, None);
+        let (started, mut in_vain) = (Instant::now(), Vec::new());
         loop {
             let (members, turn) = (self.members(), self.librarian.load(Relaxed));
             let in_office = Vec::from_iter(in_office(&members));
-            let refusal = match in_office.get(turn % in_office.len().max(1)) {
-                Some(&at) => match timeout(WRITER_CALL_LIMIT, members.librarians[at].call(chunk.clone())).await {
-                    Ok(Ok(())) => return Ok(()),
-                    Ok(Err(refusal)) => refusal,
-                    Err(_) => Refusal::Broken,
+            let tried = in_office.get(turn % in_office.len().max(1));
+            let refusal = match tried {
+                Some(&at) => match members.librarians[at].call_within(WRITER_CALL_LIMIT, chunk.clone()).await {
+                    Some(Ok(())) => return Ok(()),
+                    Some(Err(refusal)) => refusal,
+                    None => Refusal::Broken,
                 },
                 None => Refusal::Unreachable,
             };
             let may_pass = match refusal {
                 Refusal::Invalid(_) => return Err(refusal.into()),
                 Refusal::Busy | Refusal::Throttled => true,
+                Refusal::Unavailable(_) if started.elapsed() >= WRITER_SHORT_PATIENCE => {
+                    in_vain.extend(tried);
+                    self.turn_from(&members, &mut in_vain, Instant::now() + WATCH_PAUSE).await
+                }
                 _ => {
                     _ = self.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
                     failures += 1;

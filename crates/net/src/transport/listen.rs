@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, SEND_LIMIT, STRAGGLER_LIMIT, STRANGER_LIMIT};
+use lanternfold_protocol::timing::{BEAT, SEND_LIMIT, STRAGGLER_LIMIT, STRANGER_LIMIT, body_limit};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Incompatible, Refusal, Reservation, Versions};
@@ -185,12 +185,12 @@ impl Session {
                 // Memory is set aside before the body is read, so bodies that never end count against their sender.
                 Kind::Call if !self.running.lock().contains_key(&call) => match caller.reserve(length) {
                     Ok(reservation) => {
-                        let body = timeout(BODY_LIMIT, header.read_body(reader)).await??;
+                        let body = timeout(body_limit(length), header.read_body(reader)).await??;
                         self.start(call, body, reservation, caller.clone(), replies.clone());
                     }
                     Err(refusal) => {
                         _ = replies.send((Frame::reply(call, Err(refusal)), None)).await;
-                        timeout(BODY_LIMIT, header.skip_body(reader)).await??;
+                        timeout(body_limit(length), header.skip_body(reader)).await??;
                     }
                 },
                 Kind::Cancel if length == 0 => {}
