@@ -266,7 +266,10 @@ fn a_read_under_way_is_refused_in_time_when_every_server_restarts() {
     let late = parking_lot::Mutex::new(Vec::new());
     for (relays, tenths) in (0..3).flat_map(|relays| [1, 4, 9, 25].map(|tenths| (relays, tenths))) {
         holds_once(full_slots(relays), async |load| {
-            let (library, (reader, _), name) = (&load.library, reader_on_a_line(load, 20_000), load.name(0));
+            let (library, name) = (&load.library, load.name(0));
+            let reader = tapped(load, false, |_, request, reply| {
+                sleep(SECOND * u32::from(range_of(&request).is_some()) / 2).then(|()| reply).boxed()
+            });
             let restart = async {
                 sleep(SECOND * tenths / 10).await;
                 let machines = [library.machines_of(&library.roster().librarians), library.servers()].concat();

@@ -414,6 +414,10 @@ impl Retries {
         } else if matches!(direct, Some(Phase::Refused(why)) if !matches!(why, Refusal::Unavailable(_))) {
             // The servers themselves have refused, and a relay that takes so long will not do better.
             Next::GiveUp
+        } else if direct.is_none() && self.attempts.iter().any(Attempt::is_forgotten) {
+            // A page's request may have gone into a dead connection, while others to the same relay show it alive.
+            self.attempts.iter_mut().filter(|it| it.is_forgotten()).for_each(|it| it.phase = Phase::Withdrawn);
+            wait(Duration::ZERO)
         } else if is_any_running {
             wait(Duration::MAX)
         } else if direct.is_none() && were_all_reset && !self.has_forgiven {
@@ -548,6 +552,11 @@ impl Retries {
 impl Attempt {
     fn is_running(&self) -> bool {
         self.phase.is_running()
+    }
+
+    /// Whether hardly a byte has come, by when an honest relay has answered or refused.
+    fn is_forgotten(&self) -> bool {
+        self.is_running() && self.age >= REFUSAL_DUE && self.credited < SLOW_LINE && self.has_the_line_until.is_zero()
     }
 
     fn refusal(&self) -> Option<&Refusal> {
