@@ -554,9 +554,13 @@ impl Attempt {
         self.phase.is_running()
     }
 
-    /// Whether hardly a byte has come, by when an honest relay has answered or refused.
+    /// Whether hardly a byte has come, by when an honest relay has answered or refused. A scan is repeated less readily than a pin.
     fn is_forgotten(&self) -> bool {
-        self.is_running() && self.age >= REFUSAL_DUE && self.credited < SLOW_LINE && self.has_the_line_until.is_zero()
+        let patience = if self.has_pinned { REFUSAL_DUE + ATTEMPT_LATE } else { REFUSAL_DUE };
+        self.is_running()
+            && self.age >= patience
+            && self.credited < 2 * SLOWEST_LINE
+            && self.has_the_line_until.is_zero()
     }
 
     fn refusal(&self) -> Option<&Refusal> {

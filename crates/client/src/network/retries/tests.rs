@@ -294,5 +294,5 @@ fn a_full_line_puts_off_a_rumour_but_not_a_routes_word_that_it_has_found_too_few
 
 #[test]
 fn a_page_asks_again_when_no_route_has_answered_or_refused() {
-    check([(world(&[Holds], None), "0@0 0@5010 0@10020 0@15030 TimedOut@20000")]);
+    check([(world(&[Holds], None), "0@0 0@6510 0@13020 0@19530 TimedOut@20000")]);
 }
