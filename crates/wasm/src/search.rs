@@ -139,5 +139,7 @@ fn brought(blocks: Option<Vec<Uint8Array>>) -> Result<Blocks, Error> {
 }
 
 fn with_scores(page: &TextPage) -> JsValue {
-    to_js(&json!({ "page": page, "scores": Vec::from_iter(page.page.documents.iter().map(|hit| hit.score)) }))
+    to_js(
+        &json!({ "page": page, "lacksCited": page.lacks_cited, "scores": Vec::from_iter(page.page.documents.iter().map(|hit| hit.score)) }),
+    )
 }

@@ -1,6 +1,7 @@
 /** Searching a listing, by name or with the blocks that a search of the text has fetched. None of it sends anything. */
 
 import type { Bytes } from "./bytes.ts";
+import { ReaderError } from "./error.ts";
 import { Listing, type ListingUpdate } from "./listing.ts";
 import { inModule, wasm } from "./module.ts";
 import { hidden } from "./network/waiting.ts";
@@ -30,6 +31,7 @@ export interface TextDelivery {
 
 interface Ranked {
   page: SearchTextPage;
+  lacksCited: boolean;
   scores: number[];
   hints?: Hint[];
 }
@@ -105,11 +107,16 @@ function allowance({ size }: Listing, limit = 50): number {
 }
 
 function resultsOf(
-  { page, scores, hints }: Ranked,
+  { page, lacksCited, scores, hints }: Ranked,
   delivery: TextDelivery,
   listing: Listing,
   filter?: Filter,
 ): TextResults {
+  const { subject } = delivery;
+  if (lacksCited && "citing" in subject && !subject.citations?.length) {
+    const advice = "everybody's have no such document; for one of the chosen collection, add `inCollection: true`";
+    throw new ReaderError("input", subject.inCollection ? "the chosen collection has no such document" : advice);
+  }
   const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
   const [documents, near]: TextResults["documents"][] = [[], []];
   page.documents.forEach((hit, at) => {
