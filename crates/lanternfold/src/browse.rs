@@ -3,11 +3,10 @@
 
 use std::collections::HashSet;
 use std::io::{BufWriter, ErrorKind, Write};
-use std::sync::Arc;
 
 use anyhow::Result;
-use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
-use lanternfold_client::{About, Client, Error, FixedDelay, Form, Listed, Listing, Name, TextDelivery};
+use lanternfold_client::search::{Cursor, Page, SearchRequest, TextPage, Years};
+use lanternfold_client::{About, Client, Error, FixedDelay, Form, Listed, Name, TextDelivery};
 use serde::Serialize;
 
 use crate::exit::{self, Code, Failure};
@@ -77,8 +76,10 @@ impl Ls {
                 print(names.filter(|name| name.starts_with(&*prefix))).map(|()| std::thread::sleep(delay.rest()))
             });
         };
-        let (catalog, refreshed) = kept_catalog(&client, refreshed, |client| client.listing_of(client.scope()))?;
-        exit::after(for_printing(catalog.iter().count()), &client);
+        let (catalog, refreshed) = kept_catalog(&client, refreshed, |client| {
+            exit::after(client.pause_for_listing(), client);
+            client.listing_of(client.scope())
+        })?;
         print(catalog.starting_with(&prefix).filter(is_shown).map(|listed| listed.name))?;
         refreshed
     }
@@ -117,11 +118,10 @@ impl Search {
                 }
             },
         };
-        let (catalog, refreshed) = kept_catalog(&client, refreshed, Client::searched_listing)?;
-        let index = NameSearch::new(catalog);
-        let names = index.documents();
-        exit::after(FixedDelay::for_search_by_name(names).with_results(limit, names, showing.form()), &client);
-        let shown = showing.page(&client, &index.search(&query));
+        let (index, refreshed) = kept_catalog(&client, refreshed, |client| client.names(None))?;
+        let (delay, page) = index.search(&query, showing.form());
+        exit::after(delay, &client);
+        let shown = showing.page(&client, &page);
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
         shown.and(refreshed)
@@ -276,17 +276,18 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
 
 /// The newest catalog, or when the library cannot be reached the one that this device has. That may be out of date, so it
 /// comes with the refusal that the command is to end with.
-fn kept_catalog(
+fn kept_catalog<T>(
     client: &Client,
     refreshed: Result<u64, Error>,
-    open: impl Fn(&Client) -> Result<Option<Arc<Listing>>, Error>,
-) -> Result<(Arc<Listing>, Result<()>)> {
+    open: impl Fn(&Client) -> Result<Option<T>, Error>,
+) -> Result<(T, Result<()>)> {
     online(client.steps().tidy())?;
     // How long a search takes would tell of its words.
     client.steps().disconnect();
     match (refreshed, open(client)?) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
-            let why = format!("{error}; that was this device's catalog, of snapshot {}", catalog.snapshot());
+            let snapshot = client.listing().map_or(0, |listing| listing.snapshot());
+            let why = format!("{error}; that was this device's catalog, of snapshot {snapshot}");
             Ok((catalog, Err(Failure(Code::Refused, why).into())))
         }
         (refreshed, catalog) => Ok(refreshed.map(|_| (catalog.expect("a refresh leaves a catalog"), Ok(())))?),

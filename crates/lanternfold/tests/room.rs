@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::search::{SearchRequest, TextPage};
+use lanternfold_client::search::{NameSearch, SearchRequest, TextPage};
 use lanternfold_client::{
     About, Catalog, Class, Details, Doubt, Entry, Error, HistoryId, LibraryStatus, Limits, Listing, Mismatch, Name,
-    Receipt, Retrieved, Seen,
+    Names, Receipt, Retrieved, Seen,
 };
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_protocol::catalog::{Manifest, Outcome};
@@ -58,8 +58,10 @@ impl Library for Recorder {
         Ok(())
     }
 
-    fn searched_listing(&self) -> Option<Arc<Listing>> {
-        self.listing()
+    fn names(&self, old: Option<Arc<Names>>) -> Option<Arc<Names>> {
+        let listing = self.listing()?;
+        let index = old.map_or_else(|| NameSearch::new(listing.clone()), |old| old.index.updated(listing.clone()));
+        Some(Names { most: index.documents(), index }.into())
     }
 
     fn listing(&self) -> Option<Arc<Listing>> {

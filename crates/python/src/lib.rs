@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::{NameSearch, SearchRequest, TextPage};
+use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::vetting::Vetted;
-use lanternfold_client::{About, Class, Details, FixedDelay, Form, Listing, Name, Options, Profile, Retrieved};
+use lanternfold_client::{About, Class, Details, FixedDelay, Form, Name, Names, Options, Profile, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -26,7 +26,7 @@ use self::errors::{bad_input, raised, raised_as};
 struct Client {
     client: lanternfold_client::Client,
     sandbox: Arc<Sandbox>,
-    names: Mutex<Option<Arc<NameSearch>>>,
+    names: Mutex<Option<Arc<Names>>>,
     runtime: Arc<Runtime>,
     /// The one that has its threads.
     #[pyo3(get)]
@@ -84,12 +84,12 @@ impl Client {
     }
 
     fn names(&self, py: Python, prefix: &str) -> PyResult<Py<PyList>> {
-        let listing =
-            async { self.client.refresh_listing().await.and_then(|_| self.client.listing_of(self.client.scope())) };
-        let (listing, prefix) = (present(self.wait(py, listing)?)?, Name::composed(prefix));
-        let delay = FixedDelay::for_passing_on().with_results(usize::MAX, listing.iter().count(), Form::Name);
-        let names = || Vec::from_iter(listing.starting_with(&prefix).map(|listed| listed.name));
-        within(py, delay, || Ok(PyList::new(py, names())?.unbind()))
+        self.wait(py, self.client.refresh_listing())?;
+        within(py, py.detach(|| self.client.pause_for_listing()), || {
+            let listing = present(py.detach(|| self.client.listing_of(self.client.scope())).map_err(raised)?)?;
+            let prefix = Name::composed(prefix);
+            Ok(PyList::new(py, Vec::from_iter(listing.starting_with(&prefix).map(|listed| listed.name)))?.unbind())
+        })
     }
 
     /// What `page_of` makes of the results' JSON.
@@ -101,19 +101,13 @@ impl Client {
                 page_of.call1(py, (text_of(&found.indexed.map(|_| found.page).ok_or_else(unindexed)?),))
             });
         }
-        let listing = present(py.detach(|| self.client.searched_listing()).map_err(raised)?)?;
-        let index = py.detach(|| {
+        let names = py.detach(|| {
             let mut names = self.names.lock();
-            let index = match names.take() {
-                Some(old) if old.is_of(&listing) => old,
-                Some(old) => old.updated(listing).into(),
-                None => NameSearch::new(listing).into(),
-            };
-            names.insert(index).clone()
+            self.client.names(names.clone()).inspect(|new| names.clone_from(new))
         });
-        let names = index.documents();
-        let delay = FixedDelay::for_search_by_name(names).with_results(request.limit, names, Form::Object);
-        within(py, delay, || page_of.call1(py, (py.detach(|| text_of(&index.search(&request))),)))
+        let names = present(names.map_err(raised)?)?;
+        let (delay, page) = py.detach(|| names.search(&request, Form::Object));
+        within(py, delay, move || page_of.call1(py, (text_of(&page),)))
     }
 
     fn search_text(
@@ -202,7 +196,7 @@ fn text_of(page: &impl serde::Serialize) -> String {
     serde_json::to_string(page).expect("a page is plain data")
 }
 
-fn present(listing: Option<Arc<Listing>>) -> PyResult<Arc<Listing>> {
+fn present<T>(listing: Option<T>) -> PyResult<T> {
     listing.ok_or_else(|| raised_as("Refused", "the catalog is being replaced"))
 }
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{
-    About, Class, Client, Details, EarlierDetails, Error, HistoryId, LibraryStatus, Limits, Listing, Name, Receipt,
-    Retrieved, Seen,
+    About, Class, Client, Details, EarlierDetails, Error, HistoryId, LibraryStatus, Limits, Listing, Name, Names,
+    Receipt, Retrieved, Seen,
 };
 use lanternfold_intake::details;
 use lanternfold_intake::pdf::Sandbox;
@@ -23,8 +23,8 @@ pub trait Library: Send + Sync + 'static {
     fn collections(&self) -> Vec<String>;
     /// See [`Client::require_member`].
     fn require_member(&self) -> Result<(), Error>;
-    /// See [`Client::searched_listing`].
-    fn searched_listing(&self) -> Option<Arc<Listing>>;
+    /// See [`Client::names`].
+    fn names(&self, old: Option<Arc<Names>>) -> Option<Arc<Names>>;
     /// See [`Client::listing`].
     fn listing(&self) -> Option<Arc<Listing>>;
     /// See [`lanternfold_client::Steps::seen_snapshot`].
@@ -102,8 +102,8 @@ impl Library for Client {
         self.require_member()
     }
 
-    fn searched_listing(&self) -> Option<Arc<Listing>> {
-        self.searched_listing().ok()?
+    fn names(&self, old: Option<Arc<Names>>) -> Option<Arc<Names>> {
+        self.names(old).ok()?
     }
 
     fn listing(&self) -> Option<Arc<Listing>> {

@@ -60,9 +60,9 @@ def talk_to_node(person, source):
     return ask
 
 
-def store(writer, records):
+def store(writer, records, *options):
     lines = (json.dumps({"text": "The judgment is affirmed.", **record}) + "\n" for record in records)
-    writer.must("import", write("records.jsonl", "".join(lines)))
+    writer.must("import", write("records.jsonl", "".join(lines)), *options)
 
 
 def search(person, *words):

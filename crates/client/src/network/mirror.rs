@@ -48,6 +48,7 @@ pub struct Mirror<P> {
     purge: AtomicU64,
     /// The manifests that came last, once another part [draws level](Self::draw_level) with this one.
     trail: Arc<Mutex<Option<VecDeque<Arc<Manifest>>>>>,
+    names: Mutex<Option<u64>>,
     pub progress: Progress,
 }
 
@@ -74,6 +75,7 @@ impl<P: ReadersPart> Mirror<P> {
             clean_at: AtomicU64::new(0),
             purge: AtomicU64::new(0),
             trail: Arc::default(),
+            names: Mutex::default(),
             progress: Progress::default(),
         }
     }
@@ -86,11 +88,12 @@ impl<P: ReadersPart> Mirror<P> {
         }
         // First, since another process may store a later copy meanwhile.
         let clean_at = if P::KEEPS_TITLES { self.state.clean_at::<P>().await } else { 0 };
-        let stored = self.state.part::<P>().await;
+        let (stored, names) = (self.state.part::<P>().await, self.state.names::<P>().await);
         self.loaded.get_or_init(|| {
             let Some((part, changes, manifests)) = stored.and_then(|stored| stored.open()) else { return };
             self.lineage.learn(&manifests);
             self.clean_at.store(clean_at, SeqCst);
+            *self.names.lock() = manifests.last().map(|last| last.documents).or(names);
             *self.updating.try_lock().expect("nothing else has used it") = changes;
             *self.current.lock() = Some(Arc::new(part));
         });
@@ -107,6 +110,12 @@ impl<P: ReadersPart> Mirror<P> {
 
     pub fn id(&self) -> Option<SnapshotId> {
         self.view().map(|part| part.id())
+    }
+
+    /// How many the library has in all its collections, and its blocks.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn names(&self) -> Option<usize> {
+        self.names.lock().map(|names| names as usize)
     }
 
     pub fn is_far_behind(&self, head: &Head) -> bool {
@@ -239,6 +248,9 @@ impl<P: ReadersPart> Mirror<P> {
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
         self.lineage.learn(&update.manifests);
+        if let Some(last) = update.manifests.last() {
+            *self.names.lock() = Some(last.documents);
+        }
         let (current, trail, manifests) = (self.current.clone(), self.trail.clone(), update.manifests.clone());
         let section = update.checkpoint.as_ref().map(|part| part.id().number).zip(update.sections.pop());
         let purge = manifests.iter().map(|manifest| manifest.purged_up_to()).max().unwrap_or(0);
@@ -307,6 +319,10 @@ impl<P: ReadersPart> Mirror<P> {
     }
 
     async fn keep_whole(&self) {
+        let names = *self.names.lock();
+        if let Some(names) = names {
+            self.state.keep_names::<P>(names).await;
+        }
         if let Some((part, clean_at)) = self.to_keep() {
             self.keep(clean_at, move || part.to_bytes().into()).await;
         }

@@ -92,6 +92,10 @@ impl Run {
         self.segments.is_empty()
     }
 
+    pub fn sealed_bytes(&self) -> impl Iterator<Item = (CollectionId, usize)> {
+        self.segments.iter().map(|segment| (segment.collection, segment.listing.1.len()))
+    }
+
     /// Each as often as it has a segment.
     pub fn collections(&self) -> impl Iterator<Item = CollectionId> {
         self.segments.iter().map(|segment| segment.collection)

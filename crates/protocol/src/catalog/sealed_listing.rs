@@ -68,6 +68,12 @@ impl SealedListing {
         self.runs.iter().flat_map(|run| run.collections()).collect()
     }
 
+    /// Of the one whose sealed rows take most.
+    pub fn most_bytes_of_a_titled_collection(&self) -> usize {
+        let titled = self.runs.iter().flat_map(|run| run.sealed_bytes()).filter(|(of, _)| of.is_titled());
+        titled.into_grouping_map().sum().into_values().max().unwrap_or(0)
+    }
+
     /// The last [serial](crate::catalog::Listed::serial) that its runs know this collection to have given, or 0.
     pub fn last_serial(&self, keyring: &Keyring, collection: CollectionId) -> u64 {
         let tables = self.runs.iter().flat_map(|run| run.tables(keyring, collection)).map_while(Result::ok);
