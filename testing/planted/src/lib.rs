@@ -125,6 +125,8 @@ pub const DECODING_ON_THE_NETWORK_THREAD: &str = "decoding-on-the-network-thread
 pub const RETURN_WHEN_DECODED: &str = "return-when-decoded";
 /// The thread that decodes sleeps for the rest of the pause, and so frees its core when it is done.
 pub const SLEEP_IN_THE_PAUSE: &str = "sleep-in-the-pause";
+/// A reader sends no query for a missing document, and searches twice for long words.
+pub const UNEVEN_ERRANDS: &str = "uneven-errands";
 /// A search sends no set of queries all of whose blocks only make up the number.
 pub const ONLY_NEEDED_BLOCKS: &str = "only-needed-blocks";
 /// A search does not verify the blocks that only make up the number.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lanternfold_client::search::SearchRequest;
 use lanternfold_client::{About, Class, Client, Options, Profile};
-use lanternfold_planted::{NO_QUERY_IF_MISSING, plant};
+use lanternfold_planted::{UNEVEN_ERRANDS, plant};
 use lanternfold_wiretap::Stage;
 use lanternfold_wiretap::transcripts::{Errand, GROUPS, differences};
 use serde_json::Value;
@@ -32,11 +32,11 @@ fn no_interface_sends_more_or_longer_requests_for_one_target_than_for_another() 
 
 #[test]
 #[ignore = "needs the planted build"]
-fn a_query_that_is_left_out_is_caught_through_every_interface() {
+fn a_query_that_is_left_out_or_repeated_is_caught_through_every_interface() {
     let _turn = crate::turn();
     let stage = Stage::start_with_everything(&program()).unwrap();
     for (name, run) in INTERFACES {
-        let found = differences(&stage, 1, &|profile, state, errand| run(profile, state, errand, NO_QUERY_IF_MISSING));
+        let found = differences(&stage, 1, &|profile, state, errand| run(profile, state, errand, UNEVEN_ERRANDS));
         assert_eq!(found.unwrap().len(), GROUPS, "{name}");
     }
 }
