@@ -1,7 +1,6 @@
 //! The steps of a search of the library's index. Nothing here sends anything.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use js_sys::{Array, Function, Uint8Array};
 use lanternfold_client::search::{Directories, SearchRequest, Subject, TextPage, TextSearch};
