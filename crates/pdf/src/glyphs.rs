@@ -9,6 +9,8 @@ use unicode_normalization::char::is_combining_mark;
 const OVERPRINT: f64 = 0.1;
 /// The width of a usual letter, as a part of its size.
 pub const LETTER_WIDTH: f64 = 0.5;
+/// A wider gap than this part of the size is a space.
+pub const WORD_GAP: f64 = 0.15;
 
 /// Lengths are in points, from the top left corner.
 #[derive(Clone)]

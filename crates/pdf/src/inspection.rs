@@ -4,10 +4,12 @@ use hayro::hayro_syntax::object::{self, Array, Dict};
 use hayro::hayro_syntax::page::Page;
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PAGES, Pages, Pdf, notes};
+use crate::{MAX_PAGES, MOST_PIXELS, MOST_PIXELS_A_PAGE, Pages, Pdf, notes};
 
 /// The most characters kept of a title.
 const TITLE_CHARACTERS: usize = 1000;
+/// No PDF holds up an indexer for longer. They hold 350 pages at 300 dots to the inch.
+const MOST_THOROUGH_PARTS: usize = 16;
 
 /// What a PDF says of itself. Whoever made the PDF chose every word of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,16 +27,34 @@ pub struct Inspection {
     pub is_too_long: bool,
 }
 
+/// Where the reading of a PDF is to go on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    page: usize,
+    parts: usize,
+}
+
 impl Inspection {
-    /// With the text of up to `most_pages` from its start.
+    /// With the text of up to `most_pages` from its start, read at one go. A long scan's black bars are then not seen.
     pub fn of(pdf: &Pdf, most_pages: usize) -> Self {
-        let all = Pages::of(pdf);
-        let texts = (0..most_pages).map_while(|page| all.text(page));
-        let (pages, are_scans) = texts.map(|text| (text.plain(), text.is_scan)).unzip();
+        Self::part(pdf, most_pages, Progress { page: 0, parts: MOST_THOROUGH_PARTS }).0
+    }
+
+    /// As many more of those pages as can be searched for black areas at one go, and where to go on if any are left.
+    /// Each part can then be given a limit on time of its own.
+    pub fn part(pdf: &Pdf, most_pages: usize, from: Progress) -> (Self, Option<Progress>) {
+        let (all, end, mut pixels) = (Pages::of(pdf), most_pages.min(pdf.pages().len()), 0);
+        let texts = (from.page..end).map_while(|page| match from.parts {
+            MOST_THOROUGH_PARTS.. => all.text(page),
+            _ if pixels + MOST_PIXELS_A_PAGE > MOST_PIXELS => None,
+            _ => all.text_within(page, MOST_PIXELS_A_PAGE).inspect(|text| pixels += text.pixels_searched),
+        });
+        let (pages, are_scans): (Vec<_>, _) = texts.map(|text| (text.plain(), text.is_scan)).unzip();
+        let rest = Some(Progress { page: from.page + pages.len(), parts: from.parts + 1 }).filter(|it| it.page < end);
         let title = pdf.metadata().title.as_deref().and_then(decode_text);
         let title = title.map(|title| title.chars().take(TITLE_CHARACTERS).collect());
         let (is_partial, is_too_long) = (has_unread_parts(pdf), pdf.pages().len() > MAX_PAGES);
-        Self { title, pages, are_scans, is_partial, is_too_long }
+        (Self { title, pages, are_scans, is_partial, is_too_long }, rest)
     }
 
     /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.

@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod coats;
+mod directions;
 mod fields;
 mod glyphs;
 mod inspection;
@@ -15,6 +16,7 @@ mod order;
 mod printed;
 mod rows;
 mod scans;
+mod scribbles;
 mod shapes;
 #[cfg(test)]
 mod tests;
@@ -29,13 +31,13 @@ use hayro::vello_cpu::color::palette::css::WHITE;
 use hayro::{PixmapSettings, RenderCache};
 
 pub use self::glyphs::Lettering;
-pub use self::inspection::{Inspection, has_unread_parts};
+pub use self::inspection::{Inspection, Progress, has_unread_parts};
 use self::lines::Line;
 pub use self::rows::Row;
 
 /// No more of a PDF's pages are searched.
 pub const MAX_PAGES: usize = 2000;
-/// So many pixels of a PDF's pictures are searched for black areas, an equal share on each page. That takes a second or two.
+/// So many pixels of a PDF's pictures are searched for black areas at one go. That takes a second or two.
 const MOST_PIXELS: u64 = 200_000_000;
 /// Nor are more than these on one page, which is a sheet of legal paper at 400 dots to the inch.
 const MOST_PIXELS_A_PAGE: u64 = 20_000_000;
@@ -55,6 +57,7 @@ pub struct PageText {
     pub undrawn: Vec<Lettering>,
     /// Whether it has a picture or outlines whose words have not been read, whatever courts have stamped on it.
     pub is_scan: bool,
+    pixels_searched: u64,
 }
 
 /// A drawn page.
@@ -78,12 +81,16 @@ impl<'pdf> Pages<'pdf> {
         self.pdf.pages().iter().map(|page| page.render_dimensions())
     }
 
-    /// `None` if there is no such page.
+    /// `None` if there is no such page. All pages together are searched for no more black areas than can be at one go.
     pub fn text(&self, page: usize) -> Option<PageText> {
-        let most_pixels = (MOST_PIXELS / self.sizes().len().max(1) as u64).min(MOST_PIXELS_A_PAGE);
+        self.text_within(page, (MOST_PIXELS / self.sizes().len().max(1) as u64).min(MOST_PIXELS_A_PAGE))
+    }
+
+    fn text_within(&self, page: usize, most_pixels: u64) -> Option<PageText> {
         let page = self.pdf.pages().get(page)?;
         let height = f64::from(page.render_dimensions().1);
         let mut printed = printed::of(page, &self.for_text, most_pixels);
+        let pixels_searched = most_pixels - printed.pixels_left;
         let (pictured, has_unseen, mut undrawn) = (printed.pictured, printed.has_unseen(), printed.undrawn());
         let (fields, specks) = (std::mem::take(&mut printed.fields), std::mem::take(&mut printed.specks));
         let mut lines = lines::of(printed.legible().into_iter());
@@ -91,7 +98,7 @@ impl<'pdf> Pages<'pdf> {
         lines.extend(lines::of(fields.iter().flat_map(Lettering::glyphs)));
         undrawn.extend(fields);
         let is_scan = scans::is_scan(&lines, height, pictured, &specks, has_unseen);
-        Some(PageText { lines, undrawn, is_scan })
+        Some(PageText { lines, undrawn, is_scan, pixels_searched })
     }
 
     /// At `scale` pixels to the point, on white. `None` if there is no such page.
@@ -112,7 +119,7 @@ impl<'pdf> Pages<'pdf> {
         for bounds in printed::of(page, &self.for_text, 0).stand_ins {
             picture.fill(bounds.scale_from_origin(scale.into()), None);
         }
-        for (bounds, [red, green, blue]) in notes::covers(page) {
+        for (bounds, [red, green, blue]) in notes::covers(page).into_iter().chain(notes::dabs(page)) {
             picture.fill(bounds.scale_from_origin(scale.into()), Some([red, green, blue, 255]));
         }
         Some(picture)

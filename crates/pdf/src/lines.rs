@@ -2,10 +2,10 @@
 
 use hayro::kurbo::{Point, Vec2};
 
-use crate::glyphs::Glyph;
+use crate::directions;
+use crate::glyphs::{Glyph, WORD_GAP};
 
-/// Gaps, as parts of the font's size: wider than the first is a space, wider than the second is another column.
-const WORD_GAP: f64 = 0.15;
+/// A wider gap than so many times the font's size parts two columns.
 const COLUMN_GAP: f64 = 2.0;
 /// Letters are spaced out if so many in a row stand apart by a gap in this range. With spaces among them, it may be wider.
 const SPACED_LETTERS: usize = 4;
@@ -39,7 +39,28 @@ pub fn of(glyphs: impl Iterator<Item = Glyph>) -> Vec<Line> {
             None => lines.push(vec![glyph]),
         }
     }
+    let texts = || lines.iter().flatten().map(|glyph| &*glyph.text);
+    if texts().any(directions::runs_leftwards) {
+        let is_leftwards = directions::mostly_leftwards(texts());
+        lines = abutting(lines).into_iter().map(|line| directions::for_reading(line, is_leftwards)).collect();
+    }
     lines.into_iter().filter_map(Line::of).collect()
+}
+
+/// Joins the pieces of a line that was drawn from right to left.
+fn abutting(pieces: Vec<Vec<Glyph>>) -> Vec<Vec<Glyph>> {
+    let mut lines: Vec<Vec<Glyph>> = Vec::new();
+    let (mut left, mut right) = (0.0_f64, 0.0_f64);
+    for piece in pieces {
+        let Glyph { start, direction, size, .. } = piece[0];
+        let [from, to] = [start, piece[piece.len() - 1].end].map(|point| direction.dot(point.to_vec2()));
+        let is_near = (from - right).max(left - to) < size * COLUMN_GAP;
+        match lines.last_mut().filter(|line| is_near && direction.cross(line[0].start - start).abs() < size * 0.6) {
+            Some(line) => (left, right, _) = (left.min(from), right.max(to), line.extend(piece)),
+            None => (left, right, _) = (from, to, lines.push(piece)),
+        }
+    }
+    lines
 }
 
 fn goes_on(last: &Glyph, next: &Glyph) -> bool {

@@ -5,12 +5,14 @@ use hayro::hayro_interpret::util::RectExt;
 use hayro::hayro_syntax::object::{self, Array, Dict, Name};
 use hayro::hayro_syntax::page::Page;
 use hayro::hayro_syntax::xref::XRef;
-use hayro::kurbo::{Point, Rect};
+use hayro::kurbo::{Line, Point, Rect};
 
 use crate::coats::{self, Colour, OPAQUE};
 
 /// Among an annotation's flags: hidden, and not shown on a screen.
 const UNSEEN: u32 = 1 << 1 | 1 << 5;
+/// Enough to scribble out every line of a page.
+const MOST_DABS: usize = 500_000;
 
 pub fn catalog(objects: &XRef) -> Dict<'_> {
     objects.get(objects.root_id()).unwrap_or_default()
@@ -40,7 +42,7 @@ pub fn has_unread(page: &Page<'_>) -> bool {
 /// The filled boxes, black markers and thick lines that are left to the viewer to draw.
 pub fn covers(page: &Page<'_>) -> Vec<(Rect, Colour)> {
     let mut covers = Vec::new();
-    for (kind, note) in undrawn(page).filter(|(_, note)| note.get("CA").unwrap_or(1.0) * 255.0 >= f32::from(OPAQUE)) {
+    for (kind, note) in opaque(page) {
         let (areas, colour) = match &*kind {
             b"Square" | b"Circle" | b"Polygon" => (marked(page, &note), colour(&note, "IC")),
             b"Highlight" => (marked(page, &note), colour(&note, "C").filter(|&colour| coats::is_dark(colour))),
@@ -52,10 +54,33 @@ pub fn covers(page: &Page<'_>) -> Vec<(Rect, Colour)> {
     covers
 }
 
+/// Likewise what was drawn by hand, with the width and the colour of its pen.
+pub fn drawings(page: &Page<'_>) -> Vec<(Vec<Line>, f64, Colour)> {
+    let inked = opaque(page).filter(|(kind, _)| &**kind == b"Ink");
+    inked.filter_map(|(_, note)| Some((strokes(page, &note), pen_width(&note), colour(&note, "C")?))).collect()
+}
+
+/// The small squares that make up those drawings.
+pub fn dabs(page: &Page<'_>) -> impl Iterator<Item = (Rect, Colour)> {
+    let dabs = drawings(page).into_iter().flat_map(|(strokes, width, colour)| {
+        let side = width.clamp(0.5, 20.0);
+        strokes.into_iter().flat_map(move |Line { p0, p1 }| {
+            let steps = ((2.0 * p0.distance(p1) / side) as usize).clamp(1, MOST_DABS);
+            let middles = (0..=steps).map(move |step| p0.lerp(p1, step as f64 / steps as f64));
+            middles.map(move |middle| (Rect::from_center_size(middle, (side, side)), colour))
+        })
+    });
+    dabs.take(MOST_DABS)
+}
+
 /// Likewise the lines through words.
 pub fn strikes(page: &Page<'_>) -> Vec<Rect> {
     let areas = undrawn(page).filter(|(kind, _)| &**kind == b"StrikeOut").flat_map(|(_, note)| marked(page, &note));
     areas.map(|area| Rect::from_center_size(area.center(), (area.width(), 1.0))).collect()
+}
+
+fn opaque<'pdf>(page: &Page<'pdf>) -> impl Iterator<Item = (Name<'pdf>, Dict<'pdf>)> {
+    undrawn(page).filter(|(_, note)| note.get("CA").unwrap_or(1.0) * 255.0 >= f32::from(OPAQUE))
 }
 
 fn undrawn<'pdf>(page: &Page<'pdf>) -> impl Iterator<Item = (Name<'pdf>, Dict<'pdf>)> {
@@ -76,16 +101,22 @@ fn marked(page: &Page<'_>, note: &Dict<'_>) -> Vec<Rect> {
     stretches.chain(whole.map(|area| page.initial_transform(true).to_kurbo().transform_rect_bbox(area))).collect()
 }
 
-fn level_strokes(page: &Page<'_>, note: &Dict<'_>) -> Vec<Rect> {
-    let width: f64 = note.get::<Dict<'_>>("BS").and_then(|style| style.get("W")).unwrap_or(1.0);
+fn pen_width(note: &Dict<'_>) -> f64 {
+    note.get::<Dict<'_>>("BS").and_then(|style| style.get("W")).unwrap_or(1.0)
+}
+
+fn strokes(page: &Page<'_>, note: &Dict<'_>) -> Vec<Line> {
     let (inked, mut strokes) = (note.get::<Array<'_>>("InkList"), Vec::new());
     for line in inked.iter().flat_map(Array::filter_iter).chain(note.get("L")) {
-        let points = points(page, Some(line));
-        let steps = points.array_windows().map(|&[from, to]| Rect::from_points(from, to));
-        let level = steps.filter(|step| step.height() < width);
-        strokes.extend(level.map(|step| Rect::from_center_size(step.center(), (step.width(), width))));
+        strokes.extend(points(page, Some(line)).array_windows().map(|&[from, to]| Line::new(from, to)));
     }
     strokes
+}
+
+fn level_strokes(page: &Page<'_>, note: &Dict<'_>) -> Vec<Rect> {
+    let (steps, width) = (strokes(page, note).into_iter().map(|it| Rect::from_points(it.p0, it.p1)), pen_width(note));
+    let level = steps.filter(|step| step.height() < width);
+    level.map(|step| Rect::from_center_size(step.center(), (step.width(), width))).collect()
 }
 
 fn colour(note: &Dict<'_>, key: &str) -> Option<Colour> {

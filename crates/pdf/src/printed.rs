@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use hayro::hayro_interpret::font::{Glyph as Drawn, GlyphId, GlyphRun, OutlineGlyph};
 use hayro::hayro_interpret::hayro_cmap::BfString;
-use hayro::hayro_interpret::pattern::Pattern;
+use hayro::hayro_interpret::pattern::{Pattern, TilingPattern};
 use hayro::hayro_interpret::{
     BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps, InterpreterCache,
     InterpreterSettings, Paint, RenderContent, SoftMask, StrokeProps, TransformExt, interpret_page,
@@ -15,14 +15,15 @@ use hayro::hayro_interpret::{
 use hayro::hayro_syntax::Filter;
 use hayro::hayro_syntax::object::{self, Dict};
 use hayro::hayro_syntax::page::Page;
-use hayro::kurbo::{self, Affine, BezPath, Point, Rect, Shape as _, Stroke, Vec2};
+use hayro::kurbo::{self, Affine, BezPath, Line, PathSeg, Point, Rect, Shape as _, Stroke, Vec2};
 
 use crate::coats::{self, ALL_SPOTS, Coat, Colour, Fill, OPAQUE, Pixels, Spots, WHITE};
 use crate::glyphs::{self, Glyph, LETTER_WIDTH, Lettering};
 use crate::inspection::decode_text;
 use crate::scans::SCANNED_PART;
+use crate::scribbles::{self, Ink};
 use crate::shapes::{self, Shape, Specks};
-use crate::{fields, notes};
+use crate::{directions, fields, notes};
 
 /// Glyphs are measured in thousandths of their font's size.
 const GLYPH_UNITS: f64 = 1000.0;
@@ -33,6 +34,10 @@ const THINNEST_PEN: f64 = 5.0;
 const THICKEST_RULE: f64 = 2.0;
 /// A path with more steps is a drawing, whose strokes would take long to outline.
 const MOST_STROKES: usize = 2000;
+/// So often on a page is a thin stroke held against a letter. A page full of scribbles takes a tenth.
+const MOST_STROKE_TESTS: usize = 5_000_000;
+const MOST_TILES: usize = 200;
+const MOST_PIXELS_A_TILE: u64 = 10_000;
 /// JPEG 2000 takes so many times as long to decode as other pictures.
 const JPEG_2000_COST: u64 = 10;
 
@@ -54,7 +59,10 @@ pub struct Printed {
     coats: Vec<Coat>,
     rules: Vec<Rect>,
     /// How many more pixels may be decoded.
-    pixels_left: u64,
+    pub pixels_left: u64,
+    /// How many more tiles of patterns may be looked into.
+    tiles_left: usize,
+    stroke_tests: usize,
     /// The bounds of what can be painted, and its shape unless it fills them.
     clips: Vec<(Rect, Option<Rc<Shape>>)>,
     /// For each open group, how it is blended if it is opaque.
@@ -67,6 +75,7 @@ struct Letter {
     /// Its font lacks it.
     is_undrawn: bool,
     hidden: Spots,
+    ink: Ink,
 }
 
 /// Pictures of up to `most_pixels` in all are searched for black areas.
@@ -74,7 +83,8 @@ pub fn of<'pdf>(page: &Page<'pdf>, cache: &InterpreterCache<'pdf>, most_pixels: 
     let (width, height) = page.render_dimensions();
     let area = Rect::new(0.0, 0.0, width.into(), height.into());
     let to_page = page.initial_transform(true).to_kurbo();
-    let mut printed = Printed { clips: vec![(area, None)], pixels_left: most_pixels, ..Default::default() };
+    let mut printed =
+        Printed { clips: vec![(area, None)], pixels_left: most_pixels, tiles_left: MOST_TILES, ..Default::default() };
     for render_content in [RenderContent::PAGE, RenderContent::ANNOTATIONS] {
         printed.first_of_notes = printed.letters.len();
         printed.clips.truncate(1);
@@ -86,6 +96,8 @@ pub fn of<'pdf>(page: &Page<'pdf>, cache: &InterpreterCache<'pdf>, most_pixels: 
     }
     notes::covers(page).into_iter().for_each(|(area, colour)| printed.paint(Coat::flat(area, colour)));
     printed.rules.extend(notes::strikes(page));
+    notes::drawings(page).into_iter().for_each(|(strokes, width, _)| printed.scribble(&strokes, width));
+    printed.hide_scribbled();
     printed
 }
 
@@ -136,7 +148,9 @@ impl Printed {
         let mut letters = Vec::from_iter(self.letters[span].iter_mut().filter(|letter| !letter.glyph.is_blank()));
         let wanted = Vec::from_iter(text.chars().filter(|letter| !letter.is_whitespace()));
         let is_sound = letters.iter().flat_map(|letter| letter.glyph.text.chars()).eq(wanted.iter().copied());
-        if is_sound || letters.iter().any(|letter| letter.is_covered()) {
+        let is_turned_round = directions::runs_leftwards(text)
+            && letters.iter().rev().flat_map(|letter| letter.glyph.text.chars()).eq(wanted.iter().copied());
+        if is_sound || is_turned_round || letters.iter().any(|letter| letter.is_covered()) {
             return;
         }
         // Those at either end that are right keep their places, and so the gaps between words stay where they are.
@@ -241,7 +255,18 @@ impl Printed {
         }
         self.specks.note(&shape);
         self.note_rules(shape.pieces(), &props.paint);
-        let fill = self.fill_of(&shape, props);
+        let mut fill = self.fill_of(&shape, props);
+        if let Paint::Pattern(pattern) = &props.paint
+            && let Pattern::Tiling(tile) = &**pattern
+            && self.tiles_left > 0
+            && props.soft_mask.is_none()
+            && self.is_hiding(props.blend_mode, false)
+            && self.part_of_page(shape.bounds.area()) < SCANNED_PART
+            && self.letters.iter().any(|letter| shape.bounds.contains(letter.glyph.middle()))
+        {
+            self.tiles_left -= 1;
+            fill = if is_opaque(tile) { Fill::Shaded } else { fill };
+        }
         // Words are read through a watermark, and under the outlines of their own letters.
         let is_plain = matches!(fill, Fill::Flat(colour) if coats::is_dark(colour) || colour == WHITE);
         let is_writing = shape.figures().any(|figure| !is_plain || shapes::is_letter_sized(&figure));
@@ -254,12 +279,47 @@ impl Printed {
             (f64::from(pen.line_width) * scale, Shape::new(&(props.transform * path), FillRule::NonZero));
         self.specks.note(&line);
         self.note_rules(line.pieces().map(|piece| piece.inflate(0.0, width / 2.0)), &props.paint);
+        // Letters that are drawn as shapes may lie over their own reading. No scribble ends where it began.
+        let is_outline = path.elements().last() == Some(&kurbo::PathEl::ClosePath);
         if width >= THINNEST_PEN && path.elements().len() <= MOST_STROKES && pen.dash_array.is_empty() {
             let style = Stroke::new(pen.line_width.into()).with_caps(pen.line_cap).with_join(pen.line_join);
             let outline = kurbo::stroke(path, &style, &Default::default(), 0.25 / scale);
             let shape = Shape::new(&(props.transform * outline), FillRule::NonZero);
             let fill = self.fill_of(&shape, props);
             self.paint_clipped(shape, fill);
+        } else if matches!(self.fill_of(&line, props), Fill::Flat(_)) && pen.dash_array.is_empty() && !is_outline {
+            let mut steps = Vec::new();
+            kurbo::flatten(props.transform * path, 0.25, |step| steps.push(step));
+            let strokes =
+                kurbo::segments(steps).filter_map(|step| if let PathSeg::Line(it) = step { Some(it) } else { None });
+            self.scribble(&Vec::from_iter(strokes), width);
+        }
+    }
+
+    fn scribble(&mut self, strokes: &[Line], width: f64) {
+        let clip = self.clip();
+        for some in strokes.chunks(32) {
+            if self.stroke_tests > MOST_STROKE_TESTS {
+                return;
+            }
+            self.stroke_tests += self.letters.len() / 8;
+            let bounds = some.iter().fold(some[0].bounding_box(), |all, one| all.union(one.bounding_box()));
+            for Letter { glyph, ink, .. } in &mut self.letters {
+                let reach = glyph.size + width;
+                if bounds.inflate(reach, reach).contains(glyph.start) && clip.contains(glyph.middle()) {
+                    some.iter().for_each(|&stroke| ink.add(glyph, stroke, width));
+                    self.stroke_tests += some.len();
+                }
+            }
+        }
+    }
+
+    fn hide_scribbled(&mut self) {
+        for run in self.letters.chunk_by_mut(|last, next| last.ink.is_heavy() == next.ink.is_heavy()) {
+            let dense = run.iter().filter(|letter| letter.ink.is_dense()).count();
+            if 3 * dense >= run.len() && scribbles::is_long(&run[0].glyph, &run[run.len() - 1].glyph) {
+                run.iter_mut().for_each(|letter| letter.hidden = ALL_SPOTS);
+            }
         }
     }
 
@@ -279,8 +339,33 @@ impl Printed {
             None => false,
         });
         let leaves_mark = is_inked && (ink, ground) != (Some(WHITE), Some(WHITE));
-        Letter { glyph, leaves_mark, is_undrawn: false, hidden: if is_blacked_out { ALL_SPOTS } else { 0 } }
+        let hidden = if is_blacked_out { ALL_SPOTS } else { 0 };
+        Letter { glyph, leaves_mark, is_undrawn: false, hidden, ink: Ink::default() }
     }
+}
+
+/// Whether its tiles leave no gaps, and each would hide all of a letter that filled it.
+fn is_opaque(tile: &TilingPattern<'_>) -> bool {
+    let area = tile.bbox.abs();
+    let glyph = Glyph {
+        text: String::new(),
+        start: Point::new(0.0, 83.0),
+        end: Point::new(40.0, 83.0),
+        direction: Vec2::new(1.0, 0.0),
+        size: 100.0,
+        is_struck: false,
+    };
+    let page = Rect::new(0.0, 0.0, 1000.0, 1000.0);
+    let mut printed = Printed { clips: vec![(page, None)], pixels_left: MOST_PIXELS_A_TILE, ..Default::default() };
+    printed.letters.push(printed.letter(glyph, None, true));
+    let to_page =
+        Affine::scale_non_uniform(40.0 / area.width(), 100.0 / area.height()).pre_translate(-area.origin().to_vec2());
+    tile.opacity >= 1.0
+        && area.area() > 0.0
+        && f64::from(tile.x_step.abs()) <= area.width() * 1.01
+        && f64::from(tile.y_step.abs()) <= area.height() * 1.01
+        && tile.interpret(&mut printed, to_page).is_some()
+        && printed.letters[0].hidden == ALL_SPOTS
 }
 
 /// The bounds of what is drawn in place of a letter that the font lacks, which may be nothing. hayro also looks for

@@ -4,6 +4,7 @@ use std::f64::consts::FRAC_PI_2;
 
 use serde::Serialize;
 
+use crate::directions;
 use crate::lines::Line;
 
 /// In points. A row is indented by one space for each of these that it starts right of the leftmost row.
@@ -48,7 +49,19 @@ pub fn of(lines: &[Line]) -> Vec<Row> {
         let is_apart = |above: &Line| {
             turns_of(above) != turns_of(first) || first.direction.cross(first.base - above.base) > WIDEST_LEADING * size
         };
-        let words = pieces.iter().flat_map(|line| &line.words);
+        let placed = |line: &Line, shift: f32| {
+            Vec::from_iter(
+                line.words.iter().map(|it| (it.text.clone(), along(it.start) + shift, along(it.end) + shift)),
+            )
+        };
+        let end_of = |line: &Line| along(line.words[line.words.len() - 1].end);
+        let mirrored =
+            |line: &&Line| placed(line, end_of(pieces[pieces.len() - 1]) - end_of(line) - along(line.start()));
+        let words = if directions::mostly_leftwards(pieces.iter().flat_map(|line| &line.words).map(|it| &*it.text)) {
+            pieces.iter().rev().flat_map(mirrored).collect()
+        } else {
+            pieces.iter().flat_map(|line| placed(line, 0.0)).collect()
+        };
         Row {
             x: origin.x as f32,
             y: origin.y as f32,
@@ -56,7 +69,7 @@ pub fn of(lines: &[Line]) -> Vec<Row> {
             size: size as f32,
             indent: ((left_of(first) - margins[turns_of(first)]) / SPACE_WIDTH).round().min(DEEPEST_INDENT) as u8,
             follows_blank: above.replace(first).is_some_and(is_apart),
-            words: words.map(|word| (word.text.clone(), along(word.start), along(word.end))).collect(),
+            words,
         }
     };
     lines.chunk_by(Line::is_beside).map(row).collect()

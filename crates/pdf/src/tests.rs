@@ -259,6 +259,93 @@ fn words_are_left_out_however_they_were_blacked_out() {
     }
 }
 
+/// Pages that all have this content, with these further resources. Object 5 is a stream of the given entries and data.
+fn repeated(count: usize, drawn: &str, resources: &str, [entries, data]: [&str; 2]) -> Pdf {
+    let numbers = 6..6 + count;
+    let kids = String::from_iter(numbers.clone().map(|number| format!("{number} 0 R ")));
+    let pages = numbers.map(|number| format!("{number} 0 obj <</Type/Page/Parent 2 0 R/Contents 4 0 R>> endobj\n"));
+    let file = format!(
+        "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj\n\
+         2 0 obj <</Type/Pages/Kids[{kids}]/Count {count}/MediaBox[0 0 612 792]\
+         /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>{resources}>>>> endobj\n\
+         4 0 obj <</Length {}>> stream\n{drawn}\nendstream endobj\n\
+         5 0 obj <<{entries}/Length {}>> stream\n{data}\nendstream endobj\n{}trailer <</Root 1 0 R>>",
+        drawn.len(),
+        data.len(),
+        String::from_iter(pages)
+    );
+    Pdf::new(file.into_bytes()).unwrap()
+}
+
+#[test]
+fn a_bar_hides_its_words_on_every_page_of_a_long_scan() {
+    let row = ["z".repeat(385), "\0".repeat(155), "z".repeat(2010)].concat();
+    let scan = ["/Subtype/Image/Width 2550/Height 3300/BitsPerComponent 8/ColorSpace/DeviceGray", &row.repeat(3300)];
+    let pdf = repeated(30, &format!("q 612 0 0 792 0 0 cm /S Do Q 3 Tr {SENTENCE}"), "/XObject<</S 5 0 R>>", scan);
+    let (first, rest) = Inspection::part(&pdf, 99, Default::default());
+    let (second, rest) = Inspection::part(&pdf, 99, rest.unwrap());
+    assert!(rest.is_none());
+    assert_eq!([first.pages, second.pages].concat(), ["The\nis out.\n"; 30]);
+}
+
+#[test]
+fn a_tiled_cover_hides_words_unless_they_show_through_it() {
+    for (tile, step, left) in [
+        ("0 0 8 8 re f", 8, "The is out. "),
+        ("1 g 0 0 8 8 re f 0 0 m 8 8 l S", 8, "The is out. "),
+        ("0 0 m 8 8 l S", 8, "The secret is out. "),
+        ("0 0 8 8 re f", 80, "The secret is out. "),
+    ] {
+        let entries =
+            format!("/PatternType 1/PaintType 1/TilingType 1/BBox[0 0 8 8]/XStep {step}/YStep {step}/Resources<<>>");
+        let drawn = format!("{SENTENCE} /Pattern cs /P scn 93 697 36 12 re f");
+        let pdf = repeated(1, &drawn, "/Pattern<</P 5 0 R>>", [&entries, tile]);
+        assert_eq!(Inspection::of(&pdf, 1).pages[0].replace('\n', " "), left, "{tile}");
+    }
+}
+
+#[test]
+fn words_that_are_scribbled_out_with_a_thin_pen_are_left_out_and_those_that_can_still_be_read_are_not() {
+    let zigzag = |step: f32| {
+        Vec::from_iter(
+            (0..=(36.0 / step) as u8).map(|at| (93.0 + step * f32::from(at), 698.0 + f32::from(at % 2 * 11))),
+        )
+    };
+    let to_and_fro = Vec::from_iter((0..9_u8).map(|at| (93.0 + f32::from(at % 2 * 36), 698.0 + 1.4 * f32::from(at))));
+    for (points, pen, left) in [
+        (zigzag(1.2), 1, "The is out. "),
+        (zigzag(2.5), 2, "The is out. "),
+        (zigzag(4.0), 3, "The is out. "),
+        (to_and_fro, 2, "The is out. "),
+        (zigzag(6.0), 1, "The secret is out. "),
+    ] {
+        let steps = String::from_iter(points.iter().map(|(x, y)| format!("{x} {y} l ")));
+        let drawn = format!("{SENTENCE} 0 0 0.6 RG {pen} w {} S", steps.replacen('l', "m", 1));
+        assert_eq!(read(&drawn, 0)[0].replace('\n', " "), left, "{drawn}");
+        let note = format!("Ink/C[0]/BS<</W {pen}>>/InkList[[{}]]", steps.replace('l', ""));
+        assert_eq!(annotated(&note).pages[0].replace('\n', " "), left, "{note}");
+    }
+}
+
+#[test]
+fn words_that_run_from_right_to_left_are_read_so_in_whatever_order_they_are_drawn() {
+    for (seen, meant) in [
+        (".ברהב 5,100 םליש )רכושה(", "(השוכר) שילם 5,100 בהרב."),
+        ("םליש (רכושה)", "(השוכר) שילם"),
+        ("They call it ןיד תיב in court.", "They call it בית דין in court."),
+        ("רכושה תא Acme Inc העבת", "תבעה Acme Inc את השוכר"),
+        ("\u{feaa}\u{fed8}\u{fecb} 12", "12 عقد"),
+    ] {
+        let letter = |(letter, x): (char, u32)| {
+            format!("/Span<</ActualText<feff{:04x}>>>BDC {} EMC ", u32::from(letter), line(72 + 6 * x, 700, "0"))
+        };
+        let letters = Vec::from_iter(seen.chars().zip(0..).filter(|(letter, _)| *letter != ' ').map(letter));
+        for drawn in [letters.concat(), letters.iter().rev().cloned().collect()] {
+            assert_eq!(read(&drawn, 0), [format!("{meant}\n")]);
+        }
+    }
+}
+
 #[test]
 fn words_that_are_only_framed_crossed_or_marked_are_kept() {
     for drawn in [

@@ -10,7 +10,7 @@ mod finding;
 
 use std::cell::RefCell;
 
-use lanternfold_pdf::{Inspection, Pages, Pdf};
+use lanternfold_pdf::{Inspection, Pages, Pdf, Progress};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -25,6 +25,8 @@ enum Question {
     Sizes,
     Inspect {
         pages: usize,
+        #[serde(default)]
+        from: Progress,
     },
     Read {
         page: usize,
@@ -86,7 +88,12 @@ impl Desk {
             },
             Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
             Question::Extract => json!(Inspection::from(lanternfold_formats::read(&self.document)?)),
-            Question::Inspect { pages } => json!(Inspection::of(self.pdf()?.0, pages)),
+            Question::Inspect { pages, from } => {
+                let (part, rest) = Inspection::part(self.pdf()?.0, pages, from);
+                let mut part = json!(part);
+                part["rest"] = json!(rest);
+                part
+            }
             Question::Read { page } => {
                 let text = self.pdf()?.1.text(page)?;
                 json!({ "rows": text.rows(), "undrawn": text.undrawn })

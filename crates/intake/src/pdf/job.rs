@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use lanternfold_pdf::{Inspection, Pages, Pdf};
+use lanternfold_pdf::{Inspection, Pages, Pdf, Progress};
 use serde::{Deserialize, Serialize};
 
 use super::{limits, may_be};
@@ -18,8 +18,8 @@ pub(super) const GREETING: &[u8] = b"ready\n";
 /// It comes as a line of JSON, before the document.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
-    /// For an [`Inspection`] of up to so many pages, in JSON.
-    Inspect(usize),
+    /// For an [`Inspection::part`] of up to so many pages, in JSON.
+    Inspect(usize, Progress),
     /// For this page of a PDF in shades of grey: its width in two bytes, and then a byte for each pixel.
     Draw(usize),
 }
@@ -33,19 +33,21 @@ pub fn run_job() -> io::Result<()> {
     io::stdin().read_line(&mut job)?;
     io::stdin().read_to_end(&mut file)?;
     let output = match serde_json::from_str(&job)? {
-        Job::Inspect(most_pages) => inspect(file, most_pages).map(|read| serde_json::to_vec(&read)).transpose()?,
+        Job::Inspect(most_pages, from) => {
+            inspect(file, most_pages, from).map(|read| serde_json::to_vec(&read)).transpose()?
+        }
         Job::Draw(page) => draw(file, page),
     };
     io::stdout().write_all(&output.ok_or_else(|| io::Error::other("the document cannot be read"))?)?;
     io::stdout().flush()
 }
 
-fn inspect(file: Vec<u8>, most_pages: usize) -> Option<Inspection> {
+fn inspect(file: Vec<u8>, most_pages: usize, from: Progress) -> Option<(Inspection, Option<Progress>)> {
     if !may_be(&file) {
-        return lanternfold_formats::read(&file).map(Into::into);
+        return lanternfold_formats::read(&file).map(|extract| (extract.into(), None));
     }
     let pdf = Pdf::new(file).ok()?;
-    (!pdf.pages().is_empty()).then(|| Inspection::of(&pdf, most_pages))
+    (!pdf.pages().is_empty()).then(|| Inspection::part(&pdf, most_pages, from))
 }
 
 fn draw(file: Vec<u8>, page: usize) -> Option<Vec<u8>> {

@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use lanternfold_pdf::Inspection;
 pub(crate) use lanternfold_pdf::MAX_PAGES;
+use lanternfold_pdf::Progress;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
@@ -59,8 +60,17 @@ impl Sandbox {
             return Ok(None);
         }
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
-        let output = self.run_job(Job::Inspect(most_pages), &document).await?;
-        Ok(output.and_then(|output| serde_json::from_slice(&output).ok()))
+        let (mut all, mut rest) = (Inspection::default(), Some(Progress::default()));
+        while let Some(from) = rest {
+            let output = self.run_job(Job::Inspect(most_pages, from), &document).await?;
+            let part = output.and_then(|output| serde_json::from_slice::<(Inspection, _)>(&output).ok());
+            let Some((mut part, next)) = part else { return Ok(None) };
+            rest = Option::filter(next, |_| !part.pages.is_empty() && all.pages.len() < most_pages);
+            all.pages.append(&mut part.pages);
+            all.are_scans.append(&mut part.are_scans);
+            all = Inspection { pages: all.pages, are_scans: all.are_scans, ..part };
+        }
+        Ok(Some(all))
     }
 
     /// The whole text of a PDF, if it has any and can be read. It fails as [`Self::inspect`] does.
