@@ -1,5 +1,6 @@
 //! Tells text that came out as nonsense: from a font that maps to the wrong letters, or from bytes in another code page.
 
+use crate::disguised::is_disguised;
 use crate::words::{self, Word};
 
 /// A page is judged in runs of so many words, so that a legible stamp does not excuse the rest.
@@ -20,7 +21,7 @@ pub fn is_garbled(page: &str) -> bool {
     words.retain(|word| page[word.range.clone()].bytes().filter(u8::is_ascii_alphabetic).count() >= 2);
     let runs = words.chunks_exact(RUN_WORDS);
     let nonsense = runs.clone().filter(|run| is_nonsense(run)).count();
-    nonsense > 0 && 2 * nonsense >= runs.len()
+    nonsense > 0 && 2 * nonsense >= runs.len() || is_disguised(page)
 }
 
 /// A list of names has no common word either, but its letters are the usual ones.
@@ -116,12 +117,32 @@ mod tests {
     }
 
     #[test]
+    fn english_in_the_letters_of_another_alphabet_is_garbled() {
+        let page = format!("{ENGLISH} The rest of the claim goes back to the court that heard it.");
+        for alphabet in ["αβχδεφγηιϕκλμνοπθρστυϖωξψζ", "абцдефгхийклмнопярстувшжыз", "ქწერტყუიოპასდფგჰჯკლზხცვბნმ"]
+        {
+            let letter = |one: char| alphabet.chars().nth(usize::from(one.to_ascii_lowercase() as u8).wrapping_sub(97));
+            assert!(is_garbled(&String::from_iter(page.chars().map(|one| letter(one).unwrap_or(one)))), "{alphabet}");
+        }
+        for shift in [0x350, 0x3cf, 0x56f, 0x2500, 0x4e00] {
+            for kept in [" ,.", ""] {
+                let shifted = |one| char::from_u32(u32::from(one) + if kept.contains(one) { 0 } else { shift });
+                let page = String::from_iter(ENGLISH.chars().filter_map(shifted));
+                assert!(is_garbled(&format!("Case 1:20-cv-7 Document 3 Filed by the clerk\n{page}")), "{page}");
+            }
+        }
+    }
+
+    #[test]
     fn other_languages_lists_and_tables_are_not_garbled() {
         for page in [
             ENGLISH,
             "La viuda cuidó el huerto durante once años tras la muerte de su marido, y nadie del banco vino nunca",
             "Die Witwe pflegte den Obstgarten elf Jahre lang, nachdem ihr Mann gestorben war, und niemand kam vorbei",
             "Вдова ухаживала за садом одиннадцать лет после смерти мужа, и никто из банка не приходил",
+            "Η χήρα κράτησε το περιβόλι για έντεκα χρόνια και οι γείτονες από την πόλη την είδαν με την κόρη της",
+            "האלמנה שמרה על הפרדס אחת עשרה שנים אחרי מות בעלה, ואיש מן הבנק לא בא לראות את זה",
+            "احتفظت الأرملة بالبستان لمدة أحد عشر عاما بعد وفاة زوجها ولم يأت أحد من البنك إلى هناك",
             "Alvarez, Maria; Brown, Thomas; Nguyen, Linh; Okafor, Grace; Peterson, Daniel; Rossi, Elena;",
             "Rent 1,200.00 Deposit 950.00 Late fee 75.00 Water 31.20 Total 2,256.20",
         ] {

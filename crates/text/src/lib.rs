@@ -17,6 +17,7 @@ mod citations;
 mod citers;
 mod courts;
 mod decoding;
+mod disguised;
 mod folding;
 mod garbled;
 mod hashes;
