@@ -36,7 +36,7 @@ impl SeatingPlan<'_> {
     /// The document that `put` would displace, if that may be the same one and it matters whether it is.
     pub fn rival_of(&self, put: &Put) -> Option<Put> {
         let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
-        let may_guess_again = old.details.given() != Details::default() && !put.details.guessed().is_empty();
+        let may_guess_again = !put.details.guessed().is_empty();
         let has_other_details = match put.earlier {
             EarlierDetails::KeepIfSame => may_guess_again || put.details.over(&old.details) != put.details,
             EarlierDetails::Keep => may_guess_again,
@@ -141,8 +141,7 @@ impl Put {
     fn details_as_repeat(&self, earlier: &Details) -> Details {
         match self.earlier {
             EarlierDetails::Clear => self.details.clone(),
-            _ if self.is_one_of_many || earlier.given() != Details::default() => self.details.given().over(earlier),
-            _ => self.details.over(earlier),
+            _ => self.details.given().over(earlier),
         }
     }
 
