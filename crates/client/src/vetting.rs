@@ -119,7 +119,7 @@ pub fn vet(name: &str, file: &[u8], pdf: Option<FirstPages>) -> Vetted {
                 ),
             ];
             let caution = cautions.into_iter().find_map(|(applies, caution)| applies.then_some(caution));
-            let first = pdf.pages[..pdf.pages.len().min(Heading::PAGES)].concat();
+            let first = pdf.pages[..pdf.pages.len().min(Heading::PAGES)].join("\x0c");
             (heading(Some(pdf.title.unwrap_or_default()), &first), caution)
         }
         None if is_pdf(file) && is_cut_off() => (None, Some(Caution::CutOff)),

@@ -1,7 +1,5 @@
 //! Cuts the start of a court's paper into lines, and tells its headings from its sentences.
 
-use lanternfold_protocol::catalog::Heading;
-
 use super::parties::{ROLE, is_role};
 use super::pattern;
 
@@ -27,7 +25,7 @@ pub struct Line {
 }
 
 pub fn of(text: &str) -> Vec<Line> {
-    let text = text[..text.floor_char_boundary(Heading::MAX_TEXT_BYTES)].replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
+    let text = text.replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
     let text = if text.trim_start().starts_with('<') { without_tags(&text) } else { text };
     let text = pattern!(r"(?m)^( *vs?\.)\)").replace_all(&text, "$1 )");
     let rows: Vec<_> = pattern!(r"\r\n|[\r\n\x0c]").split(&text).collect();

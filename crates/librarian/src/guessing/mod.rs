@@ -4,6 +4,7 @@
 //! No document is parsed here: a heading is a little plain text, read with regular expressions that take linear time.
 //! A lawyer may file what is shown, so a detail that the heading does not make plain is left out.
 
+mod cited;
 mod courts;
 mod label;
 mod lines;
@@ -30,15 +31,16 @@ pub fn details(Heading { pdf_title, text }: &Heading, unix_seconds: u64) -> Deta
 
 /// What the first pages say, and whether they are headed by a court and a caption.
 fn of_pages(text: &str, this_year: u16) -> (Fields, bool) {
+    let text = &text[..text.floor_char_boundary(Heading::MAX_TEXT_BYTES)];
     let lines = lines::of(text);
     let head = lines::head(&lines);
     let versus = parties::versus(head);
     let court = courts::own(head, versus);
     let has_court = head.iter().any(|line| courts::is_forum(&line.text));
     let fields = Fields {
-        title: parties::title(head, court.as_ref()),
+        title: parties::title(head, court.as_ref()).map(|title| cited::name(&title, text)),
         citations: numbers::citations(head, &lines, court.as_ref()),
-        docket: numbers::docket(head, court.as_ref()),
+        docket: numbers::docket(head, court.as_ref()).map(|own| numbers::with_companions(own, text)),
         date: numbers::date(head, court.as_ref(), this_year),
         court: court.and_then(|court| court.name),
         custom: Vec::new(),
@@ -51,8 +53,10 @@ fn of_pdf(title: &str, text: &str, this_year: u16) -> Fields {
     // A court that reuses a file may leave another case's name in it.
     let is_stale = page.title.is_some() && label.title.as_deref().is_some_and(|title| !label::is_in(title, text));
     let decided = page.date.filter(|_| label.date.is_some_and(|date| date.month_and_day().is_none()));
+    let has_more = |all: &String| label.docket.as_ref().is_some_and(|own| all.starts_with(&format!("{own}, ")));
+    let docket = page.docket.clone().filter(has_more).or(label.docket.clone());
     within_limits(match (names_a_case, is_stale) {
-        (true, false) => either(Fields { date: decided.or(label.date), ..label }, page),
+        (true, false) => either(Fields { docket, date: decided.or(label.date), ..label }, page),
         (true, true) => page,
         // A court's paper is known by its case. Any other `Title` on one comes from a template.
         (false, _) if is_courts || page.court.is_some() || page.docket.is_some() => page,

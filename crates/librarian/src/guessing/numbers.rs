@@ -1,6 +1,6 @@
 //! Finds a paper's own docket number, date and citations, as apart from those of the cases that it mentions.
 
-use lanternfold_protocol::catalog::{Date, DateHabits};
+use lanternfold_protocol::catalog::{Date, DateHabits, Details};
 use lanternfold_text::{Cited, find_citations};
 use regex::Regex;
 
@@ -98,6 +98,18 @@ pub fn docket(head: &[Line], court: Option<&Court>) -> Option<String> {
     (nearness == Nearness::Far || numbers.all(|(other, _)| other == first)).then_some(first)
 }
 
+/// Adds the numbers of the cases that a slip opinion's first note says are decided together with it, as far as they fit.
+pub fn with_companions(mut all: String, text: &str) -> String {
+    let note = pattern!(r"(?m)^ *\*\s*Together with Nos?\. [^\x0c]{0,600}").find(text).map_or("", |note| note.as_str());
+    for found in pattern!(r"Nos?\.\s+(\d+)[–-]\s*(\d+)").captures_iter(note) {
+        let number = format!("{}-{}", &found[1], &found[2]);
+        if !all.contains(&number) && all.len() + ", ".len() + number.len() <= Details::MAX_DOCKET_BYTES {
+            all = format!("{all}, {number}");
+        }
+    }
+    all
+}
+
 /// The day of the decision, or failing that of the filing.
 pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date> {
     let is_of_court_below = |at: usize| {
@@ -134,7 +146,9 @@ pub fn date(head: &[Line], court: Option<&Court>, this_year: u16) -> Option<Date
     );
     let alone = || {
         let is_labelled = |line| pattern!(r"(?i)(?:argued|submitted|heard|denied|argument|:|\bon|…)$").is_match(line);
-        let lines = headings.array_windows().filter(|[before, _]| !is_labelled(before));
+        let is_supreme_courts =
+            |line: &str| line.starts_with('[') && court.is_some_and(|it| it.name.as_deref() == Some(SUPREME_COURT));
+        let lines = headings.array_windows().filter(|[before, line]| is_supreme_courts(line) || !is_labelled(before));
         let dates = lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line));
         dates.map(|found| day(&found[1], this_year)).collect()
     };

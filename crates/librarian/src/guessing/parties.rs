@@ -15,7 +15,7 @@ pub const WITHOUT_PARTIES: &str = r"^(?i:in re\b:?|(?:in the )?matter of|in the 
 // "V." within a line is more likely somebody's initial.
 const VERSUS: &str = r"(?:^|\s)(?:v\.?|(?i:vs\.?|versus|-\s?(?:vs?\.?|against)\s?-))(?:\s|$)|^(?:V\.?|(?i:against))$";
 /// What ends a party's own name: its role, its description, or the parties after it.
-const END: &str = r";|(?i:\bet\.? (?:al|ux|vir)\b|\b[adf]/?[bk]/?a\b|,? (?:individually|on behalf)\b|, (?:an?|as|by|in|on) |, (?:acting |former |under )?(?:personally|warden|superintendent|secretary|director|commissioner|governor|attorney general|execut(?:or|rix)|administrat(?:or|rix))\b)";
+const END: &str = r";|(?i:\bet\.? (?:al|ux|vir)\b|\b[adf]/?[bk]/?a\b|,? (?:individually|on behalf)\b|, (?:an?|as|by|in|on) |, (?:acting |former |under )?(?:personally|(?:authorized|personal) representative|chair(?:man|woman)|sheriff|warden|superintendent|secretary|director|commissioner|governor|attorney general|execut(?:or|rix)|administrat(?:or|rix))\b)";
 
 /// The line that has the "v." of the caption.
 pub fn versus(head: &[Line]) -> Option<usize> {

@@ -133,3 +133,56 @@ proptest::proptest! {
         assert!(Details::new(&of_pdf(&title, &text)).is_ok() && Details::new(&of_text(&text)).is_ok());
     }
 }
+
+fn slip(caption: &str, rest: &str) -> String {
+    let heading = "ON WRIT OF CERTIORARI TO THE DISTRICT OF COLUMBIA\nCOURT OF APPEALS\n[May 24, 2010]";
+    format!("SUPREME COURT OF THE UNITED STATES\n\nNo. 08–61\n\n{caption}\n\n{heading}\n\n{rest}\n")
+}
+
+#[test]
+fn a_case_is_named_as_its_own_sentences_and_running_heads_name_it() {
+    for (caption, rest, title) in [
+        (
+            "ALDER LINES LTD. ET AL. v. REGAL-\nBRANDT CORP.",
+            "The goods that Regal-Brandt sent were lost.",
+            "Alder Lines Ltd. v. Regal-Brandt Corp.",
+        ),
+        (
+            "ALDER LINES LTD. ET AL. v. RE-\nGAL CORP.",
+            "The goods that they sent were lost.",
+            "Alder Lines Ltd. v. Regal Corp.",
+        ),
+        ("HOLT v. AMI HEALTH INC.", "The records that AMI sells are private.", "Holt v. AMI Health Inc."),
+        ("HOLT v. IMS HEALTH INC.", "", "Holt v. IMS Health Inc."),
+        (
+            "OLD ELM INN, INC., ET AL. v. REGAL-\nBRANDT CORP.",
+            "\x0c2  OLD ELM INN, INC. v. REGAL-BRANDT CORP.",
+            "Old Elm Inn, Inc. v. Regal-Brandt Corp.",
+        ),
+        ("HOLT v. DEVRIES", "The police then searched DeVries again.", "Holt v. DeVries"),
+        ("HOLT v. LIU", "JUSTICE LIU took no part in deciding this case.", "Holt v. Liu"),
+        ("T. HOLT v. JOHN FRANK VAN DYKE, JR.", "\x0c2    HOLT v. VAN DYKE\n", "Holt v. Van Dyke"),
+        ("BANK OF OHIO v. JOHN REYES", "\x0c2    BANK OF\nOHIO v. REYES\n", "Bank of Ohio v. John Reyes"),
+        ("HOLT, AUTHORIZED REPRESENTATIVE OF\nHOLT, DECEASED v. REYES", "", "Holt v. Reyes"),
+    ] {
+        let expected = format!("{title} | 08-61 | Supreme Court of the United States | 2010-05-24");
+        assert_eq!(shown(of_text(&slip(caption, rest))), expected);
+    }
+}
+
+#[test]
+fn a_ruling_has_the_numbers_of_the_cases_that_it_decides_too() {
+    let text =
+        slip("HOLT v. OHIO", "——————\n  * Together with No. 08–62, Reyes v. Liu, on certiorari to another court.");
+    for fields in [of_text(&text), of_pdf("08-61 Holt v. Ohio (05/24/2010)", &text)] {
+        assert_eq!(fields.docket.unwrap(), "08-61, 08-62");
+    }
+}
+
+#[test]
+#[should_panic = "no detail has its name"]
+fn known_bug_1123_a_ruling_has_the_name_of_a_case_that_it_decides_too() {
+    let text =
+        slip("HOLT v. OHIO", "——————\n  * Together with No. 08–62, Reyes v. Liu, on certiorari to another court.");
+    assert!(format!("{:?}", of_text(&text)).contains("Reyes v. Liu"), "no detail has its name");
+}

@@ -1,0 +1,57 @@
+//! Makes of a caption's name the one that the paper itself uses. A caption is in capitals, breaks words at the ends of its
+//! lines, and has people's first names.
+
+use super::lines::{in_title_case, is_prose};
+use super::pattern;
+
+const WORD: &str = r"\pL+(?:-\pL+)*";
+/// A longer word in capitals is a judge's name or a heading, and no acronym.
+const LONGEST_ACRONYM: usize = 5;
+
+pub fn name(title: &str, text: &str) -> String {
+    let title = as_in_running_head(title, text).unwrap_or_else(|| title.into());
+    let mut witnesses = Vec::new();
+    for line in text.lines() {
+        let words = pattern!("(?:JUSTICE )?", WORD, r"(?:, (?:C\. )?JJ?\.)?").find_iter(line).map(|word| word.as_str());
+        let is_in_prose = std::cell::LazyCell::new(|| is_prose(line));
+        witnesses.extend(words.filter(|word| word.contains(char::is_uppercase)).filter_map(|word| {
+            let is_as_meant = word.contains(char::is_lowercase) || word.len() <= LONGEST_ACRONYM && *is_in_prose;
+            if is_as_meant { Some(word.to_owned()) } else { word.contains('-').then(|| in_title_case(word)) }
+        }));
+    }
+    let respelled = |found: &regex::Captures| match &found[0] {
+        word if text.contains(word) => word.to_owned(),
+        word => spelling(word, &witnesses),
+    };
+    pattern!(WORD).replace_all(&title, respelled).into()
+}
+
+/// `Regal-Beloit` for `Regalbeloit` if the text's other words agree on that, and `IMS` for `Ims`.
+fn spelling(word: &str, witnesses: &[String]) -> String {
+    fn letters(word: &str) -> impl Iterator<Item = char> {
+        word.chars().filter(|&letter| letter != '-').flat_map(char::to_lowercase)
+    }
+    // Few words are a vowel and two consonants, and many acronyms are.
+    let is_word = pattern!(
+        "^(?:Act|Add|All|Alt|And|Ann|Ant|App|Apt|Ar[ckmt]|As[hks]|Eck|Egg|El[kms]|En[dgt]|Es[qt]|Ex[pt]|Ill|In[cdknstv]|Its|",
+        "Off|Old|Or[gr]|Ott|Ow[ln])$"
+    );
+    let mut others = witnesses.iter().filter(|other| letters(other).eq(letters(word)));
+    match others.next() {
+        Some(first) if word.starts_with(char::is_uppercase) && others.all(|other| other == first) => first.clone(),
+        _ if pattern!("^[AEIOU][b-z&&[^eiouy]]{2}$").is_match(word) && !is_word.is_match(word) => word.to_uppercase(),
+        _ => word.into(),
+    }
+}
+
+/// Each party without the words that the head of a later page leaves off its start.
+fn as_in_running_head(title: &str, text: &str) -> Option<String> {
+    let head = pattern!(r"\x0c\s*\d{1,3}\s+(\S.*?) v\. (\S+(?: \S+)*)").captures(text)?;
+    let shortened = |party: &str, short: &str| {
+        let own = pattern!(r",? (?:[JS]r\.|II|III|IV)$").replace(party, "");
+        let mut ends = own.match_indices(' ').map(|(at, _)| &own[at + 1..]);
+        ends.find(|end| end.to_lowercase() == short.to_lowercase()).unwrap_or(party).to_owned()
+    };
+    let (first, second) = title.split_once(" v. ")?;
+    Some(format!("{} v. {}", shortened(first, &head[1]), shortened(second, &head[2])))
+}
