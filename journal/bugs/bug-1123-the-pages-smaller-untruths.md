@@ -11,10 +11,14 @@
 | `open --help` listed `--collection`, which it refuses | The option is global | One list decides both the help and the refusal | `filing` |
 | A link into a collection that was not chosen opened without its title | Only the chosen one's list was open | That list is opened after the retrieval, whose leaving would otherwise show its size | `filing` |
 | In a large library, Enter did nothing just after loading | The field was there before anything listened to it | Enter is noted from the start | `large` |
+| A search of the text opened a document at `ICE` within "officer", or marked only its longest word | Its words were handed to Find, which goes letter by letter | Its phrases, citations and words are marked as whole words | `exactness` |
+| Back lost the words of Find | Only the place was kept | So are the words and the match | `exactness` |
+| No citation was a link in a text's Original layout | Only reflowing asked for them | Both layouts do | `exactness` |
+| A citation across a page's end offered the citing case | Each page was read by itself, so its running head became the parties | Citations are read in the body and in the notes, each as one text. A PDF's page therefore waits for the text of its neighbours before its words can be selected | `exactness` |
+| A row of Cited by opened at "Not found" | The whole title was sought | The document's own citation that is most like it is | `exactness` |
+| A bad year showed its advice above an unfiltered list | The filter was dropped | Nothing is listed | `exactness` |
+| Two buttons were small on a phone | | They have 44 pixels each way | `exactness` |
+| A case was not found by the number of another that it decides too | Only the caption was read | The note "Together with No. …" adds to the guessed docket number | In `crates/librarian/src/guessing` |
 
-**Still open,** all in reading:
-
-- A search of the text opens a document at `ICE` within "officer", or marks only its longest word.
-- A case is not found by the name of another that it decides too.
-- Back loses the words of Find, and no citation is a link in a text's Original layout.
-- A bad year shows its advice above an unfiltered list, and two buttons are small on a phone.
+**Still open:** such a case is not found by the other's *name*, as `known_bug_1123` shows. Details have one title, and custom fields are the tenant's own and cannot be marked as guesses.
+A second name in the title would spoil every citation of it. So the fix is a new stored field.

@@ -70,6 +70,5 @@ A Web Lock would tell when the old one has gone, but keeps a page out of the bac
 - Every tab takes 256 MiB when it loads, whatever it shows. That is the point: a device that cannot spare it fails before any document is chosen.
 - A picture that unpacks to more is left out, with a notice.
 - Pictures stop at 300 dpi, so the highest zoom is softer than it was.
-- Words that run from right to left are copied in the order in which they are drawn.
 - Pictures and elements on the page's side are capped, and not taken in advance. [The threat model](../../docs/privacy-in-a-browser.md#who-can-time-a-page) has the caps.
 - Of the 40 PDFs that were made against PDF.js, none takes memory outside the module. They were not made against hayro, but nothing here depends on where a PDF allocates.

@@ -52,7 +52,7 @@ On 49 opinions as PDFs, with a quotation from the middle of every page and one a
 
 These are the opinions that we mended the rules on, so other courts will fare worse.
 
-The judging of hyphens is model-labelled, from reading the lists. Texts that Poppler extracted with their layout keep two shuffled heads on some pages. Those are "not identified", and a quotation that crosses into one can hold a scrap of the head after its `[…]`.
+The judging of hyphens is model-labelled, from reading the lists. Texts that Poppler extracted with their layout keep two shuffled heads on some pages. Those are "not identified". [Bug 1104](../bugs/bug-1104-quote-changed-figures-and-words.md) has what a sweep of such texts found.
 
 ## Find
 

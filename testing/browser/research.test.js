@@ -119,7 +119,7 @@ test("a quotation is one clean run of words, with the citation, the page, and wh
     await select(page, selector, "The trial", "judgment");
     return press();
   };
-  const expected = "“The trial court entered judgment” Ibarra v. Holt, No. 23-5 (Mar. 21, 2024) (Holt, J., dissenting) [page 11 of the file]";
+  const expected = "“The trial court entered judgment” Ibarra v. Holt, No. 23-5 (Mar. 21, 2024) (Holt, J., dissenting) [page 11 of the file; name guessed]";
   await openBrief(page, { at: 11 });
   assert.equal(await quote('[data-page-number="11"] .textLayer'), expected);
   await click(page, "Reflow text");

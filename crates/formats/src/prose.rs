@@ -9,6 +9,7 @@ use crate::signs::SignFont;
 
 /// Some 5,000 pages. A small file can unpack to any length.
 pub const MAX_BYTES: usize = 15 << 20;
+const RAISED_DIGITS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
 
 #[derive(Default)]
 pub struct Prose {
@@ -173,12 +174,18 @@ impl Prose {
     fn is_parted(&self, letter: char) -> bool {
         let follows_digit = self.text.ends_with(|last: char| last.is_ascii_digit());
         if !self.look.is_raised {
-            return follows_digit && letter.is_alphanumeric();
+            return (follows_digit || self.text.ends_with(RAISED_DIGITS)) && letter.is_alphanumeric();
         }
         let follows_word = self.text.chars().rev().take_while(|last| last.is_alphabetic()).nth(2).is_some();
         let is_ordinal = follows_digit && "stnrdeoSTNRD".contains(letter);
-        letter.is_ascii_digit()
-            || letter.is_alphabetic() && !is_ordinal && (follows_digit || follows_word || letter.is_uppercase())
+        letter.is_alphabetic() && !is_ordinal && (follows_digit || follows_word || letter.is_uppercase())
+    }
+
+    /// A number that is raised by itself stays so, as in a PDF, since it is a mark or a power. `[2]` needs no raising.
+    fn raised_digit(&self, letter: char, follows_raised: bool) -> Option<char> {
+        let digit = letter.to_digit(10).filter(|_| self.look.is_raised)?;
+        let follows_number = self.text.strip_suffix(',').unwrap_or(&self.text).ends_with(RAISED_DIGITS);
+        (!follows_raised || follows_number || self.gap > Gap::None).then_some(RAISED_DIGITS[digit as usize])
     }
 
     fn letter(&mut self, letter: char) {
@@ -187,7 +194,8 @@ impl Prose {
         }
         let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
         self.is_partial |= letter == char::REPLACEMENT_CHARACTER;
-        if look.is_raised != last.is_raised && self.is_parted(letter) {
+        let raised = self.raised_digit(letter, last.is_raised);
+        if look.is_raised != last.is_raised && raised.is_none() && self.is_parted(letter) {
             self.gap(Gap::Space);
         }
         let gap = std::mem::take(&mut self.gap);
@@ -204,6 +212,6 @@ impl Prose {
         }
         self.is_tall_row |= self.is_in_row && gap >= Gap::Line;
         self.is_in_row = true;
-        self.text.push(letter);
+        self.text.push(raised.unwrap_or(letter));
     }
 }

@@ -117,6 +117,20 @@ export function slipPdf() {
   return pages(sheets.map((text) => stream(text)), { title: "08-1 Alder v. Reyes \\(03/31/2010\\)" });
 }
 
+/** A text's pages, line for line. */
+export function printed(text) {
+  const row = (words, at) => line(90 + 5 * words.search(/\S|$/), 700 - 14 * at, words.trim().replace(/[()]/g, "\\$&").replaceAll("—", "\x97"), "/R 11");
+  return pages(text.split("\f").map((page) => stream(page.split("\n").map(row).join(""))));
+}
+
+/** Its font gives Hebrew letters for `a` and those after it, which are drawn from the left. */
+export function hebrewPdf(sentence) {
+  const resources = `/Font << /H ${font("Courier").replace(">>", "/ToUnicode 3 0 R >>")} >>`;
+  const toUnicode = stream("begincmap 1 begincodespacerange <00> <FF> endcodespacerange 2 beginbfrange <20> <40> <0020> <61> <7B> <05D0> endbfrange endcmap");
+  const seen = sentence.match(/[\d,]+|./g).reverse().join("").replace(/[א-ת]/g, (letter) => String.fromCharCode(letter.charCodeAt(0) - 0x5d0 + 0x61));
+  return pages([stream(line(90, 700, seen, "/H 12"))], { resources, more: [toUnicode] });
+}
+
 /** A page whose text reads sideways or upside down when it is shown. */
 export const turnedPdf = (degrees) =>
   pages([stream(OPINION.map((text, at) => line(90, 700 - 19 * at, text)).join(""))], { page: `/Rotate ${degrees}` });

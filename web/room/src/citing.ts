@@ -108,15 +108,14 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     const { name, collection, details = {} } = openings.choice!;
     const title = `What cites ${describe(name, details).title}`;
     // A document opens where it cites this one, and Back returns to the list.
-    const parties = describe(name, details).title;
-    const find = [...(details.citations ?? []), parties, parties.replace(/ v\. .*/, " v.")];
+    const cites = { name, details };
     const fetchAndList = async (ask: () => Promise<Found | ReaderError>) => {
       const found = await search(title, ask);
       if (!found) return;
       const some = `${counted(found.total, "document")} in the library. This does not say whether the case is still good law.`;
       const detail = found.hits.length > 0 ? some : "No document in the library was found to cite it.";
       const more = found.more && button("Show more", () => fetchAndList(found.more!));
-      const onChoice = (hit: Hit) => (openings.onReturn(list), openings.open(hit, { find }));
+      const onChoice = (hit: Hit) => (openings.onReturn(list), openings.open(hit, { cites }));
       const list = (): void => show(title, detail + gapsOf(found), found.hits, more, onChoice);
       list();
     };

@@ -14,7 +14,6 @@ import type { TextPage } from "./search/text.ts";
 import { parseYears } from "./search/years.ts";
 
 const PAGE_SIZE = 30;
-const MOST_SOUGHT_WORDS = 4;
 const NEAR_MISSES = {
   beginning: undefined,
   spelling: "Near miss: spelled differently",
@@ -66,14 +65,6 @@ function textSummary(query: string, { hasIndex, total, found, leftOut, withoutTe
   const scans =
     withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
   return [sure, near, ignored, scans].filter(Boolean).join(" ");
-}
-
-/** Where a document that a search of the text has found is to open: at a quoted phrase, at all the words, or at one. */
-function soughtIn(query: string): string[] {
-  const phrases = [...query.matchAll(/["“]([^"”]+)["”]?/g)].map((found) => found[1]);
-  const words = query.split(/[\s"“”]+/).filter((word) => word && !/^(?:-|is:)/.test(word));
-  const longest = words.toSorted((one, other) => other.length - one.length).slice(0, MOST_SOUGHT_WORDS);
-  return [...new Set([...phrases, words.join(" "), ...longest])].filter(Boolean);
 }
 
 /** A search that was asked for before it was known how large the library is, and so how it is searched. */
@@ -196,7 +187,8 @@ export function startFinder(library: Library, openings: Openings, early?: EarlyS
       const limit = after ? wanted - documents.length : wanted;
       const rest = { court: court.value, years: span ?? undefined, after, limit };
       const delivery = inText?.outcome instanceof ReaderError ? undefined : inText?.outcome;
-      const page = await (delivery ? library.rank(delivery, rest) : library.search({ text: query.value, ...rest }));
+      const find = () => (delivery ? library.rank(delivery, rest) : library.search({ text: query.value, ...rest }));
+      const page = span === null ? NO_RESULTS : await find();
       // When only the catalog has changed, the choice stays on its document.
       const kept = now.asked === shown.asked ? documents[chosen] : undefined;
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
@@ -283,7 +275,10 @@ export function startFinder(library: Library, openings: Openings, early?: EarlyS
   function open(position: number) {
     if (!documents[position]) return;
     chosen = position;
-    openings.open(documents[position], { find: isInText() ? soughtIn(query.value) : undefined });
+    const hit = documents[position];
+    // An inferred case does not have its own citation.
+    const hasWords = isInText() && !hit.inferred && /(?:^|\s)(?!-|is:)\S/.test(query.value);
+    openings.open(hit, { find: hasWords ? { query: query.value, isOfSearch: true } : undefined });
   }
 
   function showMore() {

@@ -47,7 +47,7 @@ const MONTHS = "Jan. Feb. Mar. Apr. May June July Aug. Sept. Oct. Nov. Dec.".spl
 
 /**
  * As a brief would cite it: `Lafler v. Cooper, 566 U.S. 156 (2012)`, or by its docket number, court and day.
- * `slipPage` is a page of the court's own print, which is not the reporter's.
+ * Cases that are decided together go by the first one's number. `slipPage` is a page of the court's own print, which is not the reporter's.
  */
 export function citationOf(name: string, details: Details = {}, slipPage?: string): string {
   const { citations: [reported] = [], docket, court, date } = details;
@@ -55,6 +55,9 @@ export function citationOf(name: string, details: Details = {}, slipPage?: strin
   const when = day && !reported ? `${MONTHS[Number(month) - 1]} ${Number(day)}, ${year}` : year;
   const where = court === "Supreme Court of the United States" ? !reported && "U.S." : court;
   const remarks = [[where, when].filter(Boolean).join(" "), reported && slipPage].filter(Boolean);
-  const known = [describe(name, details).title, ...(reported ? [reported] : [docket && `No. ${docket}`, slipPage])];
+  const known = [
+    describe(name, details).title,
+    ...(reported ? [reported] : [docket && `No. ${docket.replace(/(?<=\d-\d+)(?:, \d+-\d+)+$/, "")}`, slipPage]),
+  ];
   return [known.filter(Boolean).join(", "), ...remarks.map((remark) => `(${remark})`)].join(" ");
 }

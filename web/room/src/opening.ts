@@ -10,9 +10,11 @@ import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
 import { describe } from "./names.ts";
 import { cannotShow, failure, noMember, notify, recovered } from "./notices.ts";
+import { type Case, citedAs } from "./same-case.ts";
 import { type Hit, type Place, keyOf } from "./search/index.ts";
 import { type Position, Toolbar } from "./toolbar.ts";
 import { Trail } from "./trail.ts";
+import type { Sought } from "./viewer/finding.ts";
 import { type Viewer, isPdf } from "./viewer/index.ts";
 import type { Form } from "./viewer/layout.ts";
 import type { OnCitation } from "./viewer/nodes.ts";
@@ -44,8 +46,9 @@ type Choice = Place & Partial<Hit>;
 /** Where to begin reading. Without either, it is where the person last left this document. */
 interface Start {
   page?: number;
-  /** Words to find. The first that the document has are taken. */
-  find?: string[];
+  find?: Sought;
+  /** The case whose citation is to be found. */
+  cites?: Case;
 }
 
 interface Opening extends Start {
@@ -73,7 +76,10 @@ export class Openings {
   onCitation: OnCitation = () => {};
   #library: Library;
   #viewer: Promise<Viewer>;
-  #toolbar = new Toolbar((position) => this.#notePosition(position));
+  #toolbar = new Toolbar(
+    (position) => this.#notePosition(position),
+    (find) => this.#current && Object.assign(this.#current, { find, cites: undefined }),
+  );
   #trail = new Trail<Opening>((opening) => this.#return(opening));
   #current?: Opening;
   /** Aborts when something else takes the desk. */
@@ -255,9 +261,11 @@ export class Openings {
     if (!shown) return onTrouble();
     byId("no-text").hidden = shown.layout.form === form;
     byId("only-text").hidden = kind !== "pdf" || shown.layout.form !== "reflowed";
+    if (opening.cites) opening.find ??= { query: citedAs(opening.cites, await shown.citations()) };
+    if (signal.aborted) return;
     const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
     const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(keyOf(choice)));
-    await this.#toolbar.attach(shown, position, position ? [] : opening.find);
+    await this.#toolbar.attach(shown, position, opening.find);
     const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
     if (signal.aborted) return;
     announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);

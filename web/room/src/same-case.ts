@@ -5,7 +5,7 @@ import { describe } from "./names.ts";
 import type { Citation } from "./viewer/questions.ts";
 
 type Cited = Pick<Citation, "parties" | "reported" | "reporter" | "year">;
-type Case = Pick<Listed, "name" | "details">;
+export type Case = Pick<Listed, "name" | "details">;
 
 /** They tell no party from another. */
 const FILLERS = new Set("the of and inc co corp llc llp ltd lp et al".split(" "));
@@ -27,6 +27,31 @@ export function hasParties({ name, details }: Case, parties: string | undefined)
     words.length === titled[at].length && words.every((word, place) => standsFor(word, titled[at][place]));
   return cited.length === titled.length && cited.every(isSameSide);
 }
+
+/** The words in which a document that is known to cite a case does so, given all of its citations. */
+export function citedAs(listed: Case, citations: Cited[]): string {
+  const { citations: own = [], date } = listed.details;
+  const { title } = describe(listed.name, listed.details);
+  const plain = (reported = "") => reported.toLowerCase().replace(/[^a-z\d]/g, "");
+  const reported = own.find((one) => citations.some((cited) => plain(cited.reported) === plain(one)));
+  const titled = sidesOf(title);
+  const likeness = ({ parties = "", year }: Cited) => {
+    const shares = sidesOf(parties).map((words, side) => {
+      const full = titled[side] ?? [];
+      const isIn = (word: string) =>
+        full.some((other) => standsFor(word, other)) || (word.length > 2 && initialsOf(full).startsWith(word));
+      return full.includes(initialsOf(words)) ? 1 : words.filter(isIn).length / (words.length || 1);
+    });
+    if (shares.length !== titled.length || shares.includes(0)) return 0;
+    return shares.reduce((sum, share) => sum + share) + (year && date?.startsWith(year) ? 2 : year && date ? 0 : 1);
+  };
+  const [best] = citations
+    .map((cited) => ({ ...cited, likeness: likeness(cited) }))
+    .sort((one, other) => other.likeness - one.likeness);
+  return reported ?? (best?.likeness ? best.parties! : (own[0] ?? title));
+}
+
+const initialsOf = (words: string[]) => words.map(([first]) => first).join("");
 
 /** The words of each party. One that is cut short keeps its period or apostrophe. */
 function sidesOf(title: string): string[][] {

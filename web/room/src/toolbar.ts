@@ -3,8 +3,9 @@
 import type { Details } from "@lanternfold/reader";
 import { announce, byId, input, make, number, onClick, setText } from "./dom.ts";
 import { linkTo } from "./links.ts";
-import { citationOf, fileName } from "./names.ts";
-import { quotation } from "./quoting.ts";
+import { fileName } from "./names.ts";
+import { bareCitation, quotation } from "./quoting.ts";
+import type { Sought } from "./viewer/finding.ts";
 import type { Shown } from "./viewer/index.ts";
 import { type Form, type Listeners, pageAt } from "./viewer/layout.ts";
 
@@ -36,6 +37,8 @@ export class Toolbar {
   #shown?: Shown;
   /** Whether the desk is at the place where reading was to begin, so that any move is the person's. */
   #hasArrived = false;
+  #sought?: Sought;
+  #onSeek: (sought: Sought | undefined) => void;
   #zoom = 1;
   #toastTimer?: ReturnType<typeof setTimeout>;
   #printing?: AbortController;
@@ -48,12 +51,14 @@ export class Toolbar {
       input("page").value = `${page}`;
     },
     onMatches: (current, total, areSimilar) => {
+      if (this.#sought && total > 0) this.#sought.current = current - 1;
       const count = total === 0 ? "Not found" : `${number(current)} of ${number(total)}${areSimilar ? " similar" : ""}`;
       setText("find-count", input("find-query").value.trim() ? count : "");
     },
   };
 
-  constructor(onMove: (position: Position) => void) {
+  constructor(onMove: (position: Position) => void, onSeek: (sought: Sought | undefined) => void) {
+    this.#onSeek = onSeek;
     const [page, query] = [input("page"), input("find-query")];
     page.addEventListener("focus", () => page.select());
     page.addEventListener("change", () => this.#goTo({ page: Number(page.value), part: 0 }));
@@ -110,11 +115,11 @@ export class Toolbar {
     this.attach(undefined);
   }
 
-  /** Offers the rest, and goes to a position or to the first of some words that the document has. */
-  async attach(shown: Shown | undefined, position?: Position, words: string[] = []) {
+  /** Offers the rest, marks what is sought, and goes to a position or else to that. */
+  async attach(shown: Shown | undefined, position?: Position, sought?: Sought) {
     this.#printing?.abort();
     this.#clearPaper();
-    [this.#shown, this.#hasArrived] = [shown, false];
+    [this.#shown, this.#hasArrived, this.#sought] = [shown, false, undefined];
     this.#showFinding(false);
     input("find-query").value = "";
     for (const id of ["viewing", "quote", "print"]) byId(id).hidden = !shown;
@@ -127,17 +132,14 @@ export class Toolbar {
     shown.layout.zoom(this.#zoom);
     if (position) await this.#goTo(position);
     if (shown !== this.#shown) return;
-    if (words.length > 0) {
+    if (sought) {
+      input("find-query").value = sought.query;
       this.#showFinding(true);
       // On a phone the keyboard would cover them.
       byId("sheets").focus({ focusVisible: false } as FocusOptions);
     }
-    this.#hasArrived = true;
-    // If it has none, the first is shown as not found.
-    for (const query of words.length > 1 ? [...words, words[0]] : words) {
-      input("find-query").value = query;
-      if ((await shown.finding.start(query)) || shown !== this.#shown || input("find-query").value !== query) return;
-    }
+    [this.#hasArrived, this.#sought] = [true, sought];
+    if (sought) await shown.finding.start(sought, Boolean(position));
   }
 
   #position(): Position {
@@ -161,8 +163,10 @@ export class Toolbar {
   }
 
   #find(step: 0 | 1 | -1) {
-    if (step === 0) this.#shown?.finding.start(byId("finding").hidden ? "" : input("find-query").value);
-    else this.#shown?.finding.step(step);
+    if (step !== 0) return this.#shown?.finding.step(step);
+    this.#sought = { query: byId("finding").hidden ? "" : input("find-query").value };
+    this.#onSeek(this.#sought.query ? this.#sought : undefined);
+    this.#shown?.finding.start(this.#sought);
   }
 
   #stepZoom(step: number) {
@@ -184,8 +188,9 @@ export class Toolbar {
     const [{ linked, details }, shown] = [this.#held!, this.#shown!];
     const passage = await shown.passage();
     if (shown !== this.#shown) return;
-    if (passage) this.#copy(quotation(linked, details, passage), "Quotation copied, with its citation.");
-    else this.#copy(citationOf(linked, details), "Citation copied. Select some words first to quote them with it.");
+    const doubts = passage?.hasDoubts ? " Check each place that has a question mark in brackets." : "";
+    if (passage) this.#copy(quotation(linked, details, passage), `Quotation copied, with its citation.${doubts}`);
+    else this.#copy(bareCitation(linked, details), "Citation copied. Select some words first to quote them with it.");
   }
 
   async #copy(text: string, done: string) {

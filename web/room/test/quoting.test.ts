@@ -80,7 +80,8 @@ test("footnotes without a rule are known by their marks and their type", () => {
 test("a plain number is taken for a mark only if the page has that note, and no other such number", () => {
   const quoted = (body: string) => passageOf([`${body} End.\n-----\n3 See the lease.`], body, "End.").words;
   assert.equal(quoted("It is void.3 See art.3 and Rule 3."), "It is void. See art.3 and Rule 3. End.");
-  for (const body of ["It is void.4 So.", "See (a)3 and also (b)3 here."]) assert.equal(quoted(body), `${body} End.`);
+  assert.equal(quoted("It is void.4 So."), "It is void.4 So. End.");
+  assert.equal(quoted("See (a)3 and also (b)3 here."), "See (a)[3?] and also (b)[3?] here. End.");
 });
 
 test("the numbers of pleading paper are no part of a quotation", () => {

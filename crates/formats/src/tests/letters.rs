@@ -45,5 +45,5 @@ fn formulas_raised_letters_and_dropped_capitals_read_as_they_look() {
     let capital = format!(r#"<p><pPr><framePr dropCap="drop"/></pPr>{}</p><p>{}</p>"#, run("W"), run("harf"));
     assert_eq!([fraction, power, capital].map(|body| line(docx(&body, ""))), ["2 1/3", "(1+r)^2", "Wharf"]);
     let raised = "<p>Acme<sup>TM</sup> M<sup>c</sup>Kay 2<sup>nd</sup> <sup>1</sup>42 U.S.C.";
-    assert_eq!(line(raised), "Acme TM McKay 2nd 1 42 U.S.C.");
+    assert_eq!(line(raised), "Acme TM McKay 2nd ¹ 42 U.S.C.");
 }

@@ -130,7 +130,7 @@ const HTML: &str = "<!-- saved --><!DOCTYPE html><title>Tab</title><style>p { a:
 
 #[test]
 fn a_web_page_gives_what_a_browser_would_show_in_any_encoding() {
-    let expected = "Castañeda v. Ames\n\n412 F.3d 907 2 (9th Cir.)\neviction\n\nRent\t$900\n\na\nb\n";
+    let expected = "Castañeda v. Ames\n\n412 F.3d 907² (9th Cir.)\neviction\n\nRent\t$900\n\na\nb\n";
     let page = HTML.replace("&ntilde;", "ñ");
     let utf16 = format!("\u{feff}{page}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     for file in [Vec::from(HTML), encoding_rs::WINDOWS_1252.encode(&page).0.into(), utf16] {
@@ -163,7 +163,7 @@ fn words_that_are_struck_out_or_raised_are_not_read_as_ordinary_ones() {
     let html = "<p>It is <del>now <del></del><s>gran</s>ted </del>denied<B STYLE='DISPLAY: none'> not</B> under
         1983<sup>12</sup><span style='text-decoration: line-through'> today";
     for file in [word, open_document, rtf.into(), html.into()] {
-        assert_eq!(text(file), "It is [struck out: now granted] denied under 1983 12 [struck out: today]\n");
+        assert_eq!(text(file), "It is [struck out: now granted] denied under 1983¹² [struck out: today]\n");
     }
 }
 

@@ -6,6 +6,14 @@ import { rangesIn } from "./nodes.ts";
 import { pageOf } from "./pieces.ts";
 import type { Source } from "./source.ts";
 
+export interface Sought {
+  query: string;
+  /** Whether it is meant as a search of the library's text means it, and not letter by letter. */
+  isOfSearch?: boolean;
+  /** The match that the person was at, from 0. */
+  current?: number;
+}
+
 export class Finding {
   #source: Source;
   #layout: Layout;
@@ -24,31 +32,30 @@ export class Finding {
     place.signal.addEventListener("abort", () => CSS.highlights?.clear());
   }
 
-  /** Starts at the first match from the top of the desk on. Resolves to whether there is any. */
-  async start(query: string): Promise<boolean> {
+  /** Starts at the first match from the top of the desk on. If the desk `stays`, that match is only marked. */
+  async start({ query, isOfSearch, current }: Sought, stays = false) {
     const [turn, { desk, signal }] = [++this.#turn, this.#place];
     let matches: Matches = { all: [], areSimilar: false };
     if (query.trim()) {
       const [{ matcher }] = await Promise.all([this.#source.whole(), this.#layout.complete?.()]);
-      matches = await matcher.find(query, this.#source.ask);
+      matches = await matcher[isOfSearch ? "findSearched" : "find"](query, this.#source.ask);
     }
-    if (turn !== this.#turn || signal.aborted) return false;
+    if (turn !== this.#turn || signal.aborted) return;
     const [ranges, { top }] = [rangesIn(desk), desk.getBoundingClientRect()];
     const page = pageAt(this.#layout.sheets, desk.scrollTop);
     const isAhead = ([span]: Matches["all"][number]) =>
       pageOf(span[0]) === page ? (ranges(span)[0]?.getBoundingClientRect().top ?? top) >= top : pageOf(span[0]) > page;
     [this.#matches, this.#areSimilar] = [matches.all, matches.areSimilar];
-    this.#go(Math.max(0, matches.all.findIndex(isAhead)));
-    return matches.all.length > 0;
+    this.#go(current ?? Math.max(0, matches.all.findIndex(isAhead)), stays);
   }
 
   step(step: 1 | -1) {
     this.#go((this.#current + step + this.#matches.length) % Math.max(1, this.#matches.length));
   }
 
-  #go(current: number) {
+  #go(current: number, stays = false) {
     const match = this.#matches[current];
-    [this.#current, this.#isOnItsWay] = [current, Boolean(match)];
+    [this.#current, this.#isOnItsWay] = [current, Boolean(match) && !stays];
     this.#place.onMatches(current + 1, this.#matches.length, this.#areSimilar);
     this.#mark();
     if (this.#isOnItsWay) this.#place.desk.scrollTop = this.#layout.sheets[pageOf(match[0][0])].offsetTop;

@@ -2,14 +2,14 @@
 
 import { type Ask, Engine, TooSlow } from "./engine.ts";
 import { Finding } from "./finding.ts";
-import type { Dictionary } from "./joining.ts";
 import { type Form, type Layout, type Place, pageAt } from "./layout.ts";
 import { selected } from "./nodes.ts";
 import { type Passage, passage } from "./passage.ts";
 import { PdfPages } from "./pdf.ts";
 import { type Size, paperPage } from "./picture.ts";
 import type { Citation, Inspection, Questions } from "./questions.ts";
-import { Source, isScan, pagesOf } from "./source.ts";
+import { MAX_LINKS, Source, isScan, pagesOf } from "./source.ts";
+import type { Dictionary } from "./spelling.ts";
 import { showText } from "./text.ts";
 
 const MAX_PAGES = 10_000;
@@ -37,6 +37,7 @@ export interface Shown {
   goTo(page: number): void;
   /** What is selected, if anything is. */
   passage(): Promise<Passage | undefined>;
+  citations(): Promise<Citation[]>;
   /** Of a PDF, in either form. */
   paperPage?(page: number): Promise<HTMLElement>;
 }
@@ -67,9 +68,7 @@ export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
     async inspect(bytes, pages) {
       try {
         const ask = engine.about(bytes);
-        const found = await (isPdf(bytes)
-          ? ask({ ask: "inspect", pages: Math.min(pages, MAX_PAGES) })
-          : ask({ ask: "extract" }));
+        const found = await (isPdf(bytes) ? inspectPdf(ask, Math.min(pages, MAX_PAGES)) : ask({ ask: "extract" }));
         return found && { ...found, title: found.title ?? undefined };
       } catch (problem) {
         if (!(problem instanceof TooSlow)) throw problem;
@@ -77,6 +76,15 @@ export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
       }
     },
   };
+}
+
+async function inspectPdf(ask: Ask, pages: number, from?: unknown): Promise<Inspection | undefined> {
+  const answer = await ask({ ask: "inspect", pages, from });
+  if (!answer) return;
+  const { rest, ...part } = answer;
+  if (!rest) return part;
+  const later = await inspectPdf(ask, pages, rest);
+  return later && { ...part, pages: [...part.pages, ...later.pages], areScans: [...part.areScans, ...later.areScans] };
 }
 
 async function show(engine: Engine, dictionary: Dictionary, bytes: Uint8Array, given: Place, form: Form) {
@@ -133,6 +141,7 @@ function shown(source: Source, layout: Layout, place: Place): Shown {
       desk.scrollTop = sheets[page - 1].offsetTop - 8;
       wentTo = desk.scrollTop;
     },
+    citations: async () => source.citations(await source.whole(), MAX_LINKS),
     async passage() {
       const span = selected(sheets);
       if (!span) return;

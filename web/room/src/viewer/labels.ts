@@ -22,6 +22,13 @@ const LONGEST = 200;
 /** Whether a line is a label and nothing else. */
 export const isLabel = (line: string) => line.length < LONGEST && LABEL.test(line.replace(/\s+/g, " "));
 
+/** Whether a line has nothing but capitals and the words of labels, in any order. */
+export const isScrapOfLabels = (line: string) =>
+  line.length < LONGEST &&
+  !/[\p{Ll}\d]/u.test(
+    line.replace(/[Oo]pinion|Appendix|Court|dissenting|concurring|judgment|part|the|and|of|to|in|v\./g, ""),
+  );
+
 /** The label in a line that is known to be a running head. */
 export function labelIn(line: string): string | undefined {
   const found = isLabel(line) ? [line] : line.length < LONGEST ? IN_RUNNING_LINE.exec(line)?.slice(1) : undefined;

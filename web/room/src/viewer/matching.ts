@@ -1,11 +1,20 @@
 /** Finds words in a document, across the ends of its lines and pages. */
 
+import COMMON from "../../../../crates/text/src/common.txt";
 import type { Ask } from "./engine.ts";
-import type { PageText, Parts } from "./parts.ts";
-import { type Piece, type Span, lastUpTo, spotOf, without } from "./pieces.ts";
+import { Flow, flowsOf, plainly } from "./flows.ts";
+import type { PageText } from "./lines.ts";
+import type { Parts } from "./parts.ts";
+import { type Span, spotOf } from "./pieces.ts";
 import type { Stretch } from "./questions.ts";
 
 const MOST_MATCHES = 5000;
+/** Of a search of the library's text: a quoted phrase, a citation or a word. */
+const TERM = /["“]([^"”]+)["”]?|\d+ (?:[A-Z][A-Za-z’']*\.? ?|[a-z]{1,4}\. ?|us ){1,4}(?:\d[a-z]{1,2} )?\d+|[^\s"“”]+/g;
+const MOST_TERMS = 12;
+const COMMON_WORDS = new Set(COMMON.split(/\s+/));
+const WORD_START = String.raw`(?<![\p{L}\d]|\p{L}[-\u00ad]\n)`;
+const WORD_END = String.raw`(?=(?:e?s|e?d|ing)?(?![\p{L}\d]|[-\u00ad]\n\p{L}))`;
 const ALIKE = ["'‘’", '"“”', "-‐–—\u00ad"];
 
 export interface Matches {
@@ -22,14 +31,28 @@ export class Matcher {
   #whole: Flow;
 
   constructor(pages: PageText[], parts: Parts[]) {
-    const flow = (lines: (page: Parts) => Parts["body"]) =>
-      new Flow(parts.flatMap((page) => lines(page).flatMap((line) => [...without(line, page.marks), { text: "\n" }])));
-    this.#flows = [flow(({ body }) => body), flow(({ notes }) => notes), flow(({ head, foot }) => [...head, ...foot])];
+    this.#flows = flowsOf(parts);
     this.#whole = new Flow(pages.flatMap(({ text }, page) => [{ text, at: spotOf(page) }, { text: "\f" }]));
   }
 
-  async find(query: string, ask: Ask): Promise<Matches> {
-    const literal = async ({ plain }: Flow) => matchesIn(plain, pattern(plainly(query)));
+  /** What a search of the library's text has listed the document for: its phrases, all its words in a row, or each. */
+  async findSearched(query: string, ask: Ask): Promise<Matches> {
+    const terms = [...query.matchAll(TERM)].filter(([term]) => !/^(?:-|is:)/.test(term));
+    const phrases = terms.flatMap(([, phrase]) => phrase ?? []);
+    const words = terms.flatMap(([term, phrase]) => phrase?.split(/\s+/) ?? term);
+    const telling = words
+      .map((word) => word.replace(/^[([]+|[,;:?!)\]]+$/g, ""))
+      .filter((word) => /[\p{L}\d]/u.test(word) && !COMMON_WORDS.has(word.toLowerCase()));
+    for (const sought of [phrases, [words.join(" ")], telling]) {
+      const each = await Promise.all([...new Set(sought)].slice(0, MOST_TERMS).map((one) => this.find(one, ask, true)));
+      const all = [...new Map(each.flatMap(({ all }) => all).map((spans) => [spans[0][0], spans])).values()];
+      if (all.length > 0) return { all: inOrder(all), areSimilar: each.every((one) => one.areSimilar || !one.all[0]) };
+    }
+    return { all: [], areSimilar: false };
+  }
+
+  async find(query: string, ask: Ask, areWholeWords = false): Promise<Matches> {
+    const literal = async ({ plain }: Flow) => matchesIn(plain, pattern(plainly(query), areWholeWords));
     const similar = async ({ text }: Flow) => (await ask({ ask: "find", text, query, most: MOST_MATCHES })) ?? [];
     /** Such as `Weiß` for `Weiss`. Only the module knows how such letters are spelled. */
     const respelled = async (flow: Flow) => {
@@ -47,45 +70,20 @@ export class Matcher {
         const found = await foundBy(search, flows);
         if (found.length === 0) continue;
         const all = search === literal ? found.concat(await foundBy(respelled, flows)) : found;
-        all.sort((one, other) => one[0][0] - other[0][0]);
-        return { all: all.slice(0, MOST_MATCHES), areSimilar: search === similar };
+        return { all: inOrder(all), areSimilar: search === similar };
       }
     }
     return { all: [], areSimilar: false };
   }
 }
 
-/** Pieces as one text. */
-class Flow {
-  text: string;
-  plain: string;
-  #pieces: (Piece & { start: number })[];
-
-  constructor(pieces: Piece[]) {
-    let end = 0;
-    this.#pieces = pieces.map(({ text, at }) => ({ text, at, start: (end += text.length) - text.length }));
-    this.text = pieces.map(({ text }) => text).join("");
-    this.plain = plainly(this.text);
-  }
-
-  spansOf(stretches: Stretch[]): Span[] {
-    return stretches.flatMap(([from, to]) => {
-      const [first, last] = [from, to - 1].map((place) => lastUpTo(this.#pieces, ({ start }) => start, place));
-      return this.#pieces.slice(first, last + 1).flatMap(({ text, at, start }): Span[] => {
-        return at === undefined ? [] : [[at + Math.max(0, from - start), at + Math.min(text.length, to - start)]];
-      });
-    });
-  }
-}
-
-/** Without accents, and with raised digits lowered. Each character stays in its place. */
-const plainly = (text: string) => text.replace(/[À-ɏ²³¹⁰-⁹]/g, (character) => character.normalize("NFKD")[0]);
+const inOrder = (all: Span[][]) => all.sort((one, other) => one[0][0] - other[0][0]).slice(0, MOST_MATCHES);
 
 /** Whether it has a letter that is not plain even without its accent. */
 const isForeign = (text: string) => /[^\P{L}A-Za-z]/u.test(plainly(text));
 
 /** Matches through a word that a line’s end or a bracket breaks, whichever way quotes are curled, and with `U. S.` for `U.S.` */
-function pattern(query: string): RegExp {
+function pattern(query: string, areWholeWords: boolean): RegExp {
   const one = (character: string, at: number, all: string[]) => {
     const alike = ALIKE.find((set) => set.includes(character));
     const own = alike ? `[${alike}]` : `\\u{${character.codePointAt(0)!.toString(16)}}`;
@@ -95,7 +93,11 @@ function pattern(query: string): RegExp {
   };
   const words = query.trim().split(/\s+/);
   const gap = (word: string, at: number) => (at === words.length - 1 ? "" : /[.§¶]$/.test(word) ? "\\s*" : "\\s+");
-  return new RegExp(words.map((word, at) => [...word].map(one).join("") + gap(word, at)).join(""), "giu");
+  const letters = words.map((word, at) => [...word].map(one).join("") + gap(word, at)).join("");
+  // Chinese and Japanese have no spaces, and no capitals.
+  const start = areWholeWords && /^[\p{LC}\d]/u.test(words[0]) ? WORD_START : "";
+  const end = areWholeWords && /[\p{LC}\d]$/u.test(words.at(-1)!) ? WORD_END : "";
+  return new RegExp(start + letters + end, "giu");
 }
 
 function matchesIn(text: string, pattern: RegExp): Stretch[][] {

@@ -1,28 +1,17 @@
 /** Tells a page's body from its running head, its footnotes and its foot. It does no I/O. */
 
-import { isLabel } from "./labels.ts";
-import { type Placed, type Span, spotOf } from "./pieces.ts";
-
-export interface PageText {
-  text: string;
-  /** Of a PDF: the size of the type in each line that is not blank. */
-  sizes?: number[];
-}
-
-export interface Line extends Placed {
-  indent: number;
-  followsBlank: boolean;
-  size?: number;
-}
+import { isLabel, isScrapOfLabels } from "./labels.ts";
+import { type Line, type PageText, SENTENCE_END, linesOf } from "./lines.ts";
+import { type Marks, type Note, firstNote, marksIn, notesIn, withOpenEnd } from "./notes.ts";
 
 /** Every line of a page is in one part, but for rules and the numbers of pleading paper. */
-export interface Parts {
+export interface Parts extends Marks {
   head: Line[];
   body: Line[];
   notes: Line[];
   foot: Line[];
-  /** The marks in the body that stand for footnotes. */
-  marks: Span[];
+  /** The lines of `notes`, note by note. */
+  footnotes: Note[];
   /** Whether the page's layout bears out where the body starts, and where it ends. */
   isStartSure: boolean;
   isEndSure: boolean;
@@ -31,19 +20,11 @@ export interface Parts {
 /** Left and right pages may have different heads, and the first page of a chapter has none. */
 const NEAR_PAGES = 4;
 const MOST_HEAD_LINES = 4;
+const MOST_SHUFFLED_LINES = 8;
 /** Type that is at most this part of the body's size may be a footnote's. */
 const SMALL_TYPE = 0.92;
-const MOST_MARKS_A_PAGE = 200;
-const FEWEST_NUMBERED_LINES = 20;
-export const SENTENCE_END = /[.:?!][”"’')\]]*[\d⁰¹²³⁴-⁹]{0,2}$/;
-/** A short one parts the footnotes from the body. */
-const [RULE, LONG_RULE] = [/^[—–_-]{5,11}$/, /^[—–_-]{12,40}$/];
-/** The start of a footnote, or a line that is only its number. */
-export const NOTE_MARK = /^(?:[⁰¹²³⁴-⁹]{1,3}|(?:\d{1,3}|[*†‡]{1,3})(?= ?[A-Z“"‘(§]|$))/;
-const RAISED_MARK = /(?<=[^\s⁰¹²³⁴-⁹]) ?[⁰¹²³⁴-⁹]{1,3}/g;
-/** After a word and its punctuation, and not after an abbreviation such as `art.` or `No.` */
-const PLAIN_MARK =
-  /(?<=\p{L}{3}(?<!\b(?:[Aa]rt|[Ss]ec|[Vv]ol|[Pp]ara?|Nos))[.,;:?!]|[\p{L}\d.,][)\]”’][.,;:]?)(?:\d{1,3}|[*†‡]{1,3})(?=[\s—]|$)/gu;
+/** It parts the footnotes from the body. */
+const RULE = /^[—–_-]{5,11}$/;
 
 export function partsOf(pages: PageText[]): Parts[] {
   const lines = pages.map(linesOf);
@@ -54,49 +35,29 @@ export function partsOf(pages: PageText[]): Parts[] {
   const [tops, bottoms] = [lines.map((page) => page.slice(0, 3)), lines.map((page) => page.slice(-1))];
   // Many documents have no foot, so that their pages end in lines of the body, of which two may well be alike.
   const [isHead, isFoot] = [runningAmong(tops, 2), runningAmong(bottoms, 3)];
-  let earlierNotes: Line[] = [];
+  let earlier: Note | undefined;
+  let lastNumber: number | undefined;
   return lines.map((page, number): Parts => {
     const head = page.splice(
       0,
       headLines(page, (line) => isHead(line, number)),
     );
     const foot = page.splice(page.length - leading(page.slice(-2).reverse(), (line) => isFoot(line, number)));
-    const { start, isSure } = notesStart(page, earlierNotes, usualSize);
+    const { start, isSure } = notesStart(page, earlier?.lines ?? [], usualSize, lastNumber);
     const [notes, body] = [page.splice(start), page].map((part) => part.filter(({ text }) => !RULE.test(text)));
     const isNumber = (line: Line) => !/\p{L}/u.test(line.text);
-    earlierNotes = notes;
+    const margin = [...body, ...notes].reduce((least, { indent }) => Math.min(least, indent), Infinity);
+    const found = notesIn(notes, margin, lastNumber, earlier);
+    const footnotes = pages.length > 1 && isSure ? found : withOpenEnd(found);
+    earlier = footnotes.at(-1);
+    lastNumber = footnotes.map(({ label }) => Number(label)).findLast(Boolean) ?? lastNumber;
     return {
-      ...{ head, body, notes, foot },
-      marks: marksIn(body, notes),
+      ...{ head, body, notes, foot, footnotes },
+      ...marksIn(body, footnotes),
       isStartSure: head.every(isNumber) || isLabel(head.at(-1)!.text) || Boolean(body[0]?.followsBlank),
       isEndSure: isSure && (foot.every(isNumber) || foot[0].followsBlank),
     };
   });
-}
-
-function linesOf({ text: page, sizes }: PageText, number: number): Line[] {
-  const lines: Line[] = [];
-  let end = 0;
-  for (const { 0: found, index } of page.matchAll(/\S[^\r\n]*/g)) {
-    const [text, before] = [found.trimEnd(), page.slice(end, index).split(/\r?\n|\r/)];
-    const [at, indent, size] = [spotOf(number, index), before.at(-1)!.length, sizes?.[lines.length]];
-    lines.push({ text, at, indent, size, followsBlank: before.length > (end ? 2 : 1) });
-    end = index + text.length;
-  }
-  return withoutLineNumbers(lines.filter(({ text }) => !LONG_RULE.test(text)));
-}
-
-/** Pleading paper counts its lines from 1 in the margin. A numbered list has a period after each number. */
-function withoutLineNumbers(lines: Line[]): Line[] {
-  let count = 0;
-  const numberless = lines.map((line) => {
-    const [number] = line.text.match(/^\d+(?:\s+|$)/) ?? [""];
-    if (Number(number) !== count + 1) return line;
-    count++;
-    const { length } = number;
-    return { ...line, text: line.text.slice(length), at: line.at + length, indent: line.indent + length };
-  });
-  return count < FEWEST_NUMBERED_LINES ? lines : numberless.filter(({ text }) => text);
 }
 
 /** The numbers at the ends of a line, of which one may be its page's. */
@@ -143,60 +104,48 @@ function headLines(page: Line[], isRunning: (line: Line) => boolean): number {
   // A head that names an opinion ends with that name, which only this page may have.
   const label = top.findIndex(({ text }) => isLabel(text));
   if (count > 0 && label >= 0 && (label <= count || (label === count + 1 && !/\p{Ll}{2}/u.test(top[count].text))))
-    return label + 1;
-  return count;
+    return Math.max(label + 1, shuffledHeadLines(page, isRunning));
+  return Math.max(count, shuffledHeadLines(page, isRunning));
+}
+
+/** Of two labels that lie on one another, a program may make scraps: `OpinionofofKthe`, `Opinion Court`, `ENNEDY , J.` */
+function shuffledHeadLines(page: Line[], isRunning: (line: Line) => boolean): number {
+  const isOfHead = (line: Line, at: number) =>
+    isRunning(line) || (at > 0 ? isScrapOfLabels(line.text) : /\bCite as\b|^\d+ [^\p{Ll}]* v\. /u.test(line.text));
+  const top = page.slice(0, leading(page.slice(0, MOST_SHUFFLED_LINES), isOfHead));
+  const first = top.findIndex(({ text }) => /Opinion|Appendix/.test(text));
+  const last = top.findIndex((_, at) => at >= first && page[at + 1]?.followsBlank);
+  const head = last < 0 ? top : top.slice(0, last + 1);
+  const scraps = head.slice(first).filter(({ text }, at) => at > 0 || !isLabel(text));
+  return first >= 0 && scraps.some(({ text }) => /Court|\bJ\./.test(text)) ? head.length : 0;
 }
 
 /** Footnotes begin at a rule, or at a line with a mark that the page has further up, or at the rest of the last page's. */
-function notesStart(page: Line[], earlier: Line[], usualSize: number) {
-  const rule = page.findLastIndex(({ text }, at) => RULE.test(text) && at > 0);
+function notesStart(page: Line[], earlier: Line[], usualSize: number, lastNumber?: number) {
+  const rule = page.findLastIndex(({ text }, at) => RULE.test(text) && (at > 0 || earlier.length > 0));
   if (rule >= 0) return { start: rule, isSure: true };
 
-  const marked = new Set<string>();
-  const first = page.findIndex((line) => {
-    const own = line.text.match(NOTE_MARK)?.[0];
-    if (own && marked.has(own) && (isRaised(own) || line.followsBlank)) return true;
-    for (const pattern of [RAISED_MARK, PLAIN_MARK])
-      for (const [mark] of line.text.matchAll(pattern)) marked.add(mark.trim());
-  });
-  const start = first < 0 ? page.length : first;
-  const isSure = first < 0 || isRaised(page[first].text[0]);
-  const isUnfinished = earlier.length > 0 && !SENTENCE_END.test(earlier.at(-1)!.text);
+  const { at: start, isSure } = firstNote(page, lastNumber) ?? { at: page.length, isSure: true };
+  if (earlier.length === 0) return { start, isSure };
+  const isUnfinished = !SENTENCE_END.test(earlier.at(-1)!.text);
   const small = leading(page.slice(1, start).reverse(), ({ size }) => size! <= SMALL_TYPE * usualSize);
-  if (small > 0 && (isUnfinished || (first >= 0 && earlier.length > 0)))
+  // A note may go on after the end of a sentence too.
+  const isAsSmall = small > 0 && start - small > 1 && Math.abs(page[start - 1].size! - earlier.at(-1)!.size!) < 0.1;
+  if (small > 0 && (isUnfinished || start < page.length || isAsSmall))
     return { start: start - small, isSure: isSure && isUnfinished };
-  const apart = isUnfinished ? page.findLastIndex(({ followsBlank }, at) => followsBlank && at < start) : -1;
-  return apart > 0 && /^\p{Ll}/u.test(page[apart].text) ? { start: apart, isSure: false } : { start, isSure };
-}
-
-const isRaised = (mark: string) => mark.normalize("NFKC") !== mark;
-
-/** A raised number may be a power, and a plain one anything, so each must have its note unless it follows a sentence. */
-function marksIn(body: Line[], notes: Line[]): Span[] {
-  const noted = new Set(notes.map(({ text }) => text.match(NOTE_MARK)?.[0].normalize("NFKC")));
-  const all = (pattern: RegExp) =>
-    body.flatMap(({ text, at }) =>
-      [...text.matchAll(pattern)].map(({ 0: mark, index }) => ({
-        mark: mark.trim().normalize("NFKC"),
-        span: [at + index, at + index + mark.length] as Span,
-        endsSentence: /[.,;:?!”’"]/.test(text[index - 1]),
-      })),
-    );
-  const [raised, plain] = [all(RAISED_MARK), all(PLAIN_MARK)];
-  const counts = new Map<string, number>();
-  for (const { mark } of [...raised, ...plain]) counts.set(mark, (counts.get(mark) ?? 0) + 1);
-  const hasNote = ({ mark }: { mark: string }) => noted.has(mark) && counts.get(mark) === 1;
-  const marks = [...raised.filter((one) => one.endsSentence || hasNote(one)), ...plain.filter(hasNote)];
-  return marks
-    .slice(0, MOST_MARKS_A_PAGE)
-    .map(({ span }) => span)
-    .sort(([one], [other]) => one - other);
+  if (earlier.at(-1)!.size! <= SMALL_TYPE * usualSize) return { start, isSure };
+  const apart = page.findLastIndex(({ followsBlank }, at) => followsBlank && at < start);
+  const isDoubleSpaced = apart > 4 && page.slice(1, apart).every(({ followsBlank }) => followsBlank);
+  const isCloser = isDoubleSpaced && start - apart > 1 && page[apart].indent <= earlier.at(-1)!.indent;
+  const touchesNote = start < page.length && !page[start].followsBlank && earlier[0].followsBlank;
+  if (apart > 0 && (isUnfinished || isCloser || touchesNote)) return { start: apart, isSure: false };
+  return { start, isSure: isSure && !isUnfinished };
 }
 
 export const quantile = (values: number[], part: number) =>
   values.toSorted((a, b) => a - b)[Math.floor(part * values.length)] ?? 0;
 
-function leading<T>(all: T[], holds: (one: T) => boolean): number {
-  const at = all.findIndex((one) => !holds(one));
+function leading<T>(all: T[], holds: (one: T, at: number) => boolean): number {
+  const at = all.findIndex((one, at) => !holds(one, at));
   return at < 0 ? all.length : at;
 }

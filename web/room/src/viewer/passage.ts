@@ -1,63 +1,75 @@
 /** What a document says between two spots, and whose words those are. It does no I/O. */
 
 import type { Joiner } from "./joining.ts";
-import { labelIn, opens } from "./labels.ts";
-import { type Line, type Parts, numbersOf } from "./parts.ts";
-import { type Piece, type Span, endOf, pageOf, textOf, within, without } from "./pieces.ts";
+import { isLabel } from "./labels.ts";
+import type { Line } from "./lines.ts";
+import { labelOf } from "./opinions.ts";
+import { type Parts, numbersOf } from "./parts.ts";
+import { type Piece, type Placed, type Span, endOf, pageOf, textOf, touching, within, without } from "./pieces.ts";
 
 export interface Passage {
   /** One run of text. `[…]` stands where something was left out that may have belonged to it. */
   words: string;
+  /** Whether those have a place, such as `[3?]` or `[-?]`, where the document can be read in two ways. */
+  hasDoubts: boolean;
+  /** The labels of the footnotes that it is in, with `undefined` for what may be one. */
+  notes: (string | undefined)[];
+  isInBody: boolean;
   /** The file's, from 1. */
   pages: [first: number, last: number];
   /** The numbers that the Supreme Court's slip opinions print on those pages. */
   slipPages?: [first: number, last: number];
   /** What the head of each of those pages calls the opinion, if that is certain. */
   label?: string;
+  /** What the running heads call the case. */
+  caseName?: string;
   /** How many marks of footnotes were left out. */
   marks: number;
 }
 
 const GAP = { text: " […] " };
 const SLIP = /^\(Slip Opinion\)|\bCite as:\s+\d+\s+U\.\s*S\.\s+_/;
-/** The line with which a separate opinion begins, in whatever form. */
-const OPENING = new RegExp(
-  String.raw`^(?:Mr\. |The |Chief )*(?:Justice\b|\S+(?: \S+)?, (?:[A-Z]\. ?|\w+ )?(?:JJ?\.|Judge|Justice))[^():;]{0,200}?` +
-    String.raw`\b(?:dissenting|concurring)(?:,? (?:in|part|and|the|judgment|result|dissenting|concurring))*[.:]( |$)`,
-  "iu",
-);
-/** The same for the court's own opinion, a plurality's, and a statement. */
-const OTHER_OPENING =
-  /^(?:(?:Mr\. |The |Chief )*Justice\b|\S+(?: \S+)?, (?:C\. ?)?J\.,)[^():;]{0,60}?\b(?:delivered the opinion|announced the judgment)|^Per Curiam ?[.:]|^Statement of (?:The Chief )?Justice \S*/iu;
-/** A line that may be a second head, or what a program made of two. */
-const LIKE_A_LABEL = /^(?:Opinion|Appendix|Per Curiam|Syllabus)\b|\bJJ?\.(?:,? (?:dissenting|concurring)[a-z ]*)?$/;
-
 export function passage(pages: Parts[], joiner: Joiner, span: Span): Passage | undefined {
   const chosen = linesIn(pages, span);
   if (chosen.length === 0) return;
   let marks = 0;
+  const touched = pages.slice(pageOf(span[0]), pageOf(span[1]) + 1).flatMap(({ footnotes }) => footnotes);
+  const noteOf = new Map(touched.flatMap((note) => note.lines.map((line) => [line, note])));
   const pieces = chosen.flatMap(({ line, isUnbroken }, at): Piece[] => {
-    const [next, own] = [chosen[at + 1], pages[pageOf(line.at)].marks];
+    const [next, page, label] = [chosen[at + 1]?.line, pages[pageOf(line.at)], noteOf.get(line)?.mark];
     // The whole line decides how it ends, of which only the last word may be selected.
-    const [bare, ...between] = next ? joiner.ended(line, next.line.text) : [line];
+    const [bare, ...between] = next ? joiner.ended(line, next.text) : [line];
     const kept = within({ ...line, text: bare.text }, span);
-    marks += own.filter(([from]) => from >= kept.at && from < endOf(kept)).length;
+    marks += touching(kept, page.marks).length;
+    const hasGap = next && (!isUnbroken || noteOf.get(next)?.mark?.[0] === next.at);
     return [
-      ...without(kept, own),
-      ...(next && !isUnbroken ? [{ text: line.text.slice(bare.text.length) }, GAP] : between),
+      ...without(kept, label ? [label] : page.marks).flatMap((piece) => withDoubts(piece, page.doubtfulMarks)),
+      ...(hasGap ? [{ text: line.text.slice(bare.text.length) }, GAP] : between),
     ];
   });
   const [first, last] = [chosen[0], chosen.at(-1)!].map(({ line }) => pageOf(line.at));
   const isSlip = pages.some(({ head }) => head.some(({ text }) => SLIP.test(text)));
-  const labels = new Set(pages.slice(first, last + 1).map((page) => labelOf(page, chosen[0].line, isSlip)));
+  const lines: Span = [chosen[0].line.at, chosen.at(-1)!.line.at];
+  const labels = new Set(pages.slice(first, last + 1).map((_, at) => labelOf(pages, first + at, lines, isSlip)));
   const [from, to] = [first, last].map((page) => printedNumber(pages[page]));
+  const named = pages.find(({ head }) => head.some(({ text }) => /\bv\./.test(text)))?.head;
   return {
-    words: textOf(pieces),
+    words: textOf(pieces.map(({ text, doubt }) => ({ text: doubt ?? text }))),
+    hasDoubts: pieces.some(({ doubt }) => doubt),
+    notes: [...new Set(chosen.flatMap(({ line }) => (noteOf.has(line) ? [noteOf.get(line)!.label] : [])))],
+    isInBody: chosen.some(({ line }) => !noteOf.has(line)),
     pages: [first + 1, last + 1],
     slipPages: isSlip && from && to && to - from === last - first ? [from, to] : undefined,
     label: labels.size === 1 ? [...labels][0] : undefined,
+    caseName: named && textOf(named.filter(({ text }) => !isLabel(text))),
     marks,
   };
+}
+
+function withDoubts(piece: Placed, spans: Span[]): Piece[] {
+  const doubted = touching(piece, spans).map((span) => within(piece, span));
+  const marked = doubted.map((one) => ({ ...one, doubt: one.text.replace(/\[?([^\s[\]]+)\]?/, "[$1?]") }));
+  return [...without(piece, spans), ...marked].sort((one, other) => one.at - other.at);
 }
 
 /**
@@ -86,26 +98,6 @@ function linesIn(pages: Parts[], [from, to]: Span): { line: Line; isUnbroken: bo
     const isInWord = /\p{L}[\u00ad-]$/u.test(line.text.slice(-2)) && /^\p{Ll}/u.test(next.line.text);
     return { line, isUnbroken: next.page === page || (isNextPage && (isSure || isInWord)) };
   });
-}
-
-/** Only a head that has one label says whose a passage is, and where an opinion begins, only if it names that one. */
-function labelOf({ head, body }: Parts, firstLine: Line, isSlip: boolean): string | undefined {
-  const labels = head.map(({ text }) => labelIn(text));
-  const label = labels.find(Boolean);
-  const others = [...head.filter((_, at) => labels[at] !== label), ...body.slice(0, 2)];
-  if (!label || others.some(({ text }) => text.length < 50 && LIKE_A_LABEL.test(text))) return;
-  // In a slip opinion it has pages of its own.
-  if (label === "Syllabus" && isSlip) return label;
-  const textFrom = (at: number) =>
-    textOf(body.slice(at, at + 4).flatMap(({ text }) => [{ text: `${text.slice(0, 150)} ` }]));
-  // A syllabus ends by naming the opinions that it sums up, as in "HOLT, J., delivered the opinion".
-  const mayOpen = (at: number) =>
-    (at === 0 || !/[\p{L},;(-]$/u.test(body[at - 1].text.slice(-1)) || body[at].followsBlank) &&
-    (label !== "Syllabus" || /^(?:(?:Mr\. |The |Chief )*Justice\b|Per Curiam)/i.test(body[at].text));
-  const patterns = label === "Syllabus" ? [OTHER_OPENING] : [OPENING, OTHER_OPENING];
-  const openingAt = (at: number) => patterns.map((pattern) => pattern.exec(textFrom(at))?.[0]).find(Boolean);
-  const last = body.findLastIndex((_, at) => mayOpen(at) && openingAt(at));
-  return last < 0 || (body[last].at <= firstLine.at && opens(openingAt(last)!, label)) ? label : undefined;
 }
 
 function printedNumber({ head }: Parts): number | undefined {

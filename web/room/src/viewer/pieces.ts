@@ -13,9 +13,11 @@ export interface Piece {
   text: string;
   /** Where the document has just this text. What was put between two pieces has none. */
   at?: Spot;
+  /** What a quotation has in place of a text that is only the likelier of two. */
+  doubt?: string;
 }
 
-export type Placed = Required<Piece>;
+export type Placed = Piece & { at: Spot };
 
 export const endOf = ({ at, text }: Placed) => at + text.length;
 
@@ -25,9 +27,13 @@ export function within<Whole extends Placed>(piece: Whole, [from, to]: Span): Wh
   return { ...piece, at: piece.at + start, text: piece.text.slice(start, Math.max(0, to - piece.at)) };
 }
 
+/** Those of some spans, which are in order, that a piece has a part of. */
+export const touching = (piece: Placed, spans: Span[]) =>
+  spans.slice(lastUpTo(spans, ([, to]) => to, piece.at) + 1, lastUpTo(spans, ([from]) => from, endOf(piece) - 1) + 1);
+
 /** `spans` are in order. */
 export function without(piece: Placed, spans: Span[]): Placed[] {
-  const edges = [-Infinity, ...spans.filter(([from, to]) => to > piece.at && from < endOf(piece)).flat(), Infinity];
+  const edges = [-Infinity, ...touching(piece, spans).flat(), Infinity];
   const parts = edges.flatMap((edge, at) => (at % 2 ? [] : [within(piece, [edge, edges[at + 1]])]));
   return parts.filter(({ text }) => text);
 }

@@ -3,7 +3,8 @@
 export interface Questions {
   /** In points. */
   sizes: { given: {}; answer: [width: number, height: number][] };
-  inspect: { given: { pages: number }; answer: Inspection };
+  /** A long scan is read in parts, each `from` the `rest` of the last. */
+  inspect: { given: { pages: number; from?: unknown }; answer: Inspection & { rest?: unknown } };
   read: { given: { page: number }; answer: { rows: Row[]; undrawn: Lettering[] } };
   /** At `scale` pixels to the point. */
   draw: { given: { page: number; scale: number }; answer: { width: number; hasGap: boolean; pixels: ArrayBuffer } };

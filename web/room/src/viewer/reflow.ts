@@ -5,7 +5,8 @@
  */
 
 import type { Joiner } from "./joining.ts";
-import { type Line, NOTE_MARK, type Parts, SENTENCE_END, quantile } from "./parts.ts";
+import { type Line, SENTENCE_END } from "./lines.ts";
+import { type Parts, quantile } from "./parts.ts";
 import { type Piece, type Placed, within } from "./pieces.ts";
 
 export interface Block {
@@ -23,10 +24,10 @@ export function reflow(pages: Parts[], joiner: Joiner): Block[][] {
   const width = quantile(lengths, 0.9);
   const running = (lines: Line[]): Block[] =>
     lines.length > 0 ? [{ kind: "running", pieces: lines.flatMap((line) => [{ text: " · " }, line]).slice(1) }] : [];
-  const blocks = pages.map(({ head, body, notes, foot }) => [
+  const blocks = pages.map(({ head, body, footnotes, foot }) => [
     ...running(head),
     ...bodyOf(body, width, joiner),
-    ...notesOf(notes, joiner),
+    ...footnotes.map(({ lines }): Block => ({ kind: "note", pieces: joiner.join(lines) })),
     ...running(foot),
   ]);
   blocks.forEach((page, at) => at > 0 && carryOver(blocks[at - 1], page, joiner));
@@ -87,18 +88,6 @@ function bodyOf(lines: Line[], width: number, joiner: Joiner): Block[] {
     const isSetIn = group.length > 1 && group.every(({ indent }) => indent > margin + 2);
     return { kind: isSetIn ? "quotation" : "paragraph", pieces };
   });
-}
-
-function notesOf(lines: Line[], joiner: Joiner): Block[] {
-  const groups: Line[][] = [];
-  lines.forEach((line, at) => {
-    const before = lines[at - 1];
-    const isNew =
-      !before || (NOTE_MARK.test(line.text) && SENTENCE_END.test(before.text) && line.indent >= before.indent);
-    if (isNew) groups.push([line]);
-    else groups.at(-1)!.push(line);
-  });
-  return groups.map((group) => ({ kind: "note", pieces: joiner.join(group) }));
 }
 
 /** Moves the rest of a word that the end of a page broke to where the word begins. */

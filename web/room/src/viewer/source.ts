@@ -1,12 +1,16 @@
 /** The text of the open document, apart from how it is laid out. */
 
 import type { Ask } from "./engine.ts";
-import { type Dictionary, Joiner } from "./joining.ts";
+import { type Flow, flowsOf } from "./flows.ts";
+import { Joiner } from "./joining.ts";
+import type { PageText } from "./lines.ts";
 import { Matcher } from "./matching.ts";
-import { type PageText, type Parts, partsOf } from "./parts.ts";
+import { type Parts, partsOf } from "./parts.ts";
 import { type Span, offsetOf, pageOf, spotOf } from "./pieces.ts";
 import type { Citation, Row } from "./questions.ts";
+import type { Dictionary } from "./spelling.ts";
 
+export const MAX_LINKS = 4000;
 const MAX_TEXT_PAGES = 2000;
 /** Of all pages together. The longest real opinions have a tenth. */
 const MAX_CHARACTERS = 5e6;
@@ -25,6 +29,7 @@ export class Source {
   #onGap: () => void;
   #whole?: Promise<Reading>;
   #characters = 0;
+  #unreadable = new Set<number>();
 
   constructor(texts: (PageText | undefined)[], ask: Ask, dictionary: Dictionary, onGap: () => void) {
     [this.texts, this.ask, this.#dictionary, this.#onGap] = [texts, ask, dictionary, onGap];
@@ -49,17 +54,41 @@ export class Source {
   /** A PDF's page, whose text is kept while there is room. */
   async read(page: number) {
     const read = await this.ask({ ask: "read", page });
+    if (!read) this.#unreadable.add(page);
     if (read && !this.texts[page] && this.#characters < MAX_CHARACTERS)
       this.#characters += (this.texts[page] = textOfRows(read.rows)).text.length;
     return read;
   }
 
-  /** Those in each of some pages, with spots for their starts and ends. */
-  async citations(pages: PageText[], firstPage: number, most: number): Promise<Citation[]> {
-    const found = await this.ask({ ask: "citations", texts: pages.map(({ text }) => text), most });
-    const placed = (all: Citation[], at: number) =>
-      all.map((one) => ({ ...one, start: spotOf(firstPage + at, one.start), end: spotOf(firstPage + at, one.end) }));
-    return found?.flatMap(placed) ?? [];
+  /**
+   * Those in some pages, in order and with spots for their starts and ends. One that crosses a page's end is there for
+   * each side of it.
+   */
+  async citations({ parts }: Reading, most: number, firstPage = 0): Promise<Citation[]> {
+    const flows = flowsOf(parts).slice(0, 2);
+    const found = await this.ask({ ask: "citations", texts: flows.map(({ text }) => text), most });
+    const placed = (citation: Citation, flow: Flow) => {
+      const sides = new Map<number, Citation>();
+      for (const span of flow.spansOf([[citation.start, citation.end]])) {
+        const [start, end] = span.map((spot) => spot + spotOf(firstPage));
+        sides.set(pageOf(start), { ...citation, start: sides.get(pageOf(start))?.start ?? start, end });
+      }
+      return [...sides.values()];
+    };
+    const all = found?.flatMap((some, at) => some.flatMap((one) => placed(one, flows[at]))) ?? [];
+    return all.sort((one, other) => one.start - other.start);
+  }
+
+  /** Those on a PDF's page. The pages around it show what its running head is, and where its sentences go on. */
+  async citationsOn(page: number, own: PageText, most: number): Promise<Citation[]> {
+    for (const near of [page - 1, page + 1])
+      if (near in this.texts && !this.texts[near] && !this.#unreadable.has(near)) await this.read(near);
+    const first = Math.max(0, page - 2);
+    const pages = this.texts
+      .slice(first, page + 3)
+      .map((text, at) => (first + at === page ? own : (text ?? { text: "" })));
+    const all = await this.citations(new Reading(pages, this.#dictionary), most * pages.length, first);
+    return all.filter(({ start }) => pageOf(start) === page).slice(0, most);
   }
 
   /** The lines between two spots as they stand, but for words that a soft hyphen breaks. */
@@ -103,7 +132,8 @@ export class Reading {
 
 function undivided({ text }: PageText, page: number): Parts {
   const body = [{ text, at: spotOf(page), indent: 0, followsBlank: false }];
-  return { head: [], body, notes: [], foot: [], marks: [], isStartSure: true, isEndSure: true };
+  const none = { head: [], notes: [], foot: [], footnotes: [], marks: [], doubtfulMarks: [] };
+  return { ...none, body, isStartSure: true, isEndSure: true };
 }
 
 /** A form feed parts two pages. Blank pages within a text stay, so that its numbers are those of the PDF that it came from. */

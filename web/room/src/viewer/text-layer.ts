@@ -38,7 +38,7 @@ export function textLayer(rows: Row[], page: number, links: Links): HTMLElement 
       return gap ? [piece(word, end - start), piece(gap, next - end)] : [piece(word, end - start)];
     });
     at += "\n".length;
-    const element = make("div", {}, ...linked(pieces, links, spaced));
+    const element = make("div", { dir: "auto" }, ...linked(pieces, links, spaced));
     const top = y - BASELINE * size;
     Object.assign(element.style, { fontSize: pixels(size), height: pixels(HEIGHT * size), marginLeft: pixels(x) });
     if (Math.abs(angle) < 0.02) [element.style.marginTop, bottom] = [pixels(top - bottom), top + HEIGHT * size];

@@ -3,14 +3,13 @@
 import { make } from "../dom.ts";
 import { type Form, type Layout, type Place, keepingPlace } from "./layout.ts";
 import { type Links, linked, nodeOf } from "./nodes.ts";
-import type { PageText } from "./parts.ts";
+import type { PageText } from "./lines.ts";
 import { spotOf } from "./pieces.ts";
 import { type Block, reflow } from "./reflow.ts";
-import { type Reading, type Source, isScan } from "./source.ts";
+import { MAX_LINKS, type Reading, type Source, isScan } from "./source.ts";
 
 /** Beyond these a text is shown as it is, since the elements could end the tab. The longest real opinions have a third. */
 const MAX_REFLOWED = { lines: 30_000, characters: 1_500_000 };
-const MAX_LINKS = 4000;
 const WIDEST_LAYOUT = 132;
 
 /** `first` are the pages to be shown at once. The rest follow when the person moves on. */
@@ -24,11 +23,12 @@ export async function showText(source: Source, first: Reading, place: Place, for
   const fillIn = async (reading: Reading) => {
     const { pages, lineCount } = reading;
     const characters = pages.reduce((sum, { text }) => sum + text.length, 0);
-    const isReflowed = form === "reflowed" && lineCount < MAX_REFLOWED.lines && characters <= MAX_REFLOWED.characters;
-    const links = { citations: isReflowed ? await source.citations(pages, 0, MAX_LINKS) : [], onCitation };
-    const contents = isReflowed
-      ? reflow(reading.parts, reading.joiner).map((blocks) => blocks.map((block) => elementOf(block, links)))
-      : asWritten(pages, all).map((pre) => [pre]);
+    const isShort = lineCount < MAX_REFLOWED.lines && characters <= MAX_REFLOWED.characters;
+    const links = { citations: isShort ? await source.citations(reading, MAX_LINKS) : [], onCitation };
+    const contents =
+      isShort && form === "reflowed"
+        ? reflow(reading.parts, reading.joiner).map((blocks) => blocks.map((block) => elementOf(block, links)))
+        : asWritten(pages, all, links).map((pre) => [pre]);
     // The last page so far is made again, since a word that it broke can now be completed.
     for (let at = Math.max(0, filled - 1); at < pages.length; at++) {
       sheets[at].replaceChildren(...contents[at]);
@@ -56,13 +56,13 @@ export async function showText(source: Source, first: Reading, place: Place, for
 }
 
 function elementOf({ kind, pieces }: Block, links: Links): HTMLElement {
-  const element = make("p", { class: `block-${kind}` });
+  const element = make("p", { class: `block-${kind}`, dir: "auto" });
   for (const node of kind === "running" ? pieces.map(nodeOf) : linked(pieces, links)) element.append(node);
   return element;
 }
 
 /** Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows. */
-function asWritten(pages: PageText[], holder: HTMLElement): HTMLElement[] {
+function asWritten(pages: PageText[], holder: HTMLElement, links: Links): HTMLElement[] {
   const widths = pages
     .flatMap(({ text }) => text.split("\n"))
     .map((line) => line.trimEnd().length)
@@ -71,5 +71,5 @@ function asWritten(pages: PageText[], holder: HTMLElement): HTMLElement[] {
   const columns = widths[Math.floor(widths.length * 0.98)];
   holder.style.setProperty("--columns", `${Math.max(columns + 2, 80)}`);
   const kind = columns > WIDEST_LAYOUT ? "flowing" : "laid-out";
-  return pages.map(({ text }, page) => make("pre", { class: kind }, nodeOf({ text, at: spotOf(page) })));
+  return pages.map(({ text }, page) => make("pre", { class: kind }, ...linked([{ text, at: spotOf(page) }], links)));
 }

@@ -1,0 +1,2 @@
+/** A word to a line. */
+export function englishWords(): Buffer;
