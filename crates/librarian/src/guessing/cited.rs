@@ -19,15 +19,16 @@ pub fn name(title: &str, text: &str) -> String {
             if is_as_meant { Some(word.to_owned()) } else { word.contains('-').then(|| in_title_case(word)) }
         }));
     }
-    let respelled = |found: &regex::Captures| match &found[0] {
-        word if text.contains(word) => word.to_owned(),
-        word => spelling(word, &witnesses),
+    let respelled = |found: &regex::Captures| {
+        let rest_of_party = title[found.get_match().end()..].split(" v. ").next().unwrap_or_default();
+        let is_company = pattern!(r"\b(?:Inc|Co|Corp|Company|Corporation|LL[CP]|Ltd)\b").is_match(rest_of_party);
+        if text.contains(&found[0]) { found[0].to_owned() } else { spelling(&found[0], &witnesses, is_company) }
     };
     pattern!(WORD).replace_all(&title, respelled).into()
 }
 
-/// `Regal-Beloit` for `Regalbeloit` if the text's other words agree on that, and `IMS` for `Ims`.
-fn spelling(word: &str, witnesses: &[String]) -> String {
+/// `Regal-Beloit` for `Regalbeloit` if the text's other words agree on that, and `IMS` for a company's `Ims`.
+fn spelling(word: &str, witnesses: &[String], is_company: bool) -> String {
     fn letters(word: &str) -> impl Iterator<Item = char> {
         word.chars().filter(|&letter| letter != '-').flat_map(char::to_lowercase)
     }
@@ -39,7 +40,9 @@ fn spelling(word: &str, witnesses: &[String]) -> String {
     let mut others = witnesses.iter().filter(|other| letters(other).eq(letters(word)));
     match others.next() {
         Some(first) if word.starts_with(char::is_uppercase) && others.all(|other| other == first) => first.clone(),
-        _ if pattern!("^[AEIOU][b-z&&[^eiouy]]{2}$").is_match(word) && !is_word.is_match(word) => word.to_uppercase(),
+        _ if is_company && pattern!("^[AEIOU][b-z&&[^eiouy]]{2}$").is_match(word) && !is_word.is_match(word) => {
+            word.to_uppercase()
+        }
         _ => word.into(),
     }
 }
