@@ -10,7 +10,6 @@ use lanternfold_protocol::messages::Sum;
 use lanternfold_protocol::trust::MaskNonce;
 use parking_lot::Mutex;
 
-use crate::handover::Answers;
 use crate::scratch::Scratch;
 
 /// The answers to one range.
@@ -23,7 +22,7 @@ pub struct PutBy {
 
 impl PutBy {
     /// `None` if the device has no room.
-    pub(crate) fn new(scratch: Arc<Mutex<Scratch>>, (gathered, addresses): Answers) -> Option<Self> {
+    pub(crate) fn new(scratch: Arc<Mutex<Scratch>>, (gathered, addresses): (Gathered, Vec<String>)) -> Option<Self> {
         let mut sums = Vec::new();
         for width in gathered.widths() {
             for (share, Sum { nonce, masked }) in gathered.of_width(width) {
@@ -38,8 +37,8 @@ impl PutBy {
         self.sums.len()
     }
 
-    /// `None` if the file cannot be read.
-    pub fn answers(&self) -> Option<Answers> {
+    /// The sums and each share's address, or `None` if the file cannot be read.
+    pub fn answers(&self) -> Option<(Gathered, Vec<String>)> {
         let mut gathered = Gathered::default();
         for (width, share, nonce, place) in self.sums.iter().cloned() {
             gathered.insert(width, share, Sum { nonce, masked: self.scratch.lock().read(place).ok()? });
