@@ -277,11 +277,22 @@ fn repeated(count: usize, drawn: &str, resources: &str, [entries, data]: [&str; 
     Pdf::new(file.into_bytes()).unwrap()
 }
 
-#[test]
-fn a_bar_hides_its_words_on_every_page_of_a_long_scan() {
+fn long_scan_with_bars() -> Pdf {
     let row = ["z".repeat(385), "\0".repeat(155), "z".repeat(2010)].concat();
     let scan = ["/Subtype/Image/Width 2550/Height 3300/BitsPerComponent 8/ColorSpace/DeviceGray", &row.repeat(3300)];
-    let pdf = repeated(30, &format!("q 612 0 0 792 0 0 cm /S Do Q 3 Tr {SENTENCE}"), "/XObject<</S 5 0 R>>", scan);
+    repeated(30, &format!("q 612 0 0 792 0 0 cm /S Do Q 3 Tr {SENTENCE}"), "/XObject<</S 5 0 R>>", scan)
+}
+
+#[test]
+#[should_panic(expected = "the viewer reads them")]
+fn known_bug_1057_a_bar_in_a_long_scan_hides_its_words_from_find() {
+    let text = Pages::of(&long_scan_with_bars()).text(0).unwrap().plain();
+    assert!(!text.contains("secret"), "the viewer reads them");
+}
+
+#[test]
+fn a_bar_hides_its_words_on_every_page_of_a_long_scan() {
+    let pdf = long_scan_with_bars();
     let (first, rest) = Inspection::part(&pdf, 99, Default::default());
     let (second, rest) = Inspection::part(&pdf, 99, rest.unwrap());
     assert!(rest.is_none());
