@@ -1,7 +1,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 
@@ -12,22 +12,35 @@ pub struct Folder(Arc<Held>);
 
 struct Held {
     path: PathBuf,
-    handle: File,
+    handle: Mutex<Arc<File>>,
 }
 
 impl Held {
-    /// Files go by the path, while the lock and the syncs of their names go by the handle.
-    fn check_in_place(&self) -> io::Result<()> {
+    fn handle(&self) -> MutexGuard<'_, Arc<File>> {
+        self.handle.lock().expect("nothing panics while it holds this")
+    }
+
+    /// Files go by the path, while the lock and the syncs of their names go by the handle, which this returns.
+    fn check_in_place(&self) -> io::Result<Arc<File>> {
+        let handle = self.handle().clone();
         // Never of the kind `NotFound`, which speaks of a file.
-        let (held, there) = (self.handle.metadata()?, fs::metadata(&self.path).map_err(io::Error::other)?);
-        let why = "another folder has taken the place of its data folder; put that back, or restart the server";
-        if system::is_same_file(&held, &there) { Ok(()) } else { Err(io::Error::other(why)) }
+        let (held, there) = (handle.metadata()?, fs::metadata(&self.path).map_err(io::Error::other)?);
+        if system::is_same_file(&held, &there) {
+            return Ok(handle);
+        }
+        if !system::is_mounted_again(&held, &there) {
+            let why = "another folder has taken the place of its data folder; put that back, or restart the server";
+            return Err(io::Error::other(why));
+        }
+        let new = Arc::new(crate::claim(&self.path).map_err(io::Error::other)?);
+        *self.handle() = new.clone();
+        Ok(new)
     }
 
     /// A file is absent only if the folder is in its place, which it may have taken again just after the first try.
     fn open(&self, name: &str) -> io::Result<File> {
         let open = || File::open(self.path.join(name));
-        open().or_else(|_| self.check_in_place().and_then(|()| open()))
+        open().or_else(|_| self.check_in_place().and_then(|_| open()))
     }
 }
 
@@ -38,7 +51,7 @@ impl Folder {
         let handle = crate::claim(path)?;
         // A process that was killed may have renamed files without syncing the folder, and we will vouch for them.
         handle.sync_all()?;
-        Ok(Self(Arc::new(Held { path: path.into(), handle })))
+        Ok(Self(Arc::new(Held { path: path.into(), handle: Arc::new(handle).into() })))
     }
 
     /// Writes a file with no care for crashes. For filling a new folder, followed by [`Self::sync_everything`].
@@ -48,7 +61,7 @@ impl Folder {
 
     /// Makes every write to this folder's file system durable.
     pub fn sync_everything(&self) -> io::Result<()> {
-        system::sync_file_system(&self.0.handle)
+        system::sync_file_system(&self.0.handle())
     }
 
     async fn blocking<T: Send + 'static>(
@@ -83,8 +96,8 @@ impl Disk for Folder {
 
     async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()> {
         self.blocking(move |held| {
-            held.check_in_place()?;
-            let folder = held.handle.metadata()?;
+            let handle = held.check_in_place()?;
+            let folder = handle.metadata()?;
             for group in files.chunks(64) {
                 let mut drafts = Vec::new();
                 for (_, bytes) in group {
@@ -97,7 +110,7 @@ impl Disk for Folder {
                 drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
                 drafts.into_iter().zip(group).try_for_each(|(draft, (name, _))| draft.finish(&held.path.join(name)))?;
             }
-            held.handle.sync_all()
+            handle.sync_all()
         })
         .await
     }
@@ -105,7 +118,7 @@ impl Disk for Folder {
     async fn write_again(&self, same: &str, name: String, bytes: Bytes) -> io::Result<()> {
         let (same, new) = (self.0.path.join(same), self.0.path.join(&name));
         let is_linked =
-            self.blocking(|held| held.check_in_place().and_then(|()| fs::hard_link(same, new))).await.is_ok();
+            self.blocking(|held| held.check_in_place().and_then(|_| fs::hard_link(same, new))).await.is_ok();
         // Either way this syncs the folder.
         self.write(Vec::from_iter((!is_linked).then_some((name, bytes)))).await
     }

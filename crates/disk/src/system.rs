@@ -54,6 +54,14 @@ pub(crate) fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
     }
 }
 
+/// Whether a folder on another device is the same, and as it was left. An older image of its disk has an earlier time.
+pub(crate) fn is_mounted_again(one: &Metadata, other: &Metadata) -> bool {
+    cfg_select! {
+        unix => (one.ino(), one.ctime(), one.ctime_nsec()) == (other.ino(), other.ctime(), other.ctime_nsec()),
+        _ => false,
+    }
+}
+
 pub(crate) fn sync_file_system(of: &File) -> io::Result<()> {
     cfg_select! {
         target_os = "linux" => Ok(rustix::fs::syncfs(of)?),

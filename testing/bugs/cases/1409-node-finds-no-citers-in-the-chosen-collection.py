@@ -10,7 +10,13 @@ from harness.scene import CONTROL, sys, verdict, write
 library = Up("--collections", "Housing")
 clerk = library.person("writer-Housing")
 records = [
-    {"name": "lafler.txt", "title": "Lafler v. Cooper", "citations": "566 U.S. 156", "date": "2012", "text": "Vacated."},
+    {
+        "name": "lafler.txt",
+        "title": "Lafler v. Cooper",
+        "citations": "566 U.S. 156",
+        "date": "2012",
+        "text": "Vacated.",
+    },
     {"name": "brief.txt", "text": "See Lafler v. Cooper, 566 U.S. 156 (2012)."},
 ]
 clerk.must("import", write("records.json", json.dumps(records)), "--collection", "Housing")

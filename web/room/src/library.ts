@@ -295,9 +295,18 @@ export class Library {
   }
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
-  citedBy({ name, collection, details }: Pick<Hit, "name" | "collection" | "details">): Promise<Found | ReaderError> {
+  async citedBy({
+    name,
+    collection,
+    details,
+  }: Pick<Hit, "name" | "collection" | "details">): Promise<Found | ReaderError> {
     const subject = { citing: name, citations: details.citations, inCollection: Boolean(collection) };
-    return this.#found(subject, collection ?? this.collection);
+    const found = await this.#found(subject, collection ?? this.collection);
+    if (found instanceof ReaderError || this.isLarge || !details.title) return found;
+    // The index goes by the name, which may have gone to another case since this one was opened.
+    const now = (await this.listed({ name, collection }).catch(() => undefined))?.details ?? details;
+    const isSame = now.title === details.title || details.citations?.some((it) => now.citations?.includes(it));
+    return isSame ? found : new ReaderError("input", "this document has changed since you opened it; open it again");
   }
 
   /** In a large library, the cases of this name or citation. It takes one search. */
