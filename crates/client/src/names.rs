@@ -12,6 +12,8 @@ use crate::{Client, Error, FixedDelay, Form};
 
 /// What a name with few details takes of a sealed list.
 const BYTES_OF_A_SHORT_ROW: usize = 16;
+/// Names that differ only by a number compress to less than a byte each.
+const MOST_ROWS_IN_A_BYTE: usize = 8;
 
 /// An index of the names that a client's searches cover.
 pub struct Names {
@@ -59,10 +61,15 @@ impl Client {
         FixedDelay::for_passing_on().with_results(usize::MAX, shared + 3 * hidden, Form::Name)
     }
 
-    /// How many everybody has, and the most that another collection can have. Any device would come to the same.
+    /// How many everybody has, and about the most that another collection has. Neither takes a collection's key.
     fn most_names(&self, everybodys: &Listing) -> (usize, usize) {
         let (mirror, shared) = (&self.network.listing, everybodys.iter().count());
         let bytes = mirror.view().map_or(0, |sealed| sealed.most_bytes_of_a_titled_collection());
-        (shared, mirror.names().map_or(bytes / BYTES_OF_A_SHORT_ROW, |all| bytes.min(all.saturating_sub(shared))))
+        (
+            shared,
+            mirror.names().map_or(bytes / BYTES_OF_A_SHORT_ROW, |all| {
+                (MOST_ROWS_IN_A_BYTE * bytes).min(all.saturating_sub(shared))
+            }),
+        )
     }
 }

@@ -41,15 +41,19 @@ class Line:
     def gap_ms(self, awaited, visit):
         """From the last large reply of a visit to the first event of the `awaited` kind after it."""
 
-        def replies():
+        def gaps():
+            # The reply to an open reader's own call may pass after it has left.
+            replies = [at for at, kind, length in self.events if kind == "down" and length > 8000]
+            ends = [at for at, kind, _ in self.events if kind == awaited]
+            return [min(later) - replied for replied in replies if (later := [at for at in ends if at > replied])]
+
+        def gaps_of_a_visit():
             self.events.clear()
             visit()
-            return [at for at, kind, length in self.events if kind == "down" and length > 8000]
+            time.sleep(0.05)
+            return wait_for(gaps, 5, 0.01)
 
-        replied = max(wait_for(replies, 60))
-        later = wait_for(lambda: [at for at, kind, _ in self.events if kind == awaited and at > replied], 30, 0.01)
-        time.sleep(0.05)
-        return 1000 * (min(later) - replied)
+        return 1000 * wait_for(gaps_of_a_visit, 60)[-1]
 
     def _accept(self, listener, onward):
         while True:
