@@ -10,3 +10,6 @@ A pause also used up a read's deadline, and counted as its relays' silence, whic
 **Cost.** A device that really needs longer for such a step falls back on doubling its pause.
 
 **Tests.** The case `1154-…`, `a_pause_uses_up_no_time_and_no_route`, and `it_does_not_count_a_pause`.
+
+**Starved cores are another matter.** The recorder ran with `--load 0.3`, up to two at a time, on five cores that were also compiling. Seeds 137841 and 272881 kept every promise, and so did 153547 and 623838 with `--slow-line 2000`.
+In 476692 and 706156 no read was refused without excuse, but 6 and 11 of the Node reader's operations took over 30 s. That stays among the known issues.

@@ -8,7 +8,12 @@ import time
 
 from harness.local import Apart
 from harness.programs import spawn
-from harness.scene import CONTROL, missed_the_moment, need, text_of, verdict
+from harness.scene import CONTROL, missed_the_moment, need, text_of, verdict, wait_for
+
+
+def carried():
+    return int(text_of("/proc/net/dev").split("lo:")[1].split()[0])
+
 
 library = Apart("--long-documents")
 library.writer.store("exhibit", os.urandom(20_000_000))
@@ -16,11 +21,10 @@ library.reader.must("ls")
 library.stop(*library.relays, *library.librarians)
 words = "get", "--direct", "--long=256", "exhibit", "-o", "got"
 if not CONTROL:
-    # One whole read shows when the next is a fifth done.
-    part = library.reader.must(*words).seconds / 5
-    os.remove("got")
+    # The whole read takes 900 MB.
+    part = carried() + 150_000_000
     reader = spawn(library.reader.words(*words), "get.log")
-    time.sleep(part)
+    need(wait_for(lambda: carried() > part, 120, 0.01), "the read did not get under way")
     reader.send_signal(signal.SIGSTOP)
     if reader.poll() is not None or os.path.exists("got"):
         missed_the_moment("the read ended too soon")

@@ -11,7 +11,7 @@ import threading
 import time
 
 from .programs import must, run
-from .scene import PORT, edit, wait_for, write
+from .scene import PORT, edit, need, wait_for, write
 
 SLOW_GROUP = 4242
 
@@ -128,6 +128,18 @@ def slow_calls(kilobits, queue_bytes=64_000):
         shell(f"""tc class add dev lo parent 1: classid 1:{way} htb rate {kilobits}kbit
             tc qdisc add dev lo parent 1:{way} bfifo limit {queue_bytes}
             nft add rule ip line out ct mark 1 ct direction {direction} meta priority set 1:{way}""")
+
+
+def until_sent(more):
+    """Waits until the line of `slow_calls` has carried so many more bytes to the nodes."""
+
+    def sent():
+        return int(
+            run("-s", "class", "show", "dev", "lo", "classid", "1:1", program="tc").out.split("Sent ")[1].split()[0]
+        )
+
+    goal = sent() + more
+    need(wait_for(lambda: sent() > goal, 60, 0.05), "the upload stopped early")
 
 
 class Resolvers:
