@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use lanternfold_intake::details::numbered;
 use lanternfold_protocol::catalog::Name;
 
 use crate::{Export, LogItem};
 
 /// Ends the name of a long PDF's text.
 const TEXT: &str = ".txt";
-/// Room in a name for the number that sets it apart, and for the name of its text.
-const SPARE_BYTES: usize = 16;
 
 /// Who has the better right to a name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,15 +79,6 @@ impl<'a> Names<'a> {
     pub fn get(&self, text: &str) -> &Name {
         &self.given[text]
     }
-}
-
-/// `brief (2).pdf` for `brief.pdf`, cut short if it must be.
-fn numbered(text: &str, number: usize, parse: impl Fn(&str) -> Option<Name>) -> Option<Name> {
-    let dot = text.rfind('.').filter(|&dot| text.len() - dot < SPARE_BYTES / 2 && !text[dot..].contains('/'));
-    let (stem, extension) = text.split_at(dot.unwrap_or(text.len()));
-    let ends = stem.char_indices().map(|(at, _)| at).chain([stem.len()]).rev();
-    let mut names = ends.filter_map(|end| parse(&format!("{} ({number}){extension}", &stem[..end])));
-    names.find(|name| name.of_text().is_some())
 }
 
 #[cfg(test)]

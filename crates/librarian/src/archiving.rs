@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, Piece, Shelf,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece, Shelf,
     Splice, Volume,
 };
 use lanternfold_protocol::keyring::{Keyring, Sealer};
@@ -52,6 +52,8 @@ pub struct Archivist {
     greatest: Option<(u64, Instant)>,
     /// The items of volumes written or read lately, by root.
     cache: Mutex<Recent<Digest, Arc<[Item]>>>,
+    /// The purges that the end of the log had at the start, until they are marked.
+    unmarked: Mutex<Option<BTreeSet<NameTag>>>,
 }
 
 /// A commit's changes to the archive.
@@ -85,7 +87,7 @@ impl Archivist {
     pub fn new(calendar: Calendar, scheme: &Scheme) -> Self {
         let bytes =
             (FULL_VOLUMES_CACHED * Archive::full_volume_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
-        Self { calendar, anchor: None, greatest: None, cache: Mutex::new(Recent::new(bytes)) }
+        Self { calendar, anchor: None, greatest: None, cache: Mutex::new(Recent::new(bytes)), unmarked: Mutex::default() }
     }
 
     /// Takes in a commit, which has dropped the pieces with these roots.

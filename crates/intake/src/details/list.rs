@@ -1,11 +1,12 @@
 //! A writer's list of details: a table with a heading, a JSON array, or JSON lines such as an export's `index.jsonl`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use lanternfold_client::Name;
 use lanternfold_protocol::trust::Digest;
 
+use super::numbered;
 use super::row::{self, EntryError, Row, resolved};
 use super::table::{self, Entry, Place};
 
@@ -24,6 +25,7 @@ pub struct List {
     named_in: Option<PathBuf>,
     /// Whether that is from a program that may have put texts into other/.
     is_older: bool,
+    renamed: BTreeMap<String, Name>,
     unread_columns: Vec<String>,
     assumed_encoding: Option<&'static str>,
 }
@@ -90,12 +92,18 @@ impl List {
             list.unread_columns = row::unread_columns(&entries);
         }
         let habits = row::date_habits(&entries);
+        let spellings = BTreeSet::from_iter(entries.iter().filter(|_| list.is_older).filter_map(|it| it.get("name")?.as_str()));
         for (at, entry) in entries.iter().enumerate() {
             let wrong = |why| ListError::Entry(places[at], why);
             let mut row = Row::read(entry, path, habits).map_err(wrong)?;
             // That is how somebody says that it is a text.
             let moved = list.in_other(&row).map(|hash| format!("other-texts/{hash}"));
             row.file = moved.filter(|moved| path.with_file_name(moved).is_file()).or(row.file);
+            if let Some(name) = row.name.as_mut().filter(|_| list.is_older)
+                && let Some(new) = list.other_name(name, &spellings)
+            {
+                list.renamed.insert(std::mem::replace(name, new.as_str().into()), new);
+            }
             let file = row.file.clone();
             let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;
             if list.by_name.insert(Name::composed(&key).into(), at).is_some() {
@@ -108,6 +116,20 @@ impl List {
             list.rows.push(row);
         }
         Ok(list)
+    }
+
+    /// An earlier release could hold two `spellings` of what is now one name. The composed one keeps it, or else the first.
+    fn other_name(&self, name: &str, spellings: &BTreeSet<&str>) -> Option<Name> {
+        let is_taken = |it: &str| it != name && spellings.contains(it) || self.by_name.contains_key(it);
+        let as_a_text = name.strip_suffix(".txt").and_then(|pdf| self.renamed.get(pdf)?.of_text());
+        (as_a_text.is_some() || is_taken(&Name::composed(name))).then_some(())?;
+        let others = (2..).map_while(|number| numbered(name, number, |text| Name::new(text).ok()));
+        as_a_text.into_iter().chain(others).find(|new| !is_taken(new.as_str()))
+    }
+
+    /// The new names of those documents of an older export that another spelling has displaced.
+    pub fn renamed(&self) -> &BTreeMap<String, Name> {
+        &self.renamed
     }
 
     /// The code page that it was read in, if it is not Unicode. Its writer should be told, since that is a guess.

@@ -2,13 +2,14 @@
 //!
 //! The catalog has no hash of a document, but gives it a new serial whenever its bytes change. So the ledger says which
 //! bytes each serial stands for. It only saves time: a file that it lacks is sent, and the librarian leaves alone what
-//! is already there.
+//! is already there. No librarian can tell that of a file that goes in chunks, so the device compares those itself.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Client, Details, EarlierDetails, Listing, Name};
+use lanternfold_client::{Client, Details, EarlierDetails, Listing, Name, Wanted};
+use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
@@ -47,12 +48,29 @@ impl Ledger {
 
     /// Takes out the uploads whose bytes enough servers hold already, and returns how many those are.
     pub(super) fn sift(&mut self, client: &Client, uploads: &mut Vec<Upload>, listing: &Listing) -> Result<usize> {
+        online(async {
+            for upload in uploads.iter().filter(|it| it.bytes > client.limits().enclosed_bytes() as u64) {
+                self.learn(client, upload, listing).await;
+            }
+        })?;
         let mut unchanged = Vec::from_iter(uploads.extract_if(.., |upload| self.is_unchanged(upload, listing)));
         // Only a writer may ask, and a reader's run is a dry one.
         let names = unchanged.iter().filter(|_| client.can_write()).map(|upload| upload.name.clone()).collect();
         let unheld = online(client.not_held(names, listing.snapshot()))??;
         uploads.extend(unchanged.extract_if(.., |upload| unheld.contains(&upload.name)));
         Ok(unchanged.len())
+    }
+
+    /// Notes a file that goes in chunks, if its document's stub shows that to be the same. The name that it retrieves is no
+    /// secret, since it would otherwise be written.
+    async fn learn(&mut self, client: &Client, upload: &Upload<'_>, listing: &Listing) -> Option<()> {
+        let listed = listing.get(upload.name.as_str()).filter(|it| u64::from(it.bytes) == upload.bytes)?;
+        (upload.path.is_file() && !self.by_serial.contains_key(&listed.serial)).then_some(())?;
+        let delivery = client.steps().fetch(Wanted::new(&upload.name, Class::Plain)).await.ok()?;
+        let bytes = std::fs::read(&upload.path).ok().filter(|bytes| delivery.is_stub_of(bytes))?;
+        self.by_serial.insert(listed.serial, Known { content: content(&upload.name, &bytes), stamp: None });
+        self.has_news = true;
+        Some(())
     }
 
     /// Whether sending this file would surely change nothing.

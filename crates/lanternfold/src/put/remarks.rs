@@ -58,6 +58,9 @@ pub fn on_list(list: &List, unlisted: &[&Path], files: usize) {
              as \"CSV UTF-8\""
         );
     }
+    for (old, new) in list.renamed() {
+        eprintln!("lanternfold: {old:?} becomes {:?}, since the export has that name in two spellings", new.as_str());
+    }
     if !list.unread_columns().is_empty() {
         eprintln!(
             "lanternfold: these columns of the list are not used: {:?}. Details are taken from title, citations, docket, \

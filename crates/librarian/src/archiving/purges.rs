@@ -4,8 +4,9 @@
 //! export or from an earlier release has no marks, so it is read through for the names when they are first needed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Action, Archive, Item, KeptVersion, LogPage, NameTag, Shelf};
+use lanternfold_protocol::catalog::{Action, Archive, Item, KeptVersion, LogPage, NameTag, Shelf, Volume};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -13,6 +14,8 @@ use super::Archivist;
 
 /// As many as a splice may add.
 const MARKS_IN_A_COMMIT: usize = 4096;
+/// So much of the log's end is looked over after a start.
+const VOLUMES_LOOKED_OVER: usize = 24;
 
 /// The marks of purges, as one commit knows them.
 pub struct Purges {
@@ -26,6 +29,11 @@ impl Purges {
     pub fn new(archive: &Archive) -> Self {
         let is_new = archive.log.entries == 0;
         Self { due: archive.purge_marks().chain(is_new.then_some(NameTag::NO_OTHERS)).collect(), logged: None }
+    }
+
+    /// Has the log read, even if the archive says that its marks are all.
+    pub fn doubt(&mut self) {
+        self.due.remove(&NameTag::NO_OTHERS);
     }
 
     /// Takes in a mark of a purge in this commit.
@@ -76,6 +84,21 @@ impl Purges {
 }
 
 impl Archivist {
+    /// An earlier release may have run since the marks were all, and have purged. It cannot run beside this one, so one look
+    /// after a start is enough. A volume that cannot be read stops no write.
+    pub async fn has_unmarked_purges(&self, members: &Members, keyring: &Keyring, archive: &Archive) -> bool {
+        if self.unmarked.lock().is_none() {
+            let log = archive.shelf(Shelf::Log);
+            let end = &log[log.len().saturating_sub(VOLUMES_LOOKED_OVER)..];
+            let found = self.purges_in(members, keyring, end, false).await;
+            *self.unmarked.lock() = Some(found.unwrap_or_default());
+        }
+        let mut unmarked = self.unmarked.lock();
+        let Some(unmarked) = unmarked.as_mut().filter(|it| !it.is_empty()) else { return false };
+        archive.purge_marks().for_each(|mark| _ = unmarked.remove(&mark));
+        !unmarked.is_empty()
+    }
+
     /// Reads the whole log for the names that were purged. One that never had a document was misspelled, and is left out.
     pub async fn purges_in_the_log(
         &self,
@@ -83,13 +106,29 @@ impl Archivist {
         keyring: &Keyring,
         archive: &Archive,
     ) -> Result<BTreeSet<NameTag>, Refusal> {
+        let purged = self.purges_in(members, keyring, archive.shelf(Shelf::Log), true).await?;
+        // The others were misspelled, which only the whole log shows.
+        self.unmarked.lock().iter_mut().for_each(|unmarked| unmarked.retain(|mark| purged.contains(mark)));
+        Ok(purged)
+    }
+
+    async fn purges_in(
+        &self,
+        members: &Members,
+        keyring: &Keyring,
+        volumes: &[Arc<Volume>],
+        needs_all: bool,
+    ) -> Result<BTreeSet<NameTag>, Refusal> {
         let unreadable = |why: &dyn std::fmt::Display| {
             Refusal::Unavailable(format!("cannot tell whether it was purged, as part of the log cannot be read: {why}"))
         };
         let (mut purged, mut removed) = (BTreeSet::new(), BTreeSet::new());
         let (mut next, mut has_a_gap) = (1, false);
-        for volume in archive.shelf(Shelf::Log) {
-            let items = self.read(members, volume).await.map_err(|why| unreadable(&why))?;
+        for volume in volumes {
+            let items = match self.read(members, volume).await {
+                Err(_) if !needs_all => continue,
+                items => items.map_err(|why| unreadable(&why))?,
+            };
             for item in items.iter().filter(|item| item.entry < Item::AFTER_A_MOVE) {
                 let LogPage { entries, .. } = item.open(keyring).map_err(|why| unreadable(&why))?;
                 has_a_gap |= std::mem::replace(&mut next, item.entry + entries.len() as u64) != item.entry;

@@ -77,6 +77,10 @@ impl<'a> Draft<'a> {
         let is_half_full = |plan: &SeatingPlan| is_half_full(plan) || 2 * coded_bytes(members, plan) >= room_bytes;
         // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
         let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
+        let mut deeds = Deeds::new(catalog.archive(), members.roster.keeping, fetched, written);
+        if choices.has_unmarked_purges {
+            deeds.purges.doubt();
+        }
         Self {
             members,
             keyring,
@@ -85,7 +89,7 @@ impl<'a> Draft<'a> {
             archivist,
             room_bytes,
             plan,
-            deeds: Deeds::new(catalog.archive(), members.roster.keeping, fetched, written),
+            deeds,
             sources: Sources::new(seating.scheme),
             applied: Vec::new(),
             turned_down: Vec::new(),
@@ -174,6 +178,15 @@ impl<'a> Draft<'a> {
                     plan.reseal(&self.keyring, old.to_version(|old| sources.document_of(old)));
                 }
                 let same = repeat.as_ref().and_then(|_| plan.standing(name));
+                // Other bytes may be a redacted copy, which a purge of the text alone must not keep out.
+                let mut bare = None;
+                if let (Edit::Put(put), None) = (edit, &repeat) {
+                    let logged = self.archivist.purges_in_the_log(members, &self.keyring, seating.catalog.archive());
+                    if deeds.purges.check(put.mark_of_text().as_slice(), logged).await == Err(Refusal::Purged) {
+                        bare = Some(Edit::Put(put.without_text()));
+                    }
+                }
+                let edit = bare.as_ref().unwrap_or(edit);
                 let barred_by = if let Edit::Put(put) = edit { put.barred_by(same.as_ref()) } else { Vec::new() };
                 let put = deeds.put_of(edit);
                 let renewal = match Reuse::of_storing(seating, put).renewal(members, plan, &choices.scarce, put).await {

@@ -145,6 +145,15 @@ impl Put {
         }
     }
 
+    /// For one of many that has a text, the mark that a purge of that text alone would have left.
+    pub fn mark_of_text(&self) -> Option<NameTag> {
+        self.text.as_ref().filter(|_| self.is_one_of_many).map(|text| NameTag::of_key(text.key, false))
+    }
+
+    pub fn without_text(&self) -> Self {
+        Self { text: None, ..self.clone() }
+    }
+
     /// The marks of purges that would bar it: those of all that it would add without anybody having chosen that. `same` is its
     /// rival, if that has the same bytes.
     pub fn barred_by(&self, same: Option<&Self>) -> Vec<NameTag> {

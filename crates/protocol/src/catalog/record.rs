@@ -173,6 +173,15 @@ impl Opened {
         }
     }
 
+    /// Whether it is a long document that is stored as these very bytes. Unlike the fingerprint, that takes no writer's word.
+    pub fn is_stub_of(&self, limits: Limits, document: &[u8]) -> bool {
+        self.long.filter(|_| !self.compressed && self.length == document.len()).is_some_and(|(lodger, secret)| {
+            let mut stored = document.to_vec();
+            add_stream(&secret.key, &mut stored);
+            lodger.stub == Stub::of(limits.slot_bytes, limits.slots(self.length, self.length), &stored)
+        })
+    }
+
     /// A hash that is the same for two documents if [they are](Self::is_same_as), whatever their names. An empty one has none.
     pub fn content(&self) -> Option<Digest> {
         let own = match self.long {
