@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use lanternfold_intake::details::numbered;
 use lanternfold_protocol::catalog::Name;
 
 use crate::{Export, LogItem};
@@ -62,7 +61,7 @@ impl<'a> Names<'a> {
                 Some(name) => name,
                 None => {
                     let is_free = |name: &Name| !wanted.contains(name) && !taken.contains(name);
-                    let mut numbered = (2..1000).filter_map(|number| numbered(text, number, &parse));
+                    let mut numbered = (2..1000).filter_map(|number| Name::numbered(text, number, &parse));
                     let free = numbered.find(|name| is_free(name) && name.of_text().is_none_or(|it| is_free(&it)));
                     free.ok_or_else(|| anyhow::anyhow!("the export's {text:?} cannot be a name"))?
                 }

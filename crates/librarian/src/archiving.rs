@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece, Shelf,
-    Splice, Volume,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
+    Shelf, Splice, Volume,
 };
 use lanternfold_protocol::keyring::{Keyring, Sealer};
 use lanternfold_protocol::messages::Choices;
@@ -87,7 +87,13 @@ impl Archivist {
     pub fn new(calendar: Calendar, scheme: &Scheme) -> Self {
         let bytes =
             (FULL_VOLUMES_CACHED * Archive::full_volume_bytes(scheme)).clamp(LEAST_CACHE_BYTES, MOST_CACHE_BYTES);
-        Self { calendar, anchor: None, greatest: None, cache: Mutex::new(Recent::new(bytes)), unmarked: Mutex::default() }
+        Self {
+            calendar,
+            anchor: None,
+            greatest: None,
+            cache: Mutex::new(Recent::new(bytes)),
+            unmarked: Mutex::default(),
+        }
     }
 
     /// Takes in a commit, which has dropped the pieces with these roots.

@@ -13,4 +13,5 @@ person.must(verb, "order.pdf.txt")
 write("drive/order.pdf", pdf([typed("The tenant's address is withheld.", ballast=400_000)]))
 done = library.writer("sync", "drive")
 is_redacted = library.reader.must("get", "--long", "order.pdf").data == read("drive/order.pdf")
-verdict(is_redacted or done.code, "the redacted PDF, or a failure", f"the {'new' if is_redacted else 'old'} one; {done}")
+has_no_text = CONTROL or library.reader("get", "order.pdf.txt").code == 3
+verdict(is_redacted and has_no_text, "the redacted PDF, without a text", f"the {'new' if is_redacted else 'old'} one; {done}")

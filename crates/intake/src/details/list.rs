@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use lanternfold_client::Name;
 use lanternfold_protocol::trust::Digest;
 
-use super::numbered;
 use super::row::{self, EntryError, Row, resolved};
 use super::table::{self, Entry, Place};
 
@@ -92,7 +91,8 @@ impl List {
             list.unread_columns = row::unread_columns(&entries);
         }
         let habits = row::date_habits(&entries);
-        let spellings = BTreeSet::from_iter(entries.iter().filter(|_| list.is_older).filter_map(|it| it.get("name")?.as_str()));
+        let spellings =
+            BTreeSet::from_iter(entries.iter().filter(|_| list.is_older).filter_map(|it| it.get("name")?.as_str()));
         for (at, entry) in entries.iter().enumerate() {
             let wrong = |why| ListError::Entry(places[at], why);
             let mut row = Row::read(entry, path, habits).map_err(wrong)?;
@@ -123,7 +123,7 @@ impl List {
         let is_taken = |it: &str| it != name && spellings.contains(it) || self.by_name.contains_key(it);
         let as_a_text = name.strip_suffix(".txt").and_then(|pdf| self.renamed.get(pdf)?.of_text());
         (as_a_text.is_some() || is_taken(&Name::composed(name))).then_some(())?;
-        let others = (2..).map_while(|number| numbered(name, number, |text| Name::new(text).ok()));
+        let others = (2..).map_while(|number| Name::numbered(name, number, |text| Name::new(text).ok()));
         as_a_text.into_iter().chain(others).find(|new| !is_taken(new.as_str()))
     }
 

@@ -2,7 +2,6 @@
 //! librarian reads.
 
 mod list;
-mod numbering;
 pub(crate) mod row;
 pub(crate) mod table;
 #[cfg(test)]
@@ -14,7 +13,6 @@ use lanternfold_client::{Heading, Name};
 use lanternfold_protocol::offload;
 
 pub use self::list::{List, ListError};
-pub use self::numbering::numbered;
 pub use self::row::{EntryError, Row};
 pub use self::table::Place;
 use crate::pdf::{Inspection, MAX_PAGES, Sandbox};

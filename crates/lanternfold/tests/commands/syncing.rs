@@ -61,13 +61,17 @@ fn another_device_stores_a_file_that_goes_in_chunks_once_and_then_no_more() {
 }
 
 #[test]
-#[should_panic(expected = "it was stored again")]
-fn known_bug_two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone() {
+fn two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone() {
     let user = User::with_library(0);
     user.write("in/exhibit", crate::random_bytes(5 << 20));
     user.sync(&[]);
     user.sync(&["--state", "other"]);
     assert_eq!(user.sync(&[]), [0, 0, 0, 1], "it was stored again");
+
+    let mut changed = fs::read(user.path("in/exhibit")).unwrap();
+    *changed.last_mut().unwrap() ^= 1;
+    user.write("in/exhibit", changed);
+    assert_eq!(user.sync(&["--state", "third"]), [0, 1, 0, 0]);
 }
 
 #[test]

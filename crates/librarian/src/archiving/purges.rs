@@ -87,10 +87,19 @@ impl Archivist {
     /// An earlier release may have run since the marks were all, and have purged. It cannot run beside this one, so one look
     /// after a start is enough. A volume that cannot be read stops no write.
     pub async fn has_unmarked_purges(&self, members: &Members, keyring: &Keyring, archive: &Archive) -> bool {
+        self.has_unmarked_purges_by(|volume| self.read(members, volume), keyring, archive).await
+    }
+
+    async fn has_unmarked_purges_by<'a, F: Future<Output = Result<Vec<Item>, Refusal>>>(
+        &self,
+        read: impl Fn(&'a Volume) -> F,
+        keyring: &Keyring,
+        archive: &'a Archive,
+    ) -> bool {
         if self.unmarked.lock().is_none() {
             let log = archive.shelf(Shelf::Log);
             let end = &log[log.len().saturating_sub(VOLUMES_LOOKED_OVER)..];
-            let found = self.purges_in(members, keyring, end, false).await;
+            let found = Self::purges_in(read, keyring, end, false).await;
             *self.unmarked.lock() = Some(found.unwrap_or_default());
         }
         let mut unmarked = self.unmarked.lock();
@@ -106,17 +115,17 @@ impl Archivist {
         keyring: &Keyring,
         archive: &Archive,
     ) -> Result<BTreeSet<NameTag>, Refusal> {
-        let purged = self.purges_in(members, keyring, archive.shelf(Shelf::Log), true).await?;
+        let purged =
+            Self::purges_in(|volume| self.read(members, volume), keyring, archive.shelf(Shelf::Log), true).await?;
         // The others were misspelled, which only the whole log shows.
         self.unmarked.lock().iter_mut().for_each(|unmarked| unmarked.retain(|mark| purged.contains(mark)));
         Ok(purged)
     }
 
-    async fn purges_in(
-        &self,
-        members: &Members,
+    async fn purges_in<'a, F: Future<Output = Result<Vec<Item>, Refusal>>>(
+        read: impl Fn(&'a Volume) -> F,
         keyring: &Keyring,
-        volumes: &[Arc<Volume>],
+        volumes: &'a [Arc<Volume>],
         needs_all: bool,
     ) -> Result<BTreeSet<NameTag>, Refusal> {
         let unreadable = |why: &dyn std::fmt::Display| {
@@ -125,7 +134,7 @@ impl Archivist {
         let (mut purged, mut removed) = (BTreeSet::new(), BTreeSet::new());
         let (mut next, mut has_a_gap) = (1, false);
         for volume in volumes {
-            let items = match self.read(members, volume).await {
+            let items = match read(volume).await {
                 Err(_) if !needs_all => continue,
                 items => items.map_err(|why| unreadable(&why))?,
             };
@@ -153,12 +162,46 @@ mod tests {
     use std::future::{pending, ready};
 
     use futures::FutureExt;
-    use lanternfold_protocol::catalog::{Coded, Name, Splice};
+    use lanternfold_protocol::catalog::{Coded, LogEntry, Name, Person, Splice};
+    use lanternfold_protocol::keyring::CollectionId;
+    use lanternfold_protocol::trust::SigningKey;
 
     use super::*;
 
     fn tag(name: usize) -> NameTag {
         NameTag::of(&Keyring::from_seed([1; 32], &[]), &Name::new(&name.to_string()).unwrap(), false)
+    }
+
+    #[test]
+    fn a_purge_that_left_no_mark_after_the_marks_were_all_is_noticed_unless_it_was_misspelled() {
+        let (keyring, coded) = (Keyring::from_seed([1; 32], &[]), Coded { bytes: 1, root: Default::default() });
+        let mark = |archive: &mut Archive, added| {
+            archive.splice(&Splice { shelf: Shelf::Log, at: 0, replaces: 1, with: Some(coded.clone()), added });
+        };
+        let (deleted, misspelled) = ((Action::Delete, true), (Action::Purge, false));
+        for (writes, is_a_purge) in
+            [(vec![(Action::Purge, true)], true), (vec![deleted, misspelled], true), (vec![misspelled], false)]
+        {
+            let (by, name) =
+                (Person { key: SigningKey::generate().public(), holder: "".into() }, Name::new("1").unwrap());
+            let entry = |(action, existed)| LogEntry { by: by.clone(), name: name.clone(), action, existed };
+            let page = LogPage { snapshot: 2, unix_seconds: 0, entries: writes.into_iter().map(entry).collect() };
+            let item = Item::seal(&keyring.sealer(CollectionId::STAFF).unwrap(), 1, &page);
+            let (archivist, mut archive) = (Archivist::new(Box::new(|| 0), &Default::default()), Archive::default());
+            let notices = |archive: &Archive| {
+                archivist.has_unmarked_purges_by(|_| ready(Ok(vec![item.clone()])), &keyring, archive).now_or_never()
+            };
+            mark(&mut archive, vec![KeptVersion { entry: 0, tag: NameTag::NO_OTHERS }]);
+            assert_eq!(notices(&archive), Some(is_a_purge));
+
+            let mut purges = Purges::new(&archive);
+            purges.doubt();
+            assert_eq!(purges.check(&[tag(1)], ready(Ok([tag(1)].into()))).now_or_never(), Some(Err(Refusal::Purged)));
+            purges.keep_what_was_read();
+            let lacking = purges.lacking_in(&archive);
+            mark(&mut archive, lacking);
+            assert_eq!(notices(&archive), Some(false));
+        }
     }
 
     #[test]

@@ -178,7 +178,7 @@ impl Opened {
         self.long.filter(|_| !self.compressed && self.length == document.len()).is_some_and(|(lodger, secret)| {
             let mut stored = document.to_vec();
             add_stream(&secret.key, &mut stored);
-            lodger.stub == Stub::of(limits.slot_bytes, limits.slots(self.length, self.length), &stored)
+            lodger.stub == Stub::of(limits.slot_bytes, lodger.stub.slots(), &stored)
         })
     }
 
