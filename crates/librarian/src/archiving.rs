@@ -3,6 +3,7 @@
 mod deeds;
 mod purges;
 mod shelving;
+mod unmarked;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +14,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, NameTag, Piece,
-    Shelf, Splice, Volume,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, KeptVersion, LogPage, Loss, Piece, Shelf,
+    Splice, Volume,
 };
 use lanternfold_protocol::keyring::{Keyring, Sealer};
 use lanternfold_protocol::messages::Choices;
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 pub use self::deeds::Deeds;
 use self::deeds::Fetched;
 use self::shelving::Shelving;
+use self::unmarked::Unmarked;
 use crate::Calendar;
 use crate::seating::Put;
 use crate::stripes::Sources;
@@ -52,8 +54,7 @@ pub struct Archivist {
     greatest: Option<(u64, Instant)>,
     /// The items of volumes written or read lately, by root.
     cache: Mutex<Recent<Digest, Arc<[Item]>>>,
-    /// The purges that the end of the log had at the start, until they are marked.
-    unmarked: Mutex<Option<BTreeSet<NameTag>>>,
+    unmarked: Unmarked,
 }
 
 /// A commit's changes to the archive.
@@ -92,7 +93,7 @@ impl Archivist {
             anchor: None,
             greatest: None,
             cache: Mutex::new(Recent::new(bytes)),
-            unmarked: Mutex::default(),
+            unmarked: Unmarked::default(),
         }
     }
 
@@ -106,6 +107,10 @@ impl Archivist {
         self.greatest =
             Some((self.greatest.map_or(most, |_| self.greatest_age_ms().clamp(age_ms, most)), Instant::now()));
         self.cache.lock().retain(|root, _| !dropped.contains(root));
+        // Pages were given up, so a colleague who reads the log now finds less.
+        if commit.archive.splices.iter().any(|splice| splice.shelf == Shelf::Log && splice.with.is_none()) {
+            self.unmarked = Unmarked::default();
+        }
     }
 
     /// Time in which nothing could be written, and so nothing restored, does not count.

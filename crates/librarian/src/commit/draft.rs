@@ -27,7 +27,7 @@ const STRIPES_IN_A_COMMIT: usize = 24;
 
 /// A commit in the making.
 pub(super) struct Draft<'a> {
-    members: &'a Members,
+    members: &'a Arc<Members>,
     keyring: Arc<Keyring>,
     parent: &'a Current,
     stripe_cache: &'a mut StripeCache,
@@ -57,7 +57,7 @@ pub(super) struct Drafted {
 impl<'a> Draft<'a> {
     /// Reads what any of these `subjects` needs of the archive, and plans what comes before the writes.
     pub async fn begin(
-        members: &'a Members,
+        members: &'a Arc<Members>,
         keyring: Arc<Keyring>,
         parent: &'a Current,
         stripe_cache: &'a mut StripeCache,
@@ -78,6 +78,10 @@ impl<'a> Draft<'a> {
         // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
         let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
         let mut deeds = Deeds::new(catalog.archive(), members.roster.keeping, fetched, written);
+        archivist.read_ahead(false, members, &keyring, catalog.archive());
+        if choices.is_cautious {
+            deeds.purges.leave_the_log_unread();
+        }
         if choices.has_unmarked_purges {
             deeds.purges.doubt();
         }

@@ -41,16 +41,6 @@ impl Bulk {
         let (is_block, names) = (GenerationId::of_block(name).is_some(), name.len());
         Self { bytes: Scheme::RECORD_BYTES + stored, is_block, names: names.div_ceil(NAME_BYTES).max(1) }
     }
-
-    /// For a document whose own name is taken: `brief (2).pdf` for `brief.pdf`, cut short until `parse` takes it.
-    pub fn numbered(text: &str, number: usize, parse: impl Fn(&str) -> Option<Self>) -> Option<Self> {
-        const EXTENSION_BYTES: usize = 8;
-        let dot = text.rfind('.').filter(|&dot| text.len() - dot < EXTENSION_BYTES && !text[dot..].contains('/'));
-        let (stem, extension) = text.split_at(dot.unwrap_or(text.len()));
-        let ends = stem.char_indices().map(|(at, _)| at).chain([stem.len()]).rev();
-        let mut names = ends.filter_map(|end| parse(&format!("{} ({number}){extension}", &stem[..end])));
-        names.find(|name| name.of_text().is_some())
-    }
 }
 
 impl Filling {
