@@ -90,6 +90,7 @@ mod tests {
 
     use futures::FutureExt;
     use lanternfold_protocol::catalog::{Coded, Name, Shelf, Splice};
+    use lanternfold_protocol::keyring::Keyring;
 
     use super::*;
 

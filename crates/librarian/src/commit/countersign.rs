@@ -152,7 +152,7 @@ impl Committer {
         _ = reply.send(verdict);
     }
 
-    async fn countersign(&mut self, members: &Members, choices: &Choices) -> Result<Verdict, Refusal> {
+    async fn countersign(&mut self, members: &Arc<Members>, choices: &Choices) -> Result<Verdict, Refusal> {
         let roster = &members.roster;
         if roster.version != choices.roster || roster.is_draft || roster.is_declaring_a_loss() {
             return Err(Refusal::Behind);

@@ -158,7 +158,8 @@ impl Put {
     /// rival, if that has the same bytes.
     pub fn barred_by(&self, same: Option<&Self>) -> Vec<NameTag> {
         let is_new = |own: &&Occupant| same.is_none_or(|same| same.occupants().all(|old| old.name != own.name));
-        let filled = self.occupants().filter(|_| self.is_one_of_many).filter(is_new);
+        let is_unchosen = self.is_one_of_many || self.must_be_a_repeat() && same.is_some();
+        let filled = self.occupants().filter(|_| is_unchosen).filter(is_new);
         filled
             .map(|occupant| NameTag::of_key(occupant.key, false))
             .chain(self.content.filter(|_| same.is_none()))
