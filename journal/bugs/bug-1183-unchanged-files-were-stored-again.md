@@ -6,12 +6,14 @@
 | --- | --- | --- |
 | Colleagues kept replacing any other document | The ledger could not tell whose serial a name had, and noted nothing | Fixed by the commit's last serial, as in [bug 1025](bug-1025-a-repeated-import-skipped-a-replacement.md) |
 | `--keep-details` or `--clear-details`, or an export's folder | Only the plain put could be left alone | Fixed: each kind has its form for one of many |
-| Two devices sync a file of over 4 MiB in turn | No librarian sees its plain bytes | **Open** |
+| Two devices sync a file of over 4 MiB in turn | No librarian sees its plain bytes | Fixed: the device compares |
 
 For the last, the librarian has only the first writer's word for what the stored chunks hold. To believe that would let a stolen writer's key plant a forgery that no `sync` ever mends, and a test of the simulation forbids it.
-A fix must derive the chunks' key from the document, so that the same bytes give the same pieces, and then reuse their row.
+So a device that does not know such a document, and has a file of its length, retrieves its stub. It encrypts the file under the stub's key, and compares the digest, which readers verify too.
+
+**What is left.** `import` keeps no ledger and does not compare, so it stores such a file again.
 
 **Tests.** `the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off`, `busy-library-makes-sync-store-again.py` and `keep-details-rewrites-unchanged-files.py`.
-`known_bug_two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone` and `two-devices-sync-a-large-file-for-ever.sh` are expected to fail.
+Also `two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone` and `1183-two-devices-sync-a-large-file-for-ever.py`.
 
-**Cost.** A writer opens each of its commits' names once.
+**Cost.** A writer opens each of its commits' names once, and makes one retrieval for each such file that is new to it.

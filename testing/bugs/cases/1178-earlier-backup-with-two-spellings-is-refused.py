@@ -19,7 +19,9 @@ new = Up(home="new")
 put = new.writer("put", "backup/documents", "--details", "backup/index.jsonl")
 got = new.reader("get", "other.txt")
 verdict(
-    got.data == b"Another ruling." and not put.code and [new.get("Peña.txt"), new.get("Peña (2).txt")] == [b"NFC", b"NFD"],
+    got.data == b"Another ruling."
+    and not put.code
+    and [new.get("Peña.txt"), new.get("Peña (2).txt")] == [b"NFC", b"NFD"],
     "all three documents, one of them under another name",
     f"put gives [{put}]; get other.txt exits with {got.code}",
 )

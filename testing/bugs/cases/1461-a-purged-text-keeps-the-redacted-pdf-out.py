@@ -14,4 +14,8 @@ write("drive/order.pdf", pdf([typed("The tenant's address is withheld.", ballast
 done = library.writer("sync", "drive")
 is_redacted = library.reader.must("get", "--long", "order.pdf").data == read("drive/order.pdf")
 has_no_text = CONTROL or library.reader("get", "order.pdf.txt").code == 3
-verdict(is_redacted and has_no_text, "the redacted PDF, without a text", f"the {'new' if is_redacted else 'old'} one; {done}")
+verdict(
+    is_redacted and has_no_text,
+    "the redacted PDF, without a text",
+    f"the {'new' if is_redacted else 'old'} one; {done}",
+)

@@ -91,15 +91,16 @@ impl List {
             list.unread_columns = row::unread_columns(&entries);
         }
         let habits = row::date_habits(&entries);
-        let spellings =
-            BTreeSet::from_iter(entries.iter().filter(|_| list.is_older).filter_map(|it| it.get("name")?.as_str()));
+        let spellings = BTreeSet::from_iter(
+            entries.iter().filter(|_| list.export.is_some()).filter_map(|it| it.get("name")?.as_str()),
+        );
         for (at, entry) in entries.iter().enumerate() {
             let wrong = |why| ListError::Entry(places[at], why);
             let mut row = Row::read(entry, path, habits).map_err(wrong)?;
             // That is how somebody says that it is a text.
             let moved = list.in_other(&row).map(|hash| format!("other-texts/{hash}"));
             row.file = moved.filter(|moved| path.with_file_name(moved).is_file()).or(row.file);
-            if let Some(name) = row.name.as_mut().filter(|_| list.is_older)
+            if let Some(name) = row.name.as_mut().filter(|_| list.export.is_some())
                 && let Some(new) = list.other_name(name, &spellings)
             {
                 list.renamed.insert(std::mem::replace(name, new.as_str().into()), new);
@@ -122,7 +123,7 @@ impl List {
     fn other_name(&self, name: &str, spellings: &BTreeSet<&str>) -> Option<Name> {
         let is_taken = |it: &str| it != name && spellings.contains(it) || self.by_name.contains_key(it);
         let as_a_text = name.strip_suffix(".txt").and_then(|pdf| self.renamed.get(pdf)?.of_text());
-        (as_a_text.is_some() || is_taken(&Name::composed(name))).then_some(())?;
+        (as_a_text.is_some() || Name::composed(name) != name && is_taken(&Name::composed(name))).then_some(())?;
         let others = (2..).map_while(|number| Name::numbered(name, number, |text| Name::new(text).ok()));
         as_a_text.into_iter().chain(others).find(|new| !is_taken(new.as_str()))
     }

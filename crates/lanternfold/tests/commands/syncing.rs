@@ -52,21 +52,13 @@ fn an_unchanged_file_costs_no_write_on_this_device_or_on_another() {
 }
 
 #[test]
-fn another_device_stores_a_file_that_goes_in_chunks_once_and_then_no_more() {
-    let user = User::with_library(0);
-    user.write("in/exhibit", crate::random_bytes(5 << 20));
-    assert_eq!(user.sync(&[]), [1, 0, 0, 0]);
-    assert_eq!(user.sync(&["--state", "other"]), [0, 1, 0, 0]);
-    assert_eq!(user.sync(&["--state", "other"]), [0, 0, 0, 1]);
-}
-
-#[test]
 fn two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone() {
     let user = User::with_library(0);
     user.write("in/exhibit", crate::random_bytes(5 << 20));
-    user.sync(&[]);
-    user.sync(&["--state", "other"]);
-    assert_eq!(user.sync(&[]), [0, 0, 0, 1], "it was stored again");
+    assert_eq!(user.sync(&[]), [1, 0, 0, 0]);
+    for device in [&["--state", "other"][..], &["--state", "other"], &[]] {
+        assert_eq!(user.sync(device), [0, 0, 0, 1], "it was stored again");
+    }
 
     let mut changed = fs::read(user.path("in/exhibit")).unwrap();
     *changed.last_mut().unwrap() ^= 1;
