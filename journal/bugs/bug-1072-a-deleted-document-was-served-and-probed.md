@@ -8,4 +8,4 @@ All reads that cover the row begin again, since otherwise its reader alone would
 **The words.** In a large library a result is tested by its name. A placeholder under a deleted name was therefore listed, as a near miss, for the deleted text's words. A search of the text now lists no document that has changed since it was indexed.
 The cost is that one whose details alone were corrected is also missing until the indexer's next round. It is counted, and that leaves [bug 1460](bug-1460-unsearched-tells-a-deleted-documents-words.md).
 
-**Tests.** Both cases `1072-…`, and `so_does_a_deletion_once_no_query_may_reach_the_document_…` in the simulation.
+**Tests.** Both cases `1072-…`.
