@@ -8,6 +8,7 @@ use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 use mail_parser::decoders::base64::base64_decode;
 
 use self::elements::{Element, Elements};
+use self::selectors::Truth;
 use self::sheets::Sheets;
 pub use self::sheets::declarations;
 use crate::prose::{Gap, Look, Prose};
@@ -82,17 +83,18 @@ fn tokens(page: &str) -> impl Iterator<Item = Token> {
 
 /// All of them, wherever they stand.
 fn sheets_of(page: &str) -> Sheets {
-    let (mut sheets, mut is_in_sheet, mut templates) = (Sheets::default(), false, 0_usize);
+    let (mut sheets, mut holds, mut templates) = (Sheets::default(), Truth::No, 0_usize);
     for token in tokens(page) {
         match token {
             Token::StartTag(tag) if *tag.name == b"template" => templates += 1,
             Token::EndTag(tag) if *tag.name == b"template" => templates = templates.saturating_sub(1),
             Token::StartTag(tag) => {
                 let media = tag.attributes.get(&b"media"[..]).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
-                is_in_sheet = *tag.name == b"style" && templates == 0 && sheets::holds_on_a_wide_screen(&media);
+                let is_a_sheet = *tag.name == b"style" && templates == 0;
+                holds = if is_a_sheet { sheets::holds_on_a_wide_screen(&media) } else { Truth::No };
             }
-            Token::String(sheet) if is_in_sheet => sheets.add(&String::from_utf8_lossy(&sheet)),
-            _ => is_in_sheet = false,
+            Token::String(sheet) if holds > Truth::No => sheets.add(&String::from_utf8_lossy(&sheet), holds),
+            _ => holds = Truth::No,
         }
     }
     sheets

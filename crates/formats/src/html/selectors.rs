@@ -70,8 +70,12 @@ enum Counting {
 }
 
 impl Truth {
-    fn of(holds: bool) -> Self {
+    pub fn of(holds: bool) -> Self {
         if holds { Self::Yes } else { Self::No }
+    }
+
+    pub fn opposite(self) -> Self {
+        [Self::Yes, Self::Perhaps, Self::No][self as usize]
     }
 }
 
@@ -203,7 +207,7 @@ impl Test {
                 place.map_or(Truth::Perhaps, |place| Truth::of(is_reached(place as i64 - b)))
             }
             Self::Any(ref list) => any(list),
-            Self::None(ref list) => [Truth::Yes, Truth::Perhaps, Truth::No][any(list) as usize],
+            Self::None(ref list) => any(list).opposite(),
         }
     }
 }
@@ -249,8 +253,14 @@ fn formula(text: &str) -> Option<(i64, i64)> {
 
 /// What follows `[`.
 fn attribute(rest: &mut &str) -> Option<Test> {
+    let mut quote = None;
     let inner;
-    (inner, *rest) = rest.split_once(']')?;
+    (inner, *rest) = rest.split_once(|sign| {
+        if quote.take_if(|open| *open == sign).is_none() && "\"'".contains(sign) {
+            quote.get_or_insert(sign);
+        }
+        sign == ']' && quote.is_none()
+    })?;
     let Some((name, value)) = inner.split_once('=') else {
         return Some(Test::Attribute(inner.trim().to_ascii_lowercase(), None, String::new(), true));
     };

@@ -125,7 +125,11 @@ fn selectors_and_queries_hide_and_show_what_a_browser_does() {
         ("@media (min-width:2000px), (max-width:40rem){p{display:none}}", "one two three four"),
         ("@media not print{p{display:none}}", "three"),
         ("@media not all and (min-width:640px){p{display:none}}", "one two three four"),
-        ("@layer base{.a{display:none}}", "two three four"),
+        ("@layer base{#d p{display:none}} p{display:block}", "one two three four"),
+        ("p{display:none} .a{@media (width >= 48rem){display:block}}", "one three"),
+        ("p{display:none} @media (min-width:60ch){.a{display:block}}", "one three"),
+        ("@media not (min-resolution:1dppx){p{display:none}}", "one two three four"),
+        ("p{display:none} [name='x[]'], .a{display:block}", "one three"),
     ] {
         let text = crate::read(format!("<html><style>{sheet}</style><body>{body}").as_bytes()).unwrap().text;
         assert_eq!(Vec::from_iter(text.split_whitespace()).join(" "), shown, "{sheet}");

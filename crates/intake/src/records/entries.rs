@@ -9,7 +9,7 @@ use super::joins::{self, Join};
 use super::layout::{Heading, Layout};
 use super::recovery::{Recovery, WEIGHED_BYTES, begins_with_a_figure};
 use super::{Fault, Found, Lines, RecordError, object};
-use crate::details::table::Entry;
+use crate::details::table::{Entry, SEPARATORS};
 
 /// Each of several files that were joined may begin with it.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -122,7 +122,7 @@ impl<R: Read> Entries<R> {
         *self.widths.entry(cells.values.len()).or_default() += usize::from(self.is_first_table);
         if self.code_page.is_none() && cells.values.iter().any(|cell| str::from_utf8(&cell.bytes).is_err()) {
             self.input.look_ahead(WEIGHED_BYTES)?;
-            self.code_page = code_page_of(self.input.ahead());
+            self.code_page = code_page_of(self.input.ahead(), layout);
         }
         self.input.ahead()[..cells.bytes.min(Heading::MOST_BYTES)].clone_into(&mut self.above);
         self.input.pass(cells.bytes);
@@ -174,9 +174,13 @@ impl<R: Read> Entries<R> {
     }
 }
 
-/// One cell is too short to tell by, so this goes by many of the lines that are not UTF-8.
-fn code_page_of(ahead: &[u8]) -> Option<&'static str> {
-    let lines = ahead.split_inclusive(|byte| b"\r\n".contains(byte)).filter(|line| str::from_utf8(line).is_err());
+/// One cell is too short to tell by, so this goes by many of its table's lines that are not UTF-8.
+fn code_page_of(ahead: &[u8], layout: &Layout) -> Option<&'static str> {
+    let is_a_row = |line: &&[u8]| SEPARATORS.iter().all(|&separator| layout.heading(line, separator).is_none());
+    let lines = ahead
+        .split_inclusive(|byte| b"\r\n".contains(byte))
+        .take_while(is_a_row)
+        .filter(|line| str::from_utf8(line).is_err());
     let letters = lines.flatten().map(|&byte| byte.max(b' ')).take(WEIGHED_BYTES);
     lanternfold_text::decode(&Vec::from_iter(letters))?.assumed
 }

@@ -53,8 +53,11 @@ impl Recovery<'_> {
     /// A line of prose may have as many commas as a row. But it has spaces after them, or they part thousands.
     fn looks_like_a_row(&self, line: &[u8]) -> bool {
         let cells = Vec::from_iter(line.splitn(self.heading.most_cells() + 1, |&byte| byte == self.heading.separator));
-        let [_, second, ..] = cells[..] else { return false };
-        let is_a_figure = self.heading.separator == b',' && !self.has_figures && begins_with_a_figure(line);
+        let [first, second, ..] = cells[..] else { return false };
+        let is_a_sum = second.starts_with(b"0")
+            || first.iter().rfind(|it| !it.is_ascii_digit()).is_some_and(|it| *it == b'$' || !it.is_ascii());
+        let is_a_figure =
+            self.heading.separator == b',' && (!self.has_figures || is_a_sum) && begins_with_a_figure(line);
         let is_prose = second.starts_with(b" ") && !second.starts_with(b"  ") && !self.heading.is_padded();
         // Another bad row, whose quoted values may have separators in them.
         let opens_a_value = cells.len() > self.heading.most_cells() && cells.iter().any(|cell| cell.starts_with(b"\""));
