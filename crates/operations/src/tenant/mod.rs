@@ -201,8 +201,6 @@ impl Tenant {
     /// Signs the first of the two rosters by which the library goes on from whatever most servers hold. [`Self::publish`]
     /// puts both in force.
     pub fn declare_loss(&self) -> Result<()> {
-        /// More rosters than a tenant publishes between a backup and its use.
-        const SKIPPED: u64 = 10_000;
         let (mut roster, mut vault) = self.next()?;
         // What is given up may include rosters, whose keys people have.
         vault.renew();
@@ -211,7 +209,7 @@ impl Tenant {
             let (now, last) = (self.surroundings.unix_seconds(), self.in_force()?.1.version);
             let age = now.saturating_sub(self.notes().filed_unix_seconds.unwrap_or(now));
             // The later of two uses of one backup must skip what followed the earlier too.
-            let skipped = SKIPPED + (100 * age).isqrt();
+            let skipped = Charters::SKIPPED + (100 * age).isqrt();
             roster.version =
                 roster.version.max(last + skipped.min((Charters::VERSIONS - last % Charters::VERSIONS) / 4));
         }

@@ -265,10 +265,12 @@ impl Tenant {
         let mut vault = old.keys.recover(&self.recovery)?;
         // Their credentials end with the old root key.
         vault.collections.unrecorded.clear();
+        // A change of root key may be among the rosters that a loss gave up.
+        let skipped = if old.version % Charters::VERSIONS > Charters::SKIPPED { Charters::SKIPPED } else { 0 };
         let mut roster = Roster {
             keeps_checking: old.checks_commits(),
             charters: self.charters.clone(),
-            version: self.charters.era() * Charters::VERSIONS + 1,
+            version: self.charters.era() * Charters::VERSIONS + skipped + 1,
             annex: Annex {
                 dismissed: old.annex.dismissed.clone(),
                 untold: departures::untold_servers(&self.dir, &old)?,

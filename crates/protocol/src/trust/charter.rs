@@ -91,6 +91,8 @@ impl Charters {
     /// The rosters that one root key can sign. Each key has the next so many versions, so however high a thief counts,
     /// the next key's first roster is higher.
     pub const VERSIONS: u64 = 1_000_000;
+    /// More rosters than a tenant publishes between a backup and its use. A loss skips so many versions, and so does each later root key.
+    pub const SKIPPED: u64 = 10_000;
 
     /// The era in which a roster of this version is signed.
     pub fn era_of(version: u64) -> u64 {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Members;
 use crate::catalog::{Head, SnapshotId};
 use crate::trust::encoding::encode;
-use crate::trust::{Digest, PublicKey};
+use crate::trust::{Charters, Digest, PublicKey};
 
 /// One break in a library's history. Every roster lists all that there have been.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +64,12 @@ impl Epoch {
     /// Whether it gives up `head`: one from before it that goes beyond the snapshot that is kept, or takes its place.
     pub fn drops(&self, head: &Head) -> bool {
         self.drops_snapshot(head.id, head.roster)
+    }
+
+    /// Whether the root key that it brought in left this version out, as one that a lost key may have used.
+    pub fn has_skipped(&self, version: u64) -> bool {
+        let first = Charters::era_of(self.since) * Charters::VERSIONS;
+        self.since > first + Charters::SKIPPED && (first..first + Charters::SKIPPED).contains(&version)
     }
 
     /// Whether `later` are the epochs of a library that was migrated again, after going back from a try with the `earlier`.

@@ -215,7 +215,11 @@ impl Roster {
 
     /// Whether a snapshot that was committed under this version of the roster has been declared lost.
     pub fn has_lost(&self, id: SnapshotId, committed_under: u64) -> bool {
-        self.epochs.iter().any(|epoch| epoch.cause == EpochCause::Loss && epoch.drops_snapshot(id, committed_under))
+        self.epochs.iter().any(|epoch| match epoch.cause {
+            EpochCause::Loss => epoch.drops_snapshot(id, committed_under),
+            EpochCause::StolenRoot => epoch.has_skipped(committed_under),
+            EpochCause::Migration => false,
+        })
     }
 
     /// The first of the two rosters that declare a loss. No write is acknowledged under it, so the second keeps them all.
