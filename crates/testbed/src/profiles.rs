@@ -53,7 +53,7 @@ pub fn hand_out(
             library: tenant.public(),
             secret_key,
             generated: Some(generated.to_string()),
-            keys: vault.keyring_of(&Claimant { key: credential.key, role, groups: Vec::new() }),
+            keys: vault.keyring_of(&Claimant::from(&credential)),
             credential: Signed::new(&credential, tenant),
             roster: signed.clone(),
         };

@@ -37,14 +37,15 @@ impl NetworkHalf {
     }
 
     pub(crate) fn has_outdated_keys(&self) -> bool {
-        self.keys.ring().edition() < self.members().roster.keys.edition
+        let (ring, keys) = (self.keys.ring(), &self.members().roster.keys);
+        ring.edition() < keys.edition || ring.last_minute().is_none() && keys.collection_count() > 0
     }
 
     /// Asks a librarian if the roster has a later edition than our ring, and waits briefly for the reply.
     pub(crate) async fn keep_keys_current(&self) {
         let (members, keys) = (self.members(), &self.keys);
         let edition = members.roster.keys.edition;
-        if keys.ring().edition() >= edition {
+        if !self.has_outdated_keys() {
             return;
         }
         keys.take_spare(&members);

@@ -87,7 +87,7 @@ impl<'a> Draft<'a> {
         }
         Self {
             members,
-            keyring,
+            keyring: keyring.at(choices.unix_seconds).into(),
             parent,
             stripe_cache,
             archivist,
