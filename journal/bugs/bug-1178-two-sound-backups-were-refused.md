@@ -1,6 +1,6 @@
 # Bug 1178: two sound backups were refused
 
-**Partly fixed.** The second fix has yet to be seen to work. Found by a review of the operator's tools, made within the project.
+**Fixed.** Found by a review of the operator's tools, made within the project.
 
 | Refused | Cause | Fix |
 | --- | --- | --- |
