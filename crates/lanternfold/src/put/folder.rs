@@ -108,6 +108,9 @@ impl Walk {
     fn leads_through_an_excluded_link(&self, link: &Path) -> std::io::Result<bool> {
         let target = PathBuf::from_iter(link.with_file_name(link.read_link()?).components());
         for next in target.ancestors().take_while(|&it| Some(it) != link.parent()).filter(|it| it.is_symlink()) {
+            if self.real_root.starts_with(next.canonicalize()?) {
+                break;
+            }
             let place = next.with_file_name(".").canonicalize()?.join(next.file_name().unwrap_or_default());
             let below = target.strip_prefix(next).unwrap_or(Path::new(""));
             if is_excluded(&self.excluded, &self.way_to(&place.join(below)))
