@@ -160,7 +160,8 @@ impl Header {
 
     /// A format's number, and then the fields in postcard, sealed for everybody.
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
-        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &encode(&(self, self.documents)))?].concat())
+        let plain = [encode(self), self.documents.as_ref().map(encode).unwrap_or_default()].concat();
+        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
     }
 
     /// Reads what [`Self::seal`] wrote.
@@ -169,7 +170,7 @@ impl Header {
         let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
         let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
         let (header, rest) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Format)?;
-        let header = Self { is_former: format != FORMAT, documents: decode(rest).unwrap_or_default(), ..header };
+        let header = Self { is_former: format != FORMAT, documents: decode(rest).ok(), ..header };
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 
