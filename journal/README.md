@@ -216,39 +216,44 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
 | 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Partly fixed |
 | 831 | [Nobody rebuilt a checkpoint that every server had lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Partly fixed |
-| 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Open |
+| 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Partly fixed |
 | 1015 | [`replace-root` went back to replaced servers, or left some serving old versions](bugs/bug-1015-back-to-replaced-servers.md) | Partly fixed |
 | 1031 | [No server started if all had lost the newest checkpoint](bugs/bug-1031-a-checkpoint-on-no-disk.md) | Partly fixed |
 | 1057 | [A search found a PDF's blacked-out words](bugs/bug-1057-blacked-out-words-are-found.md) | Partly fixed |
 | 1064 | [A removed member could fetch earlier documents](bugs/bug-1064-earlier-documents-for-a-removed-member.md) | Partly fixed |
+| 1066 | [An expired credential's keys opened later documents](bugs/bug-1066-expired-keys-opened-later-documents.md) | Partly fixed |
+| 1072 | [A deleted long document was still served, and a search told a deleted document's words](bugs/bug-1072-a-deleted-document-was-served-and-probed.md) | Partly fixed |
+| 1104 | [Quote changed figures and words](bugs/bug-1104-quote-changed-figures-and-words.md) | Partly fixed |
 | 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Partly fixed |
 | 1108 | [`--citing` missed citers in silence](bugs/bug-1108-citers-were-missed-in-silence.md) | Partly fixed |
 | 1109 | [`--citing` and citations' links gave another case](bugs/bug-1109-citers-of-another-case.md) | Partly fixed |
-| 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Open |
+| 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Partly fixed |
 | 1117 | [Whole parts of a file were not searched, and nothing said so](bugs/bug-1117-parts-are-not-searched.md) | Partly fixed |
 | 1118 | [Names were garbled in silence](bugs/bug-1118-names-are-garbled.md) | Partly fixed |
 | 1123 | [The page's smaller untruths](bugs/bug-1123-the-pages-smaller-untruths.md) | Partly fixed |
+| 1153 | [A slow line passed for an outage](bugs/bug-1153-a-slow-line-passed-for-an-outage.md) | Partly fixed |
+| 1161 | [On a librarian's slow line, long documents could not be deleted or put together](bugs/bug-1161-long-documents-on-a-librarians-slow-line.md) | Partly fixed |
+| 1163 | [A distant librarian kept a new member out](bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) | Partly fixed |
 | 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
 | 1301 | [If every node goes back to one backup, a new device reads replaced versions](bugs/bug-1301-every-node-goes-back-to-one-backup.md) | Open |
 | 1308 | [After going back, the next migration was called a fork](bugs/bug-1308-a-second-migration-was-called-a-fork.md) | Partly fixed |
 | 1310 | [A purged version came back as `older` from old copies](bugs/bug-1310-a-purged-version-returns-from-copies.md) | Partly fixed |
-| 1314 | [One upload gets old copies served, although a relay or a librarian ran on](bugs/bug-1314-one-upload-releases-old-copies.md) | Open |
-| 1315 | [A pilot with four empty disks and one server down does not rebuild](bugs/bug-1315-a-pilot-with-empty-and-silent-servers-is-stuck.md) | Open |
-| 1320 | [`--readmit` let in somebody who was revoked before the backup](bugs/bug-1320-readmit-let-in-an-earlier-leaver.md) | Partly fixed |
-| 1321 | [After a restore and a declared loss, a device kept given-up keys](bugs/bug-1321-a-device-kept-given-up-keys.md) | Partly fixed |
-| 1322 | [One `get` stopped a library that was restored with its tenant's folder](bugs/bug-1322-one-reader-stopped-a-restored-library.md) | Partly fixed |
-| 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Open |
-| 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Open |
 | 1352 | [400 puts of one name at once take over a minute](bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md) | Open |
-| 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Open |
-| 1363 | [Under about 870 kbit/s up, a document of over 6 MB can never be stored](bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md) | Open |
-| 1364 | [Once the relays are newer than a profile, each command shows its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Open |
-| 1365 | [The browser kept catalogs that nothing renewed](bugs/bug-1365-the-browser-kept-catalogs-that-nothing-renewed.md) | Partly fixed |
-| 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Open |
+| 1363 | [Under about 870 kbit/s up, a document of over 6 MB can never be stored](bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md) | Partly fixed |
 | 1368 | [A long upload is refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Open |
-| 1373 | [A library does not start if most servers have their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Open |
 | 1380 | [A web page's visible words were dropped in silence](bugs/bug-1380-shown-words-were-taken-for-hidden.md) | Partly fixed |
-| 1382 | [In a large library, `found` on a later page counts earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Open |
+| 1411 | [Cited by listed the citers of the case that had since taken the open document's name](bugs/bug-1411-cited-by-listed-the-next-cases-citers.md) | Partly fixed |
+| 1412 | [A new member's open reader is told that she is none, just after `collection add`](bugs/bug-1412-an-open-reader-misses-a-new-membership.md) | Open |
+| 1413 | [A piece that cannot be rebuilt draws 400 MB a second between idle servers](bugs/bug-1413-a-lost-stripe-draws-traffic-for-ever.md) | Open |
+| 1414 | [Deleting other long documents fails a long read](bugs/bug-1414-deleting-others-fails-a-long-read.md) | Open |
+| 1440 | [Connections that had died silently refused the next request](bugs/bug-1440-dead-connections-refused-a-request.md) | Partly fixed |
+| 1442 | [Librarians that restart in turn spoil a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Open |
+| 1450 | [One `get` stopped a library that was restored to before a change of root key](bugs/bug-1450-a-lost-change-of-root-key.md) | Partly fixed |
+| 1460 | [Until an indexer runs, a reader can test which words a deleted document had](bugs/bug-1460-unsearched-tells-a-deleted-documents-words.md) | Open |
+| 1462 | [A purge that was made while the library had gone back was undone by the next `sync`](bugs/bug-1462-a-purge-while-gone-back-left-no-mark.md) | Partly fixed |
+| 1470 | [A cloned machine used its pads twice](bugs/bug-1470-a-cloned-machine-used-its-pads-twice.md) | Partly fixed |
+| 1471 | [Whoever listens at a stopped room's fixed port is sent its token](bugs/bug-1471-a-stopped-rooms-port-gets-its-token.md) | Open |
+| 1472 | [The time that a list took to open showed its collection's size](bugs/bug-1472-opening-a-list-showed-its-size.md) | Partly fixed |
 
 ### Closed
 
@@ -298,12 +303,17 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1062 | [A library that was restored from an export let revoked people in](bugs/bug-1062-a-restore-let-revoked-people-in.md) | Fixed |
 | 1063 | [`replace-root` undid a revocation or a removal](bugs/bug-1063-a-new-root-let-leavers-back-in.md) | Fixed |
 | 1065 | [After a restore the same keys came again](bugs/bug-1065-the-same-keys-twice.md) | Fixed |
+| 1067 | [A key that the provider had withdrawn read on, and a removed subject came back with the earlier issuer](bugs/bug-1067-a-withdrawn-key-read-on.md) | Fixed |
+| 1068 | [A caller's next step showed a document's size, or how common a word is](bugs/bug-1068-the-next-step-showed-what-was-read.md) | Fixed |
 | 1069 | [Ctrl-C in `get -o` left a hidden part of the document, which `sync` then published](bugs/bug-1069-an-interrupted-get-left-a-part.md) | Fixed |
+| 1070 | [A purge succeeded, and the document was whole in the copies that the guides had operators make](bugs/bug-1070-a-purge-left-the-document-in-copies.md) | Fixed |
+| 1071 | [A purge left words and titles on devices, and pieces on a server and a worker](bugs/bug-1071-a-purge-left-words-titles-and-pieces.md) | Fixed |
 | 1073 | [`get -o` let more people read a file than could before](bugs/bug-1073-get-widened-who-may-read.md) | Fixed |
 | 1074 | [A file's name reached the terminal with its escape codes](bugs/bug-1074-file-names-steered-the-terminal.md) | Fixed |
 | 1101 | [A form's choices were dropped, and the sentence read on](bugs/bug-1101-choices-are-dropped.md) | Fixed |
 | 1102 | [Deleted, hidden and struck-out words were live, and live ones struck out](bugs/bug-1102-hidden-words-are-live.md) | Fixed |
 | 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
+| 1105 | [A quotation's citation had a wrong name or opinion, or lacked its date or note](bugs/bug-1105-a-quotations-citation-was-wrong.md) | Fixed |
 | 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
 | 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
 | 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
@@ -312,12 +322,25 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1114 | [Paging skipped documents in a large library](bugs/bug-1114-paging-skipped-documents.md) | Fixed |
 | 1115 | [A large library missed citations of no known form, and words such as Wal-Mart](bugs/bug-1115-words-without-labels.md) | Fixed |
 | 1119 | [Words were joined, split or misspelled](bugs/bug-1119-words-are-joined-or-split.md) | Fixed |
+| 1120 | [The indexer undid the reading of scans, and took Tesseract's failure for an empty page](bugs/bug-1120-scans-were-left-unread-in-silence.md) | Fixed |
 | 1121 | [A hint changed the outcome of `orText`](bugs/bug-1121-a-hint-missed-a-new-text.md) | Fixed |
 | 1122 | [A sound PDF was called damaged](bugs/bug-1122-sound-pdf-called-damaged.md) | Fixed |
+| 1151 | [Silent name servers stopped writes, and a dead one passed for an outage](bugs/bug-1151-silent-name-servers-stopped-writes.md) | Fixed |
+| 1154 | [A Node reader that was paused stalled for up to six times as long](bugs/bug-1154-a-paused-node-reader-stalled.md) | Fixed |
+| 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Fixed |
 | 1156 | [One damaged hint stalled the Node reader](bugs/bug-1156-a-damaged-hint-stalled-the-reader.md) | Fixed |
+| 1157 | [One liar stopped direct reads of over 16 slots](bugs/bug-1157-one-liar-stopped-direct-long-reads.md) | Fixed |
+| 1164 | [A sound log was called rewritten](bugs/bug-1164-a-missing-key-was-called-forgery.md) | Fixed |
 | 1165 | [Commands aborted half way when standard error was full or closed](bugs/bug-1165-a-full-log-aborted-the-command.md) | Fixed |
+| 1168 | [Servers and librarians kept replaced long documents in memory](bugs/bug-1168-replaced-long-documents-stayed-in-memory.md) | Fixed |
 | 1169 | [One JSON record of 100 MB took over 2 GiB, and ended an import](bugs/bug-1169-one-json-record-took-gigabytes.md) | Fixed |
+| 1170 | [Somebody in many groups read only until her first token ended, and a token with fractions of a second was called damaged](bugs/bug-1170-sound-tokens-were-refused.md) | Fixed |
+| 1171 | [An emptied cache stalled the indexer for hours, and a removed one for good](bugs/bug-1171-a-lost-cache-stalled-the-indexer.md) | Fixed |
+| 1173 | [A promoted admin kept a reader's keys](bugs/bug-1173-a-promoted-admin-kept-a-readers-keys.md) | Fixed |
 | 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
+| 1177 | [A long upload waited 14 s in an outage](bugs/bug-1177-a-long-upload-waited-out-an-outage.md) | Fixed |
+| 1178 | [Two sound backups were refused](bugs/bug-1178-two-sound-backups-were-refused.md) | Fixed |
+| 1181 | [Three of the guides' own steps misled or failed](bugs/bug-1181-the-guides-own-steps-misled.md) | Fixed |
 | 1184 | [An excluded link to an unreadable folder failed every sync](bugs/bug-1184-an-excluded-link-failed-every-sync.md) | Fixed |
 | 1302 | [An open client's search by name missed documents, and could abort](bugs/bug-1302-a-search-missed-the-end-of-many-changes.md) | Fixed |
 | 1303 | [Node did not know what the command on the same device had seen](bugs/bug-1303-node-kept-its-marks-apart.md) | Fixed |
@@ -329,24 +352,55 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1311 | [`sync` uploaded an excluded folder through a link to its parent](bugs/bug-1311-a-link-to-its-parent-uploaded-an-excluded-folder.md) | Fixed |
 | 1312 | [`import` refused a JSON record for a field that it did not need](bugs/bug-1312-import-refused-json-for-an-unneeded-field.md) | Fixed |
 | 1313 | [The Node package passed over `isOneOfMany` beside `keepDetails`, and so undid a purge](bugs/bug-1313-node-keep-details-undid-a-purge.md) | Fixed |
+| 1314 | [One upload got old copies served, although a relay or a librarian ran on](bugs/bug-1314-one-upload-releases-old-copies.md) | Fixed |
+| 1315 | [A pilot with four empty disks and one server down did not rebuild](bugs/bug-1315-a-pilot-with-empty-and-silent-servers-is-stuck.md) | Fixed |
+| 1320 | [`--readmit` let in somebody who was revoked before the backup](bugs/bug-1320-readmit-let-in-an-earlier-leaver.md) | Fixed |
+| 1321 | [After a restore and a declared loss, a device kept given-up keys](bugs/bug-1321-a-device-kept-given-up-keys.md) | Fixed |
+| 1322 | [One `get` stopped a library that was restored with its tenant's folder](bugs/bug-1322-one-reader-stopped-a-restored-library.md) | Fixed |
 | 1330 | [`sync` into a closed pipe exited with 0 though files had failed](bugs/bug-1330-a-closed-pipe-hid-a-failed-sync.md) | Fixed |
 | 1331 | [A given citation lost its opening bracket](bugs/bug-1331-a-citation-lost-its-bracket.md) | Fixed |
 | 1334 | [`import` took a sound row for the heading of a joined table](bugs/bug-1334-import-took-a-row-for-a-heading.md) | Fixed |
 | 1335 | [`sync --delete` deleted a document whose file had moved to a purged name](bugs/bug-1335-sync-deleted-what-a-purge-kept-from-moving.md) | Fixed |
+| 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Fixed |
 | 1337 | [A backup came back without a redacted copy, with exit code 0](bugs/bug-1337-a-backup-came-back-without-a-redacted-copy.md) | Fixed |
 | 1338 | [`put --keep-details` of the same file brought back guesses that were corrected away](bugs/bug-1338-keep-details-brought-guesses-back.md) | Fixed |
+| 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Fixed |
 | 1350 | [An ordinary folder was taken for an export, and `sync --delete` deleted its documents](bugs/bug-1350-a-folder-was-taken-for-an-export.md) | Fixed |
 | 1351 | [`put --details` took a forged collection whose folder was a link](bugs/bug-1351-a-forged-collection-passed-behind-a-link.md) | Fixed |
 | 1360 | [`salvage` saved nothing if it was also given older copies](bugs/bug-1360-salvage-preferred-an-older-copy.md) | Fixed |
 | 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Fixed |
+| 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Fixed |
+| 1364 | [Once the relays were newer than a profile, each command showed its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Fixed |
+| 1365 | [The browser kept catalogs that nothing renewed](bugs/bug-1365-the-browser-kept-catalogs-that-nothing-renewed.md) | Fixed |
 | 1366 | [A hint overrode the collection that `get` was given](bugs/bug-1366-a-hint-overrode-the-collection.md) | Fixed |
+| 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Fixed |
 | 1369 | [A misspelled purge exited with 0](bugs/bug-1369-a-misspelled-purge-passed.md) | Fixed |
 | 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
 | 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
 | 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
+| 1373 | [A library did not start if most servers had their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Fixed |
 | 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
 | 1381 | [A stamp's frame took letters out of a PDF's words](bugs/bug-1381-a-line-took-letters-from-words.md) | Fixed |
+| 1382 | [In a large library, `found` on a later page counted earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Fixed |
 | 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
+| 1400 | [Whoever followed the guides got one librarian, whose stolen key can destroy anything](bugs/bug-1400-the-guides-gave-one-librarian.md) | Fixed |
+| 1401 | [`import` took a joined table's heading for a row, and stored another column as every later text](bugs/bug-1401-import-took-a-heading-for-a-row.md) | Fixed |
+| 1402 | [A link in a backup added forged documents past the hash that is kept elsewhere](bugs/bug-1402-a-link-added-documents-to-a-backup.md) | Fixed |
+| 1403 | [One bad record still took all after it, and the count hid that](bugs/bug-1403-one-bad-record-took-all-after-it.md) | Fixed |
+| 1404 | [`import` guessed a code page for each cell, and stored short ones garbled](bugs/bug-1404-import-guessed-an-encoding-for-each-cell.md) | Fixed |
+| 1405 | [`sync` published an excluded folder through a second link, if that folder was itself a link](bugs/bug-1405-a-link-led-through-an-excluded-link.md) | Fixed |
+| 1406 | [Node's search by name gave another case as a plain match](bugs/bug-1406-node-search-dropped-its-warnings.md) | Fixed |
+| 1407 | [`put --details` stored shifted or swapped details](bugs/bug-1407-a-list-of-details-shifted-its-cells.md) | Fixed |
+| 1408 | [The guide's upgrade stranded a library between two wire versions](bugs/bug-1408-the-guides-upgrade-stranded-a-library.md) | Fixed |
+| 1409 | [In a chosen collection, Node said that nothing cites a ruling that is cited](bugs/bug-1409-node-found-no-citers-of-a-missing-name.md) | Fixed |
+| 1410 | [After a real unmount and mount, servers refused every write until they were restarted](bugs/bug-1410-remounted-folders-stopped-writes.md) | Fixed |
+| 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
+| 1461 | [Once a long PDF's text was purged, `sync` never stored the redacted PDF](bugs/bug-1461-a-purged-text-kept-the-redacted-pdf-out.md) | Fixed |
+| 1463 | [After the upgrade, a long log kept every folder out, and each try stopped all writes](bugs/bug-1463-a-long-log-stopped-every-write.md) | Fixed |
+| 1464 | [Adding the same files again in the page brought a purged text back](bugs/bug-1464-the-page-brought-a-purged-text-back.md) | Fixed |
+| 1480 | [A PDF whose font maps English to another alphabet counted as searched](bugs/bug-1480-english-in-another-alphabet.md) | Fixed |
+| 1481 | [A dropped folder went to the collection that was chosen next](bugs/bug-1481-a-dropped-folder-went-to-the-next-collection.md) | Fixed |
+| 1482 | [The same file brought back a guess whose removal was the only correction](bugs/bug-1482-the-same-file-undid-the-only-correction.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
