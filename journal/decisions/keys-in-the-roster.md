@@ -66,7 +66,7 @@ So one change of members sends 60,000 open devices 2 GB of rings, and at 4,096 c
 | Members fill the roster, and no revocation fits | They may take half. The cost of downloading it stays |
 | The first roster of a revocation still lists the librarian | The secret changes in that first roster |
 | Servers should refuse commits under an old generation | Not done: that would also refuse to stage again a commit that is already in the register. A librarian asks another server for the roster every second or three, and one that can commit reaches 28 that have it, so it knows within 13 tries |
-| A removal at the provider has no bound | Turning by the clock would make every device need a librarian each period. A collection's documents have since got [keys that are handed out ahead](../bugs/bug-1066-expired-keys-opened-later-documents.md), up to each person's expiry |
+| A removal at the provider has no bound | True. It is a procedure in the manual. Turning by the clock would make every device need a librarian each period |
 
 ## What a second review found in the code
 

@@ -55,9 +55,7 @@ impl Front {
                 |it: &Credential| it.expires_unix_seconds <= unix_seconds() && !self.access.owes_a_proof(&it.key);
             let vouched = vouched.and_then(|it| if is_out(&it.credential) { Err(expired()) } else { Ok(it) });
             let vouched = vouched.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
-            Ok::<_, Rejection>(
-                self.access.admit_vouched(vouched.credential)?.having(vouched.signed_in, vouched.until_unix_seconds),
-            )
+            Ok::<_, Rejection>(self.access.admit_vouched(vouched.credential)?.having(vouched.signed_in))
         };
         let caller = timeout(STRANGER_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
         connection.note_caller(&caller);

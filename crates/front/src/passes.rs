@@ -39,8 +39,6 @@ pub struct Passes {
 pub struct Vouched {
     pub credential: Credential,
     pub signed_in: Option<Arc<SignedIn>>,
-    /// When its voucher expires. The pass, and with it `credential`, may do so sooner.
-    pub until_unix_seconds: u64,
     /// Until when it counts while no librarian could renew it.
     ends_unix_seconds: u64,
     ticket: Option<Grounds>,
@@ -111,10 +109,9 @@ impl Passes {
             }
             _ => return Err(Rejection::forbidden("tokens are for librarians, and tickets for relays")),
         };
-        let until_unix_seconds = credential.expires_unix_seconds;
         credential.expires_unix_seconds = credential.expires_unix_seconds.min(pass.until_unix_seconds);
         let ends_unix_seconds = ticket.map_or(0, |it| it.ends_unix_seconds).min(pass.until_unix_seconds);
-        Ok(Vouched { credential, signed_in, until_unix_seconds, ends_unix_seconds, ticket })
+        Ok(Vouched { credential, signed_in, ends_unix_seconds, ticket })
     }
 
     /// Whether one that pages can call has lately replied. Callers share each look.

@@ -3,7 +3,7 @@
 use lanternfold_protocol::catalog::Person;
 use lanternfold_protocol::keyring::{Claimant, CollectionId};
 use lanternfold_protocol::messages::GetTicket;
-use lanternfold_protocol::trust::Ticket;
+use lanternfold_protocol::trust::{Credential, Ticket};
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -22,9 +22,8 @@ impl Librarian {
             return Ok(());
         }
         let Some(autograph) = &write.warrant().autograph else { return self.may_write(None, write.collection()) };
-        let (credential, groups) = self.signer(members, autograph).await?;
-        let signer =
-            by.filter(|sender| sender.key == credential.key).map(|_| Claimant { groups, ..(&credential).into() });
+        let (Credential { key, role, .. }, groups) = self.signer(members, autograph).await?;
+        let signer = by.filter(|sender| sender.key == key).map(|_| Claimant { key, role, groups });
         self.may_write(signer, write.collection())
     }
 

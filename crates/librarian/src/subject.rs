@@ -37,8 +37,7 @@ impl Subject {
         let by = by.ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
         let put = |upload: Upload| {
             let upload = upload.afresh(Limits::of(roster)).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-            let dated = name.collection().is_titled().then(|| keyring.at(unix_seconds));
-            Put::new(&roster.scheme, dated.as_ref().unwrap_or(keyring), id, &name, upload)
+            Put::new(&roster.scheme, keyring, id, &name, upload)
         };
         let edit = match change {
             Change::Delete => Edit::Delete,

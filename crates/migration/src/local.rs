@@ -121,7 +121,7 @@ async fn build(
     for file in fs::read_dir(dir)?.flatten().filter(|file| file.path().extension().is_some_and(|end| end == "toml")) {
         if let Some(profile) = read_toml::<Profile>(&file.path()).ok().filter(|profile| profile.library == library) {
             let credential = profile.credential.open(&library).ok().filter(|it| !roster.revoked.contains(&it.key));
-            let person = credential.map(|it| Claimant::from(&it));
+            let person = credential.map(|it| Claimant { key: it.key, role: it.role, groups: Vec::new() });
             let keys = person.map(|person| vault.keyring_of(&person)).unwrap_or_default();
             write(
                 &new.join(file.file_name()),

@@ -46,12 +46,8 @@ fn main() {
             vault.lock(&mut next, &root, &keys).map(|()| next).unwrap()
         });
         let vault = time("a librarian opens them", || roster.keys.open(&root).unwrap());
-        let person = Claimant {
-            key: root.public(),
-            role: Role::Reader,
-            groups: groups.into_iter().take(100).collect(),
-            expires_unix_seconds: 1_800_000_000,
-        };
+        let person =
+            Claimant { key: root.public(), role: Role::Reader, groups: groups.into_iter().take(100).collect() };
         let reply = time("it hands out a ring", || roster.keys.pad(&vault.keyring_of(&person)));
         time("a device checks that", || roster.keys.check(&reply).unwrap());
         println!("  {} bytes in the roster, and {} in the reply", encode(&roster.keys).len(), reply.len());

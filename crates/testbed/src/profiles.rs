@@ -53,7 +53,7 @@ pub fn hand_out(
             library: tenant.public(),
             secret_key,
             generated: Some(generated.to_string()),
-            keys: vault.keyring_of(&Claimant::from(&credential)),
+            keys: vault.keyring_of(&Claimant { key: credential.key, role, groups: Vec::new() }),
             credential: Signed::new(&credential, tenant),
             roster: signed.clone(),
         };

@@ -306,7 +306,7 @@ impl Library {
         };
         crate::tenant::note_issued(self, credential.clone());
         let vault = self.rosters.lock()[0].keys.open(&self.tenant).expect("the first root key opens the first keys");
-        let keys = vault.keyring_of(&Claimant::from(&credential));
+        let keys = vault.keyring_of(&Claimant { key: credential.key, role, groups: Vec::new() });
         let profile = Profile {
             library: self.tenant.public(),
             secret_key: machine.key.clone(),

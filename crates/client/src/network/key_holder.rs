@@ -62,7 +62,7 @@ impl KeyHolder {
         self.owner.lock().clone()
     }
 
-    /// Takes up the stored ring, if that is newer, and was not handed out for an earlier credential of this key.
+    /// Takes up the stored ring, if that is newer, and was not handed out for another role that this key had.
     pub async fn resume(&self, members: &Members) {
         let Some(owner) = &self.owner() else { return };
         let Some(stored) = self.state.keyring(owner).await else { return };
@@ -70,8 +70,7 @@ impl KeyHolder {
         let all = if stored.edition() == keys.edition { keys.collection_count() } else { given.collections().count() };
         let has_enough = !matches!(self.role, Role::Admin | Role::Indexer) || stored.collections().count() >= all;
         let is_for_the_role = has_enough && stored.holds(CollectionId::STAFF) == (self.role == Role::Admin);
-        let is_newer = (stored.edition(), stored.last_minute()) > (given.edition(), given.last_minute());
-        if is_for_the_role && is_newer && stored.last_minute() >= given.last_minute() {
+        if is_for_the_role && stored.edition() > given.edition() {
             *self.ring.lock() = stored.into();
         }
     }

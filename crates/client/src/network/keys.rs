@@ -37,15 +37,14 @@ impl NetworkHalf {
     }
 
     pub(crate) fn has_outdated_keys(&self) -> bool {
-        let (ring, keys) = (self.keys.ring(), &self.members().roster.keys);
-        ring.edition() < keys.edition || ring.last_minute().is_none() && keys.collection_count() > 0
+        self.keys.ring().edition() < self.members().roster.keys.edition
     }
 
     /// Asks a librarian if the roster has a later edition than our ring, and waits briefly for the reply.
     pub(crate) async fn keep_keys_current(&self) {
         let (members, keys) = (self.members(), &self.keys);
         let edition = members.roster.keys.edition;
-        if !self.has_outdated_keys() {
+        if keys.ring().edition() >= edition {
             return;
         }
         keys.take_spare(&members);

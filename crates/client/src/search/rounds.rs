@@ -10,10 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, TextIndex};
-use lanternfold_protocol::keyring::{CollectionId, Keyring, Minute, NoKey};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::runtime::Instant;
-use lanternfold_protocol::trust::unix_seconds;
 use lanternfold_text::{Address, Directory, Found, Header, Keys, Question, SearchPlan, Unreadable};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -119,12 +118,7 @@ impl From<Directories> for ByGeneration {
 
 impl Keys for IndexKeys<'_> {
     fn seal(&self, collection: u16, context: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
-        Some(
-            self.0
-                .dated_sealer(CollectionId(collection), Minute::of(unix_seconds()))
-                .ok()?
-                .seal(PURPOSE, context, plain),
-        )
+        Some(self.0.sealer(CollectionId(collection)).ok()?.seal(PURPOSE, context, plain))
     }
 
     fn open(&self, collection: u16, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {

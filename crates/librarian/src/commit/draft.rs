@@ -87,7 +87,7 @@ impl<'a> Draft<'a> {
         }
         Self {
             members,
-            keyring: keyring.at(choices.unix_seconds).into(),
+            keyring,
             parent,
             stripe_cache,
             archivist,

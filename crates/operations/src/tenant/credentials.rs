@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use lanternfold_node::settings::{read_toml_or_default, write_toml};
 use lanternfold_node::{BadInput, bad_input, require};
-use lanternfold_protocol::keyring::{Claimant, Keyring, Vault, Wrapped};
+use lanternfold_protocol::keyring::{Claimant, Keyring, Wrapped};
 use lanternfold_protocol::trust::encoding::{armored, encode};
 use lanternfold_protocol::trust::{
     Credential, Digest, HolderTag, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
@@ -90,6 +90,7 @@ impl Tenant {
         );
         require!(roster.nodes().all(|(_, node)| node.key != key), "this key is a node's");
         let standing = next.annex.dismissed.get(&HolderTag::of(&holder)).copied().unwrap_or(0);
+        let ring = vault.keyring_of(&Claimant { key, role, groups: Vec::new() });
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
         let credential = Credential {
             charters: roster.charters,
@@ -101,7 +102,7 @@ impl Tenant {
             standing,
         };
         let mut issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
-        let (digest, ring) = (credential.digest(), vault.keyring_of(&Claimant::from(&credential)));
+        let digest = credential.digest();
         issued.credential.push(Record {
             holder,
             key,
@@ -189,14 +190,9 @@ impl Tenant {
         Ok(self.credentials()?.into_iter().filter(is_live).collect())
     }
 
-    /// Their keys. It tells the `vault` how long each lasts.
-    pub(super) fn live_keys(&self, roster: &Roster, vault: &mut Vault) -> Result<Vec<PublicKey>> {
-        let live = self.live_credentials(roster)?;
-        for record in &live {
-            let expiry = vault.expiries.entry(record.key).or_default();
-            *expiry = record.expires_unix_seconds.max(*expiry);
-        }
-        Ok(live.iter().map(|record| record.key).collect())
+    /// Their keys.
+    pub(super) fn live_keys(&self, roster: &Roster) -> Result<Vec<PublicKey>> {
+        Ok(self.live_credentials(roster)?.iter().map(|record| record.key).collect())
     }
 
     /// All that this folder has issued, oldest first.

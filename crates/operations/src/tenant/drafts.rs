@@ -69,7 +69,7 @@ impl Tenant {
 
     /// `roster` with the keys of `vault`, turned if it shuts anybody out.
     pub(super) fn with_keys(&self, mut roster: Roster, mut vault: Vault) -> Result<Roster> {
-        let credentials = self.live_keys(&roster, &mut vault)?;
+        let credentials = self.live_keys(&roster)?;
         vault.salt(self.surroundings.chance());
         vault.lock(&mut roster, self.key(), &credentials).map_err(|error| bad_input!("{error}"))?;
         Ok(roster)
@@ -135,9 +135,8 @@ impl Tenant {
         let Some(draft) = self.pending_draft()? else { return Ok(in_force) };
         let mut roster = Roster { is_draft: false, ..draft };
         if roster.keys.generation() != in_force.keys.generation() {
-            let mut vault = roster.keys.open(self.key())?;
-            let credentials = self.live_keys(&roster, &mut vault)?;
-            vault.add_spares(&mut roster, &credentials);
+            let credentials = self.live_keys(&roster)?;
+            roster.keys.open(self.key())?.add_spares(&mut roster, &credentials);
         }
         Ok(roster)
     }

@@ -37,7 +37,7 @@ impl Tenant {
             expires_unix_seconds: unix_seconds() + 7 * 86_400,
             ..self.own_credential(secret_key.public())
         };
-        let claimant = Claimant::from(&credential);
+        let claimant = Claimant { key: credential.key, role: credential.role, groups: Vec::new() };
         let (keys, credential) = (self.vault_in_force()?.keyring_of(&claimant), Signed::new(&credential, self.key()));
         Ok(Some(Profile { library: self.library, secret_key, generated: None, credential, roster: signed, keys }))
     }

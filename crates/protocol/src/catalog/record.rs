@@ -60,9 +60,9 @@ pub(super) struct LongKey {
 }
 
 impl RecordSealer {
-    /// Under the newest generation, and at the keyring's time.
+    /// Under the newest generation.
     pub fn new(keyring: &Keyring, name: &Name) -> Result<Self, NoKey> {
-        Ok(Self { sealer: keyring.sealer_of_documents(name.collection())?, name: keyring.tag(name) })
+        Ok(Self { sealer: keyring.sealer(name.collection())?, name: keyring.tag(name) })
     }
 
     /// The result follows from the arguments alone. With another `salt`, the same short document looks like any other.

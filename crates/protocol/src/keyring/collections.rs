@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::CollectionId;
 use crate::catalog::Name;
 use crate::trust::encoding::trailing;
-use crate::trust::{Credential, HolderTag, PublicKey, Role};
+use crate::trust::{HolderTag, PublicKey, Role};
 
 /// The collections that the tenant has made, with their members. None is ever removed, so no number is used twice.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -50,14 +50,6 @@ pub struct Claimant {
     pub role: Role,
     /// From their sign-in token, if they showed one.
     pub groups: Vec<String>,
-    /// When their credential or that token expires.
-    pub expires_unix_seconds: u64,
-}
-
-impl From<&Credential> for Claimant {
-    fn from(&Credential { key, role, expires_unix_seconds, .. }: &Credential) -> Self {
-        Self { key, role, groups: Vec::new(), expires_unix_seconds }
-    }
 }
 
 /// Why the collections cannot be changed so.

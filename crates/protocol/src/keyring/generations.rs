@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::key::Key;
-use super::sealer::DATED;
 
 /// Every tree has room for every generation.
 const HEIGHT: u32 = u32::BITS;
@@ -36,7 +35,7 @@ pub(super) struct Subtree {
 impl Generation {
     /// The one under which these bytes were sealed.
     pub fn of(sealed: &[u8]) -> Option<Self> {
-        sealed.first_chunk().map(|&bytes| Self(u32::from_le_bytes(bytes) & !DATED))
+        sealed.first_chunk().map(|&bytes| Self(u32::from_le_bytes(bytes)))
     }
 }
 

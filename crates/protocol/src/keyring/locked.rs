@@ -10,7 +10,7 @@ use super::escrow::Escrow;
 use super::generations::Generations;
 use super::key::Key;
 use super::spares::Spares;
-use super::{CollectionId, Collections, Generation, Holding, Keyring, Vault, Wrapped, dates};
+use super::{CollectionId, Collections, Generation, Holding, Keyring, Vault, Wrapped};
 use crate::trust::encoding::{decode_start, encode};
 use crate::trust::{Digest, PublicKey, Role, SigningKey};
 
@@ -92,15 +92,9 @@ impl LockedKeys {
     pub fn with_spare_of(&self, ring: &Keyring, key: &SigningKey, role: Role) -> Option<Keyring> {
         let (mut ring, (spares, are_all)) = (ring.clone(), self.spares.open(key)?);
         if are_all && matches!(role, Role::Reader | Role::Writer) {
-            ring.holdings.retain(|id, _| id.dated().is_some_and(|collection| spares.contains_key(&collection)));
+            ring.holdings.clear();
         }
-        for (id, spare) in spares {
-            let goes_further =
-                |own: &Holding| id.dated().is_some() && own.generations.newest > spare.generations.newest;
-            if !ring.holdings.get(&id).is_some_and(goes_further) {
-                ring.holdings.insert(id, spare);
-            }
-        }
+        ring.holdings.extend(spares);
         Some(ring)
     }
 
@@ -108,9 +102,8 @@ impl LockedKeys {
     pub fn pad(&self, ring: &Keyring) -> Bytes {
         let keys = 32 * (1 + self.generations.subtrees().count());
         let longest_holding = 8 + Collections::MOST_TITLE_BYTES + encode(&self.generations).len() + keys;
-        let minutes = (self.collection_count().min(Collections::MOST_HELD) + 1) * dates::LONGEST_HOLDING;
         let mut bytes = encode(ring);
-        bytes.resize(bytes.len().next_multiple_of((Collections::MOST_HELD + 1) * longest_holding + minutes), 0);
+        bytes.resize(bytes.len().next_multiple_of((Collections::MOST_HELD + 1) * longest_holding), 0);
         bytes.into()
     }
 
@@ -118,10 +111,8 @@ impl LockedKeys {
     /// nothing, or write into the wrong collection.
     pub fn check(&self, padded: &[u8]) -> Option<Keyring> {
         let ring: Keyring = decode_start(padded).ok()?;
-        let is_true = |(&id, holding): (&CollectionId, &Holding)| match id.dated() {
-            // These differ from person to person. False ones can only keep a document from opening, which is an error.
-            Some(collection) => ring.holds(collection),
-            None => self.checks.as_chunks().0.get(place_of_check(id)) == Some(&check_of(id, holding)),
+        let is_true = |(&id, holding): (&CollectionId, &Holding)| {
+            self.checks.as_chunks().0.get(place_of_check(id)) == Some(&check_of(id, holding))
         };
         (ring.edition == self.edition && ring.holds(CollectionId::EVERYBODY) && ring.holdings.iter().all(is_true))
             .then_some(ring)
@@ -130,8 +121,7 @@ impl LockedKeys {
 
 /// For a ring that holds every collection.
 pub(super) fn checks_of(ring: &Keyring) -> Bytes {
-    let undated = ring.holdings.iter().filter(|(id, _)| id.dated().is_none());
-    let checks = undated.map(|(&id, holding)| (place_of_check(id), check_of(id, holding)));
+    let checks = ring.holdings.iter().map(|(&id, holding)| (place_of_check(id), check_of(id, holding)));
     BTreeMap::from_iter(checks).into_values().flatten().collect()
 }
 

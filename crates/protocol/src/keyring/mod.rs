@@ -4,7 +4,6 @@
 //! which travels in the roster as [`LockedKeys`]. docs/protocol.md has the derivations.
 
 mod collections;
-mod dates;
 mod escrow;
 mod generations;
 mod key;
@@ -22,7 +21,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::collections::{Claimant, CollectionError, Collections, Member, Right};
-pub use self::dates::Minute;
 pub use self::generations::Generation;
 use self::generations::Generations;
 use self::key::Key;
@@ -42,8 +40,6 @@ pub struct CollectionId(pub u16);
 pub struct Keyring {
     edition: u64,
     holdings: BTreeMap<CollectionId, Holding>,
-    #[serde(skip)]
-    now: Option<Minute>,
 }
 
 /// What a member has of one collection.
@@ -77,12 +73,6 @@ pub enum Unopened {
     /// They were altered, or were sealed for another collection, purpose or context.
     #[error("the sealed bytes are damaged")]
     Damaged,
-}
-
-impl Holding {
-    fn leaf(&self, generation: Generation) -> Option<Key> {
-        self.generations.subtrees().zip(&self.subtrees).find_map(|(subtree, key)| subtree.leaf(key, generation))
-    }
 }
 
 impl CollectionId {
@@ -138,9 +128,7 @@ impl Keyring {
             (id, Holding { title: title.into(), naming, generations: generations.clone(), subtrees })
         };
         let all = titled.chain([(CollectionId::EVERYBODY, ""), (CollectionId::STAFF, "")]);
-        let minutes = |id: CollectionId| id.is_titled().then(|| dates::minutes(&secrets[0], id, Minute::LAST));
-        let holdings = all.flat_map(|one| [Some(holding(one)), minutes(one.0)]).flatten().collect();
-        Self { edition, holdings, now: None }
+        Self { edition, holdings: all.map(holding).collect() }
     }
 
     /// The [edition](LockedKeys::edition) that it was handed out in, or 0.
@@ -217,7 +205,9 @@ impl Keyring {
     pub fn sealer_at(&self, collection: CollectionId, generation: Generation) -> Result<Sealer, NoKey> {
         let lacking = if collection == CollectionId::EVERYBODY { NoKey::Behind } else { NoKey::NotAMember };
         let holding = self.holdings.get(&collection).ok_or(lacking)?;
-        Ok(Sealer::new(generation, holding.leaf(generation).ok_or(NoKey::Behind)?))
+        let mut subtrees = holding.generations.subtrees().zip(&holding.subtrees);
+        let leaf = subtrees.find_map(|(subtree, key)| subtree.leaf(key, generation));
+        Ok(Sealer::new(generation, leaf.ok_or(NoKey::Behind)?))
     }
 
     /// Undoes [`Sealer::seal`]. It passes over the bytes just the same if it lacks the key.
@@ -229,11 +219,7 @@ impl Keyring {
         sealed: &[u8],
     ) -> Result<Vec<u8>, Unopened> {
         let generation = Generation::of(sealed).ok_or(Unopened::Damaged)?;
-        let (mut sealer, mut none) = (self.sealer_at(collection, generation), Sealer::new(generation, Key::default()));
-        if let Some(minute) = sealer::minute_of(sealed) {
-            sealer = sealer.and_then(|sealer| self.date(sealer, collection, minute));
-            none = none.dated(minute, Key::default());
-        }
+        let (sealer, none) = (self.sealer_at(collection, generation), Sealer::new(generation, Key::default()));
         let plain = sealer.as_ref().unwrap_or(&none).open(purpose, context, sealed);
         sealer?;
         plain.ok_or(Unopened::Damaged)

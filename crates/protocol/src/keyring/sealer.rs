@@ -7,12 +7,10 @@ use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
 
+use super::Generation;
 use super::key::Key;
-use super::{Generation, Minute};
 
 const GENERATION_BYTES: usize = 4;
-/// Set beside the generation if a minute's key went in too. The nonce then begins with that minute.
-pub(super) const DATED: u32 = 1 << 31;
 const NONCE_BYTES: usize = 12;
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD: usize = GENERATION_BYTES + NONCE_BYTES + TAG_BYTES;
@@ -22,25 +20,11 @@ pub(super) const OVERHEAD: usize = GENERATION_BYTES + NONCE_BYTES + TAG_BYTES;
 pub struct Sealer {
     generation: Generation,
     key: Key,
-    minute: Option<(Minute, Key)>,
 }
 
 impl Sealer {
     pub(super) fn new(generation: Generation, key: Key) -> Self {
-        Self { generation, key, minute: None }
-    }
-
-    pub(super) fn dated(self, minute: Minute, key: Key) -> Self {
-        Self { minute: Some((minute, key)), ..self }
-    }
-
-    fn prefix(&self) -> [u8; GENERATION_BYTES] {
-        (self.generation.0 | self.minute.as_ref().map_or(0, |_| DATED)).to_le_bytes()
-    }
-
-    fn key_for(&self, purpose: &str, context: &[u8]) -> Key {
-        let key = self.key.derive(purpose, context);
-        self.minute.iter().fold(key, |key, (_, minute)| key.derive("minute", minute.as_bytes()))
+        Self { generation, key }
     }
 
     /// The generation that it seals under.
@@ -56,28 +40,26 @@ impl Sealer {
 
     /// The same, but equal plain texts cannot be told from others if their salts differ. Opening takes no salt.
     pub fn seal_salted(&self, purpose: &str, context: &[u8], salt: &[u8], plain: &[u8]) -> Vec<u8> {
-        let key = self.key_for(purpose, context);
+        let key = self.key.derive(purpose, context);
         let hash = key.derive("salt", salt).derive("nonce", plain);
-        let mut nonce: [u8; NONCE_BYTES] = *hash.as_bytes().first_chunk().expect("a nonce is shorter than a hash");
-        if let Some((minute, _)) = &self.minute {
-            nonce[..size_of::<Minute>()].copy_from_slice(&minute.0.to_le_bytes());
-        }
-        let mut sealed = [&self.prefix()[..], &nonce, plain, &[0; TAG_BYTES]].concat();
+        let nonce: &[u8; NONCE_BYTES] = hash.as_bytes().first_chunk().expect("a nonce is shorter than a hash");
+        let mut sealed = [&self.generation.0.to_le_bytes()[..], nonce, plain, &[0; TAG_BYTES]].concat();
         let (body, tag) = sealed[GENERATION_BYTES + NONCE_BYTES..].split_at_mut(plain.len());
-        let made = cipher(&key).encrypt_inout_detached(&nonce.into(), b"", body.into());
+        let made = cipher(&key).encrypt_inout_detached(nonce.into(), b"", body.into());
         tag.copy_from_slice(&made.expect("the cipher takes 256 GiB"));
         sealed
     }
 
-    /// A further key, or a keyed hash of `context`. It is the same in every minute.
+    /// A further key, or a keyed hash of `context`.
     pub fn derive(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
         *self.key.derive(purpose, context).derive("derived", b"").as_bytes()
     }
 
     pub(super) fn open(&self, purpose: &str, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, rest) = sealed.strip_prefix(&self.prefix())?.split_first_chunk::<NONCE_BYTES>()?;
+        let (nonce, rest) =
+            sealed.strip_prefix(&self.generation.0.to_le_bytes())?.split_first_chunk::<NONCE_BYTES>()?;
         let (body, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
-        let (key, mut plain) = (self.key_for(purpose, context), body.to_vec());
+        let (key, mut plain) = (self.key.derive(purpose, context), body.to_vec());
         if cipher(&key).decrypt_inout_detached(nonce.into(), b"", plain.as_mut_slice().into(), tag.into()).is_ok() {
             return Some(plain);
         }
@@ -85,11 +67,6 @@ impl Sealer {
         add_stream(&[0; 32], std::hint::black_box(&mut plain));
         None
     }
-}
-
-pub(super) fn minute_of(sealed: &[u8]) -> Option<Minute> {
-    let [prefix, minute] = sealed.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
-    (prefix & DATED != 0).then_some(Minute(minute))
 }
 
 fn cipher(key: &Key) -> ChaCha20Poly1305 {

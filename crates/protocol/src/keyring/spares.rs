@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::key::Key;
-use super::{CollectionId, Collections, Holding, Keyring, Minute, Wrapped, dates};
-use crate::trust::encoding::{decode_start, encode};
+use super::{CollectionId, Collections, Holding, Keyring, Wrapped};
+use crate::trust::encoding::encode;
 use crate::trust::{PublicKey, SigningKey};
 
 /// At 84 bytes each, in a roster that every device downloads.
@@ -22,7 +22,7 @@ const LABEL_BYTES: usize = 8;
 /// At least what one membership adds.
 const MEMBERSHIP_BYTES: usize = 32 + LABEL_BYTES + 1 + 32 + Keyring::OVERHEAD;
 
-/// A collection's number, its keys, and what makes it up to the longest. That begins with its minutes, unless it is all zeros.
+/// A collection's number, its keys, and what makes its title up to the longest.
 type Packed = ([u8; 2], Holding, Vec<u8>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,27 +36,24 @@ pub(super) struct Spares {
 
 impl Spares {
     /// `ring` holds every collection, and `secret` is new. The first `owners` get their collections too, in about `room` bytes.
-    /// They share each collection's minutes, which therefore end with the first of their credentials.
     pub fn new(
         ring: &Keyring,
-        [first_secret, secret]: [&Key; 2],
-        owners: impl Iterator<Item = (PublicKey, Minute, Vec<CollectionId>)>,
+        secret: &Key,
+        owners: impl Iterator<Item = (PublicKey, Vec<CollectionId>)>,
         room: usize,
     ) -> Self {
         let key_of = |id: CollectionId| secret.derive("collection", &id.0.to_le_bytes());
-        let count = ring.collections().count();
-        let packed = |id: CollectionId, last: Option<Minute>| -> Packed {
+        let packed = |id: CollectionId| -> Packed {
             let holding = ring.holdings[&id].clone();
-            let mut filler = encode(&last.map(|last| dates::minutes(first_secret, id, last)));
-            let title = Collections::MOST_TITLE_BYTES.saturating_sub(holding.title.len());
-            filler.resize(title + count.min(1) * dates::LONGEST_HOLDING, 0);
+            let filler = vec![0; Collections::MOST_TITLE_BYTES.saturating_sub(holding.title.len())];
             (id.0.to_le_bytes(), holding, filler)
         };
-        let (everybodys, common) = (packed(CollectionId::EVERYBODY, None), key_of(CollectionId::EVERYBODY));
+        let (everybodys, common) = (packed(CollectionId::EVERYBODY), key_of(CollectionId::EVERYBODY));
         let mut spares = Self { everybodys: common.lock(&everybodys), ..Self::default() };
         let collection_bytes = encode(&everybodys).len() + MEMBERSHIP_BYTES;
-        let (mut wanted, mut served, mut memberships) = (BTreeSet::new(), BTreeMap::new(), 0);
-        for (place, (owner, last, held)) in owners.take(MOST_OWNERS).enumerate() {
+        let (mut wanted, mut served, mut memberships) = (BTreeSet::new(), BTreeSet::new(), 0);
+        let count = ring.collections().count();
+        for (place, (owner, held)) in owners.take(MOST_OWNERS).enumerate() {
             wanted.extend(held.iter().copied());
             memberships += held.len();
             let fits =
@@ -64,7 +61,7 @@ impl Spares {
             let own = secret.derive("owner", &owner.0);
             for (number, id) in held.into_iter().enumerate().filter(|_| fits) {
                 spares.put(&nth(&own, number), &key_of(id));
-                served.entry(id).and_modify(|shared| *shared = last.min(*shared)).or_insert(last);
+                served.insert(id);
             }
             let keys = [common.clone()].into_iter().chain(fits.then_some(own)).collect();
             spares.owners.push(([owner.0[0], owner.0[1]], Wrapped::new(&keys, &owner)));
@@ -77,7 +74,7 @@ impl Spares {
         for number in served.len()..served.len().max(1).next_multiple_of(LOCKERS_AT_ONCE).min(count) {
             spares.put(&nth(&nobodys, 2 * number + 1), &everybodys);
         }
-        served.into_iter().for_each(|(id, last)| spares.put(&key_of(id), &packed(id, Some(last))));
+        served.into_iter().for_each(|id| spares.put(&key_of(id), &packed(id)));
         spares
     }
 
@@ -92,13 +89,12 @@ impl Spares {
                 let key = nth(own, number);
                 key.unlock(self.lockers.get(&label(&key)).unwrap_or(&key.lock(common)))
             })?;
-            let (id, holding, filler): Packed =
-                key.unlock(self.lockers.get(&label(&key)).unwrap_or(&self.everybodys))?;
-            Some([Some((CollectionId(u16::from_le_bytes(id)), holding)), decode_start(&filler).unwrap_or_default()])
+            let (id, holding, _): Packed = key.unlock(self.lockers.get(&label(&key)).unwrap_or(&self.everybodys))?;
+            Some((CollectionId(u16::from_le_bytes(id)), holding))
         };
         // Nobody has the last of these, which therefore gives everybody's.
-        let holdings = (0..=own.map_or(0, |_| Collections::MOST_HELD)).map(nth_holding).collect::<Option<Vec<_>>>()?;
-        Some((holdings.into_iter().flatten().flatten().collect(), own.is_some()))
+        let holdings = (0..=own.map_or(0, |_| Collections::MOST_HELD)).map(nth_holding).collect::<Option<_>>()?;
+        Some((holdings, own.is_some()))
     }
 
     fn put(&mut self, key: &Key, value: &impl Serialize) {

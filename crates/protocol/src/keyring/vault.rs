@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,11 +14,10 @@ use super::key::Key;
 use super::locked::checks_of;
 use super::spares::Spares;
 use super::{
-    Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Member, Minute,
-    Wrapped, dates,
+    Claimant, CollectionError, CollectionId, Collections, Generation, Keyring, Locked, LockedKeys, Member, Wrapped,
 };
 use crate::trust::encoding::{decode, encode};
-use crate::trust::{Digest, PublicKey, Recovery, Role, Roster, SigningKey};
+use crate::trust::{Digest, PublicKey, Recovery, Roster, SigningKey};
 
 /// Half of a roster, so that the rest always has room.
 const MOST_COLLECTIONS_BYTES: usize = Roster::MOST_BYTES / 2;
@@ -32,9 +31,7 @@ const AMPLE_RING_BYTES: usize = 1 << 20;
 pub struct Vault {
     /// The tenant changes these, and then [locks](Self::lock) the vault into the next roster.
     pub collections: Collections,
-    /// When the credentials expire that are to get spares. A test library's never do.
-    pub expiries: BTreeMap<PublicKey, u64>,
-    /// The collections as they were opened.
+    /// The same as they were opened.
     earlier: Collections,
     locked: LockedKeys,
     /// One for each era, oldest first.
@@ -49,9 +46,9 @@ pub struct Vault {
 impl Vault {
     /// That of a library which this root key is about to found.
     pub fn founding(root: &SigningKey) -> Self {
-        let (collections, expiries, earlier, locked) = Default::default();
+        let (collections, earlier, locked) = Default::default();
         let (secrets, keyring) = (vec![secret(root, Generation(0))], Keyring::founding(root).into());
-        Self { collections, expiries, earlier, locked, secrets, keyring, is_exposed: false, salt: [0; 32] }
+        Self { collections, earlier, locked, secrets, keyring, is_exposed: false, salt: [0; 32] }
     }
 
     /// A thief of the root key may have spoiled the list of collections. They then have numbers for titles, and no members.
@@ -68,7 +65,6 @@ impl Vault {
         Ok(Self {
             earlier: collections.clone(),
             collections,
-            expiries: BTreeMap::new(),
             locked: locked.clone(),
             secrets,
             keyring,
@@ -88,17 +84,11 @@ impl Vault {
         Keyring::derive(version, &self.secrets, &generations, self.collections.iter())
     }
 
-    /// Those of them that are this person's, until their expiry.
+    /// Those of them that are this person's.
     pub fn keyring_of(&self, person: &Claimant) -> Keyring {
-        let held = self.collections.held_by(person);
-        // All minutes are one key, and some of them up to 26. No reply has room for that in thousands of collections.
-        let holds_all = matches!(person.role, Role::Admin | Role::Indexer);
-        let is_too_long = holds_all && self.collections.titles.len() > Collections::MOST_HELD;
-        let last = if is_too_long { Minute::LAST } else { Minute::of(person.expires_unix_seconds) };
-        let dated = held.iter().filter(|&&id| id != CollectionId::STAFF);
-        let minutes = dated.map(|&id| dates::minutes(&self.secrets[0], id, last));
-        let holdings = held.iter().filter_map(|&id| Some((id, self.keyring.holdings.get(&id)?.clone())));
-        Keyring { edition: self.keyring.edition, holdings: holdings.chain(minutes).collect(), now: None }
+        let held = self.collections.held_by(person).into_iter();
+        let holdings = held.filter_map(|id| Some((id, self.keyring.holdings.get(&id)?.clone()))).collect();
+        Keyring { edition: self.keyring.edition, holdings }
     }
 
     /// Whether the recovery keys that `roster` names could open it.
@@ -151,7 +141,7 @@ impl Vault {
         root: &SigningKey,
         credentials: &[PublicKey],
     ) -> Result<(), CollectionError> {
-        let Self { mut collections, expiries, earlier, locked: mut keys, mut secrets, is_exposed, salt, .. } = self;
+        let Self { mut collections, earlier, locked: mut keys, mut secrets, is_exposed, salt, .. } = self;
         collections.forget_former_holders();
         let (now, is_first) = (Generation(roster.version as u32), keys.edition == 0);
         let keepers = BTreeSet::from_iter(roster.librarians_in_office().map(|node| node.key).chain([root.public()]));
@@ -185,7 +175,7 @@ impl Vault {
             (keys.edition, keys.checks) = (roster.version, checks_of(&ring));
             keys.collections = newest.lock(&compressed(&collections)?);
             if turns {
-                keys.spares = spares(&keys, &ring, &secrets, &collections, roster, credentials, &expiries);
+                keys.spares = spares(&keys, &ring, newest, &collections, roster, credentials);
             }
         }
         roster.keys = keys;
@@ -199,8 +189,8 @@ impl Vault {
 
     /// Gives `roster`, which it was opened from, the spares that its draft lacks.
     pub fn add_spares(&self, roster: &mut Roster, credentials: &[PublicKey]) {
-        roster.keys.spares =
-            spares(&self.locked, &self.keyring, &self.secrets, &self.collections, roster, credentials, &self.expiries);
+        let newest = self.secrets.last().expect("a library has a secret");
+        roster.keys.spares = spares(&self.locked, &self.keyring, newest, &self.collections, roster, credentials);
     }
 
     /// Makes the next era's secret one that no other copy of the tenant's folder derives.
@@ -231,23 +221,20 @@ impl Vault {
     }
 }
 
-/// Of the newest generation of `keys`. `ring` has all of its keys.
+/// Of the newest generation of `keys`. `ring` has all of its keys, and `secret` is its era's.
 fn spares(
     keys: &LockedKeys,
     ring: &Keyring,
-    secrets: &[Key],
+    secret: &Key,
     collections: &Collections,
     roster: &Roster,
     credentials: &[PublicKey],
-    expiries: &BTreeMap<PublicKey, u64>,
 ) -> Spares {
-    let secret = secrets.last().expect("a library has a secret");
-    let last = |key| Minute::of(expiries.get(key).copied().unwrap_or(u64::MAX));
     let owners = collections.unrecorded.iter().chain(credentials.iter().rev());
     let owners = owners.filter(|it| !roster.revoked.contains(it));
-    let owners = owners.map(|key| (*key, last(key), collections.of(&Member::Key(*key))));
+    let owners = owners.map(|&key| (key, collections.of(&Member::Key(key))));
     let room = MOST_LOCKERS_BYTES.min(MOST_COLLECTIONS_BYTES.saturating_sub(keys.collections.len()));
-    Spares::new(ring, [&secrets[0], &secret.derive("spare", &keys.generation().0.to_le_bytes())], owners, room)
+    Spares::new(ring, &secret.derive("spare", &keys.generation().0.to_le_bytes()), owners, room)
 }
 
 /// The root key can open the secrets anyway. Deriving them gives a command that is repeated the same one.

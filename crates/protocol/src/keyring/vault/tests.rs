@@ -48,12 +48,7 @@ fn open(roster: &Roster) -> Vault {
 }
 
 fn ring(roster: &Roster, seed: u8) -> Keyring {
-    open(roster).keyring_of(&Claimant {
-        key: key(seed).public(),
-        role: Role::Reader,
-        groups: Vec::new(),
-        expires_unix_seconds: u64::MAX,
-    })
+    open(roster).keyring_of(&Claimant { key: key(seed).public(), role: Role::Reader, groups: Vec::new() })
 }
 
 /// What `ring` makes of something that was written under `roster`.
@@ -222,47 +217,4 @@ fn the_most_collections_fit_a_roster_and_a_ring_is_as_long_for_a_member_of_none_
     assert_eq!([&most, &none].map(|ring| ring.collections().count()), [Collections::MOST_HELD, 0]);
     assert_eq!(roster.keys.pad(&most).len(), roster.keys.pad(&none).len());
     assert!(encode(&roster).len() < 400_000);
-}
-
-#[test]
-fn a_ring_opens_a_collections_documents_up_to_its_expiry_whatever_keys_a_stranger_adds() {
-    const EXPIRY: u64 = 1_800_012_345;
-    let group = Member::Group("housing".into());
-    let vault = open(&then(&founded(), |_, vault| vault.collections.add(A, group.clone(), Right::Read).unwrap()));
-    let ring = |role, groups: &[&str], expires_unix_seconds| {
-        let groups = groups.iter().map(|&group| group.into()).collect();
-        vault.keyring_of(&Claimant { key: key(77).public(), role, groups, expires_unix_seconds })
-    };
-    for mut kept in [ring(Role::Reader, &["housing"], EXPIRY), ring(Role::Admin, &[], EXPIRY)] {
-        kept.holdings.extend(ring(Role::Reader, &[], u64::MAX).holdings);
-        for at in [0, EXPIRY - 86_400, EXPIRY, EXPIRY + 60, EXPIRY + 86_400, u64::MAX] {
-            let sealed = vault.keyring().at(at).sealer_of_documents(A).unwrap().seal("test", b"", b"offer");
-            assert_eq!(kept.open(A, "test", b"", &sealed).is_ok(), at <= EXPIRY, "at {at}");
-            assert!(vault.keyring().open(A, "test", b"", &sealed).is_ok());
-            let mut undated = sealed.clone();
-            undated[3] &= 0x7f;
-            assert!(undated != sealed && kept.open(A, "test", b"", &undated).is_err());
-        }
-    }
-}
-
-#[test]
-fn a_spare_gives_nobody_a_minute_beyond_their_expiry_and_takes_none_away() {
-    const EXPIRY: u64 = 1_800_012_345;
-    let members = [key(77), key(78)];
-    let keys = members.each_ref().map(SigningKey::public);
-    let mut roster = then(&founded(), |_, vault| {
-        keys.iter().for_each(|&key| vault.collections.add(A, Member::Key(key), Right::Read).unwrap());
-    });
-    let mut vault = open(&roster);
-    vault.expiries.insert(keys[0], EXPIRY);
-    vault.add_spares(&mut roster, &keys);
-    let opens = |own: &Keyring, member, at| {
-        let sealed = vault.keyring().at(at).sealer_of_documents(A).unwrap().seal("test", b"", b"offer");
-        roster.keys.with_spare_of(own, member, Role::Reader).unwrap().open(A, "test", b"", &sealed).is_ok()
-    };
-    let none = Keyring::default();
-    assert!(opens(&none, &members[0], EXPIRY) && !opens(&none, &members[0], EXPIRY + 60));
-    let stayer = Claimant { key: keys[1], role: Role::Reader, groups: Vec::new(), expires_unix_seconds: u64::MAX };
-    assert!(opens(&vault.keyring_of(&stayer), &members[1], EXPIRY + 60));
 }
