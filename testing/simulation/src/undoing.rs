@@ -311,3 +311,41 @@ fn a_librarian_that_is_behind_a_register_which_was_set_back_does_not_call_a_vers
         assert!(!matches!(told, Err(Error::Input(_))), "the servers hold the version, but the admin was told {told:?}");
     });
 }
+
+/// One that was sent may have been committed, so it cannot be refused. Only a later commit tells that its version is gone.
+#[test]
+fn a_restore_waits_out_a_blackout_only_if_a_librarian_may_have_had_it() {
+    for was_sent in [true, false] {
+        holds(Shape::small(), async |load| {
+            let (library, admin, name) = (&load.library, load.person(Role::Admin), load.name(0));
+            let seen = look_at(load, &admin, name.clone()).await.unwrap();
+            load.write(&load.person(Role::Writer), name.clone(), false).await;
+            let entry = log_of(&admin).await.entries.last().unwrap().number;
+            change(load, &admin, name.clone(), Change::Purge, Action::Purge).await;
+            sleep(Duration::from_secs(10)).await;
+
+            let machines = [library.servers(), library.machines_of(&library.roster().librarians)].concat();
+            let delay = std::mem::replace(&mut library.register.lock().delay, Duration::from_secs(1));
+            let blackout = async {
+                sleep(Duration::from_millis(300)).await;
+                machines.iter().for_each(|machine| inject(library, machine, MachineFault::PowerLoss));
+                library.register.lock().delay = delay;
+                sleep(Duration::from_secs(7)).await;
+                machines.iter().for_each(|machine| restore(library, machine));
+            };
+            let ask = async {
+                sleep(Duration::from_millis(if was_sent { 0 } else { 400 })).await;
+                let action = Action::Restore { value: seen.value, seen_at: seen.snapshot, kept_until: Micros::MAX };
+                let began = Instant::now();
+                (change(load, &admin, name, Change::Restore(Some(entry)), action).await, began.elapsed().as_secs())
+            };
+            let ((), told) = tokio::join!(biased; blackout, ask);
+            let is_right = match was_sent {
+                true => matches!(told, (Outcome::NotKept, 7..12)),
+                false => matches!(told, (Outcome::Refused { .. }, 0..5)),
+            };
+            assert!(is_right, "{told:?}");
+            ending::heal(load).await;
+        });
+    }
+}

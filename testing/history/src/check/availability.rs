@@ -46,7 +46,9 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             false => during(&may_refuse_writes).is_some() || librarians.len() - librarians_down < signers,
         };
         // A write that ends in a refusal was never in doubt, so it does not get the longer limit.
-        let was_in_doubt = !op.is_get() && matches!(op.outcome, Outcome::Acknowledged { .. } | Outcome::Unknown { .. });
+        // That a version is not kept is no refusal: like a receipt it is a commit's answer, and ends a doubt.
+        let was_in_doubt = !op.is_get()
+            && matches!(op.outcome, Outcome::Acknowledged { .. } | Outcome::NotKept | Outcome::Unknown { .. });
         let limit = if was_in_doubt && librarians_down > 0 { IN_DOUBT_LIMIT } else { REFUSAL_LIMIT };
         let (promise, what) = match &op.outcome {
             Outcome::Stalled => (Promise::PromptRefusal, "never returned".into()),

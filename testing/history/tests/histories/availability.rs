@@ -131,6 +131,19 @@ fn a_lost_librarian_excuses_only_a_write_in_doubt_and_not_for_ever() {
 }
 
 #[test]
+fn a_restore_that_finds_its_version_gone_has_the_time_of_any_answered_write() {
+    let faults = [fault(200, Kill, 0..7), Fault { nodes: vec![Node::Librarian(0)], ..fault(200, Pause, 0..0) }];
+    let is_late = |faults: &[Fault], end, outcome| {
+        let restore = Action::Restore { value: digest("original"), seen_at: 1, kept_until: 0 };
+        under(faults, operation(100..end, restore, outcome)).contains(&Promise::PromptRefusal)
+    };
+    assert!(!is_late(&faults, 17_000, Outcome::NotKept));
+    assert!(is_late(&faults, 17_400, Outcome::NotKept));
+    assert!(is_late(&faults[..1], 5400, Outcome::NotKept));
+    assert!(is_late(&faults, 5400, refused(Refusal::Unavailable)));
+}
+
+#[test]
 fn a_read_that_completes_over_two_seconds_after_a_seventh_went_is_caught() {
     let faults = [fault(0, Pause, 0..7)];
     assert_eq!(under(&faults, get(1900..2500, 1, "original")), FINE);
