@@ -9,6 +9,7 @@ Eight of ten then said "it needs 6, and reaches 9" for good. `28db192e` does the
 A server takes none if its own manifests, or another's head, go beyond the register, which may then be an old copy. As before, a head alone makes nobody current.
 
 **Limit.** With no head left at all, nothing tells a staged commit from an acknowledged one, so servers that have one beyond the register wait for any server's head files. So do copies without heads that are all older than the register.
+If every head file is there and unreadable, none is written over: servers wait until those are mended or removed. The first form of this fix destroyed them, as `files_that_no_server_can_read_…` found.
 
 **The cost.** One more round of calls in each of a librarian's turns that has waited 2 s for heads.
 

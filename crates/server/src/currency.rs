@@ -16,6 +16,7 @@ use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
+use crate::store::File;
 
 /// Why a server cannot tell that it is current, when too few others have run on.
 #[derive(Clone, Copy, Default, thiserror::Error, Debug)]
@@ -162,6 +163,10 @@ impl Server {
         }
         let on_disk = Some(self.inventory.lock()).filter(|inventory| inventory.head.is_none())?.all_manifests();
         if on_disk.is_empty() && !remnant.can_rebuild() {
+            return None;
+        }
+        // Head files that nobody can read may be of a later snapshot than the register's, and would be written over.
+        if remnant.heads.is_empty() && self.store.list().await.ok()?.iter().any(|file| matches!(file, File::Head(_))) {
             return None;
         }
         // Only the register can speak for the silent servers, and for those that have lost their heads.
