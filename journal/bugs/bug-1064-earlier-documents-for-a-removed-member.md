@@ -11,6 +11,7 @@
 **What is left.** A removal must succeed while no librarian runs ([bug 1060](../../testing/bugs/cases/1060-woken-librarian-seals-for-a-removed-member.py)), and nothing can be written then. It warns and exits with 0, and the next roster from that folder finishes it.
 Librarians could seal short documents afresh unasked, but long ones and the index pass through a client. That has not been built.
 The tenant does not know a revoked person's groups, and a revoked admin held the whole library, so those still take `reseal`.
+It also warns, and exits with 0, when it leaves [long documents that the archive has no room for](bug-1451-a-revocation-filled-the-archive.md), or [an index with scans](bug-1452-a-removal-took-scans-out-of-search.md).
 A restored long document is open to her until `restore` has sent it again, and a Rust program must call `reseal_restored`.
 
 **The cost.** A removal takes as long as `reseal`, which reads the whole library if that has an index, and does so on the tenant's machine. It first lets go of the root key and of the folder, so a revocation need not wait.

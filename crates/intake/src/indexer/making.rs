@@ -52,6 +52,8 @@ pub struct Draft {
     pub order: Order,
     pub builder: Builder,
     pub has_text: bool,
+    /// Whether any PDF lacks text.
+    pub has_scans: bool,
     /// Those that are to be read again, with the reason if it was not a lack of time.
     pub unread: Vec<(Name, Option<Arc<io::Error>>)>,
     /// How the name of each of its files in the cache begins.
@@ -77,7 +79,8 @@ impl Maker {
         self.cache.mend().map_err(|error| self.failure(error))?;
         let scratch = Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY };
         let builder = Builder::new(scratch, catalog.is_large());
-        let mut draft = Draft { order, builder, has_text: false, unread: Vec::new(), cached: Vec::new() };
+        let mut draft =
+            Draft { order, builder, has_text: false, has_scans: false, unread: Vec::new(), cached: Vec::new() };
         let mut batch = BTreeMap::new();
         if draft.order.earlier.is_empty() {
             for (_, listing) in catalog.listings() {
@@ -150,6 +153,7 @@ impl Maker {
                 let Ok((name, reading, of_text)) = outcome.map_err(|error| failure = Some(error)) else { continue };
                 let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
                 draft.has_text |= reading.is_pdf;
+                draft.has_scans |= reading.is_pdf && reading.extent.lacks_text;
                 let content = if reading.failure.is_some() { [0; 32] } else { reading.content.0 };
                 let fingerprints = [Some(reading.fingerprint), of_text];
                 let read = Document { content, fingerprints, extent: Some(reading.extent), ..Document::default() };

@@ -84,6 +84,8 @@ pub enum Goal {
     Exact,
     /// As [`Self::Exact`], and all of it is under the newest keys.
     Resealed,
+    /// As [`Self::Resealed`], unless there are scans that this machine cannot read. Another may have read them.
+    ResealedWithScans,
     /// As [`Self::Exact`], trusting neither the cache nor the index that is there.
     Rebuilt,
 }
@@ -111,6 +113,9 @@ pub enum Error {
     /// The index was brought up to date without the text of this PDF, and perhaps of others. The next update reads them again.
     #[error("the process that reads PDFs failed ({1}), so the index lacks the text of {0:?}; try again")]
     Unread(String, Arc<io::Error>),
+    /// See [`Goal::ResealedWithScans`].
+    #[error("the library has scans, and this machine has no Tesseract to read them")]
+    Scans,
     /// Only test libraries have such slots.
     #[error("this library's slots are too small for an index")]
     SmallSlots,
@@ -324,6 +329,9 @@ impl Indexer {
         }
 
         let mut draft = self.maker.read(order).await?;
+        if goal == Goal::ResealedWithScans && draft.has_scans && !self.maker.settings.pdfs.reads_scans() {
+            return Err(Error::Scans);
+        }
         let unread = std::mem::take(&mut draft.unread);
         let will_do = |header: Header| {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
