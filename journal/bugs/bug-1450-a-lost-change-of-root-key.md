@@ -8,5 +8,6 @@ Once the tenant had repeated that, a device showed the servers a given-up head, 
 **Fix.** After a loss, each new root key leaves out its first 10,000 versions, and a head that names one of those counts as lost.
 
 **What remains.** A device that knew the lost key takes no roster of the other, since it cannot tell that from a theft of the recovery keys. Its state folder must be removed, and a profile from the lost key issued again.
+If a loss had been declared before the backup too, the lost key and the new one skip the same versions, and the library still stops. A key could skip as many as the one before had reached. That has not been tried.
 
-**Test.** The case 1450.
+**Tests.** The case `1450-one-reader-…`. `1450-second-loss-…` shows what is left.
