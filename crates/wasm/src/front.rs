@@ -164,9 +164,10 @@ impl Front {
             self.silent_since.set(self.line.clock.now());
         }
         let (_under_way, cancel) = (self.under_way.clone(), Cancel::new());
-        // We cannot see how far an upload has come, so until its response begins it has the time that a slow line needs for all.
-        let (leaving, own) = (&self.line.bytes_leaving, call.map_or(0, |(pass, request)| pass.len() + request.len()));
-        let patience = Cell::new(LINK_PATIENCE + time_for(leaving.bytes() + own as u64, 2 * SLOWEST_LINE));
+        // We cannot see how far an upload has come, so it has the time that a slow line needs, until the response begins.
+        // Other requests add nothing: they travel beside it, and probes show that the front is alive.
+        let bytes = call.map_or(0, |(pass, request)| pass.len() + request.len());
+        let patience = Cell::new(LINK_PATIENCE + time_for(bytes as u64, 2 * SLOWEST_LINE));
         let transfer = async {
             let (pass, request) = call.map(|(pass, request)| (pass.into(), request.into())).unzip();
             // All other calls are made for a relay to see.
@@ -177,7 +178,7 @@ impl Front {
                 request,
                 matches!(kind, "Write" | "StoreChunk"),
             );
-            let arriving: Arriving = leaving.during(own, sent).await.ok()?.unchecked_into();
+            let arriving: Arriving = sent.await.ok()?.unchecked_into();
             self.hear();
             patience.set(LINK_PATIENCE);
             Some((arriving.status(), self.read(&arriving).await?))

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use lanternfold_client::apart::Apart;
 use lanternfold_protocol::trust::{PublicKey, Role, Web};
-use lanternfold_protocol::{LineClock, Members, Outstanding};
+use lanternfold_protocol::{LineClock, Members};
 use serde::Deserialize;
 use tokio::sync::Notify;
 
@@ -32,8 +32,6 @@ pub struct Line {
     /// Those of replies. They tell a slow link from a stalling node.
     pub received_bytes: Cell<u64>,
     pub clock: Arc<LineClock>,
-    /// Those of the requests whose responses have yet to begin.
-    pub bytes_leaving: Outstanding,
     /// Is told whenever a request begins or ends.
     pub activity: Notify,
     /// What each node said last when it found the sign-in expired.
@@ -46,20 +44,8 @@ pub struct Line {
 
 impl Line {
     pub fn new(surroundings: Surroundings, addresses: Addresses, given: Web, pace: Rc<Pace>) -> Self {
-        let (passes, received_bytes, clock, bytes_leaving, activity, expiries, client) = Default::default();
-        Self {
-            surroundings,
-            addresses,
-            pace,
-            passes,
-            received_bytes,
-            clock,
-            bytes_leaving,
-            activity,
-            expiries,
-            client,
-            given,
-        }
+        let (passes, received_bytes, clock, activity, expiries, client) = Default::default();
+        Self { surroundings, addresses, pace, passes, received_bytes, clock, activity, expiries, client, given }
     }
 
     /// The newest roster, unless the client has closed.
