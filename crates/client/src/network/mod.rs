@@ -11,6 +11,7 @@ mod continuity;
 mod failover;
 mod first_catch_up;
 mod following;
+mod full_line;
 mod half;
 mod history;
 mod key_holder;
