@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Change, Error, Log, Name, Since, Testing, Undo};
+use lanternfold_client::{Change, Error, Log, Mistake, Name, Since, Testing, Undo};
 use lanternfold_history::{Action, Deed, Digest, LogLine, Micros, Outcome, SECOND};
 use lanternfold_protocol::catalog::{self, Archive, Keeping, Shelf, WriteId};
 use lanternfold_protocol::trust::Role;
@@ -95,7 +95,11 @@ async fn change(load: &Load, admin: &Person, name: Name, change: Change, action:
         Err(error) => {
             load.library.truth.lock().note_refused(id);
             match error {
-                Error::Input(_) if !is_purge => {
+                Error::Input(mistake) if !is_purge => {
+                    // No other mistake ends a doubt, so no other has the time that the checker gives this outcome.
+                    if !matches!(mistake, Mistake::NoSuchVersion) && now() - called > 5 * SECOND {
+                        report::violation(format!("PromptRefusal: a restore waited over 5 s to be told: {mistake}"));
+                    }
                     report::count("versions no longer kept");
                     Outcome::NotKept
                 }
