@@ -1,6 +1,7 @@
 //! Lays out the text of every format in one way.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use lanternfold_text::Decoded;
 
@@ -22,6 +23,8 @@ pub struct Prose {
     /// Of the letters to come, and of the last one.
     pub look: Look,
     last_look: Look,
+    /// Where the last raised letters are, until it is known how they read.
+    raised: Option<Range<usize>>,
     /// Nothing more of this paragraph is shown.
     is_paragraph_hidden: bool,
     /// Whether the encoding of some of it had to be guessed.
@@ -111,7 +114,7 @@ impl Prose {
     pub fn hide_paragraph(&mut self) {
         if self.gap < Gap::Tab {
             self.text.truncate(self.text.rfind("\n\n").unwrap_or(0));
-            (self.gap, self.last_look) = (Gap::Paragraph, Look::default());
+            (self.gap, self.last_look, self.raised) = (Gap::Paragraph, Look::default(), None);
         }
         self.is_paragraph_hidden = true;
     }
@@ -160,6 +163,7 @@ impl Prose {
     }
 
     pub fn finish(mut self) -> Extract {
+        self.settle_raised(false);
         if self.is_guessed && (Decoded { text: (&self.text).into(), assumed: Some("") }).garbled_word().is_some() {
             self.look = Look::default();
             self.gap(Gap::Paragraph);
@@ -174,18 +178,32 @@ impl Prose {
     fn is_parted(&self, letter: char) -> bool {
         let follows_digit = self.text.ends_with(|last: char| last.is_ascii_digit());
         if !self.look.is_raised {
-            return (follows_digit || self.text.ends_with(RAISED_DIGITS)) && letter.is_alphanumeric();
+            return follows_digit && letter.is_alphanumeric();
         }
         let follows_word = self.text.chars().rev().take_while(|last| last.is_alphabetic()).nth(2).is_some();
         let is_ordinal = follows_digit && "stnrdeoSTNRD".contains(letter);
         letter.is_alphabetic() && !is_ordinal && (follows_digit || follows_word || letter.is_uppercase())
     }
 
-    /// A number that is raised by itself stays so, as in a PDF, since it is a mark or a power. `[2]` needs no raising.
-    fn raised_digit(&self, letter: char, follows_raised: bool) -> Option<char> {
-        let digit = letter.to_digit(10).filter(|_| self.look.is_raised)?;
-        let follows_number = self.text.strip_suffix(',').unwrap_or(&self.text).ends_with(RAISED_DIGITS);
-        (!follows_raised || follows_number || self.gap > Gap::None).then_some(RAISED_DIGITS[digit as usize])
+    /// Numbers that are raised by themselves stay so, as in a PDF, since they are marks or a power. Those of a fraction
+    /// or among raised words are plain, and stand apart from what is before them.
+    fn settle_raised(&mut self, is_before_digit: bool) {
+        let Some(run) = self.raised.take() else { return };
+        let (before, letters) = (&self.text[..run.start], &self.text[run.clone()]);
+        let is_numerator = run.end < self.text.len() && is_before_digit;
+        let raised = letters.chars().map(|letter| match letter {
+            ',' | ' ' => Some(letter),
+            '-' | '–' | '−' => Some('⁻'),
+            _ => letter.to_digit(10).map(|digit| RAISED_DIGITS[digit as usize]),
+        });
+        let is_joined = before.ends_with(|last: char| !last.is_whitespace());
+        match raised.collect::<Option<String>>() {
+            Some(raised) if raised.contains(RAISED_DIGITS) && !is_numerator => self.text.replace_range(run, &raised),
+            _ if is_joined && letters.starts_with(|first: char| first.is_ascii_digit()) => {
+                self.text.insert(run.start, ' ')
+            }
+            _ => {}
+        }
     }
 
     fn letter(&mut self, letter: char) {
@@ -194,11 +212,15 @@ impl Prose {
         }
         let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
         self.is_partial |= letter == char::REPLACEMENT_CHARACTER;
-        let raised = self.raised_digit(letter, last.is_raised);
-        if look.is_raised != last.is_raised && raised.is_none() && self.is_parted(letter) {
+        if look.is_raised != last.is_raised && self.is_parted(letter) {
             self.gap(Gap::Space);
         }
         let gap = std::mem::take(&mut self.gap);
+        // What follows a slash tells `2 1/2` from `m²/s`.
+        let goes_on = if look.is_raised { gap < Gap::Tab } else { gap == Gap::None && "/⁄".contains(letter) };
+        if !(last.is_raised && goes_on && look.is_struck == last.is_struck) {
+            self.settle_raised(gap == Gap::None && letter.is_numeric());
+        }
         // Each paragraph says so for itself, since one may be quoted alone.
         let is_still_struck = look.is_struck && last.is_struck && gap < Gap::Paragraph;
         if last.is_struck && !is_still_struck {
@@ -212,6 +234,10 @@ impl Prose {
         }
         self.is_tall_row |= self.is_in_row && gap >= Gap::Line;
         self.is_in_row = true;
-        self.text.push(raised.unwrap_or(letter));
+        let at = self.text.len();
+        self.text.push(letter);
+        if look.is_raised {
+            self.raised.get_or_insert(at..at).end = self.text.len();
+        }
     }
 }

@@ -50,6 +50,12 @@ test("a plain mark is left out wherever it stands, and a figure that has its num
     void.3 See §1.3 Now, within 3 days => void. See §1.3 Now, within 3 days
     under §1.3 It is $5,100.3 => under §1.[3?] It is $5,100.[3?]
     within 3 days => within [3?] days
+    § 36043 gave the tenant 3 of the 12 => § 3604[3?] gave the tenant [3?] of the 12
+    § 36043 gave the tenant 3—no more => § 3604[3?] gave the tenant [3?]—no more
+    85 m³ is void.3 So => 85 m[³?] is void.[3?] So
+    $12.⁷⁵ or £8.²⁵ a month => $12.⁷⁵ or £8.²⁵ a month
+    by $40.⁸⁻¹⁰ All agree.¹¹, ¹² So.⁴–⁶ => by $40. All agree. So.
+    of 10⁻³ grams => of 10⁻³ grams
     of 10² acres, at $19.⁹⁹ each.¹,² => of 10² acres, at $19.⁹⁹ each.`,
     (words) => `${words}\n——————\n  3 79 Stat. 282. See\n5 U. S. C. §2.`,
   );
@@ -176,6 +182,25 @@ test("the notes of Word files and web pages are told from their paragraphs' numb
     assert.equal(where(page, "He paid", "³."), "“He paid $5,100. It was part of 10³.” (footnotes omitted) []");
     assert.equal(where(page, "Or", "less"), "“Or less” [ n.2]");
   }
+});
+
+test("a power is not the mark of a note in brackets", () => {
+  const page = "It came.[1] It went.[2] It has 85 m² in all.\n\n[1] In May.\n\n[2] In June.";
+  assert.equal(passageOf([page], "It came", "all.").words, "It came. It went. It has 85 m² in all.");
+});
+
+test("a word, a year or a paragraph's number in brackets begins no note", () => {
+  for (const own of ["[a]", "[A]", "[1]", "[2009]"]) {
+    const pages = [`We said “${own} landlord must.” It is so whenever\n${own} tenant asks, and is not`, "waived."];
+    for (const all of [pages, [pages.join("\n")]])
+      assert.equal(passageOf(all, "We said", "waived.").words, pages.join(" ").replace("\n", " "));
+  }
+  for (const page of [
+    "Reasons[1]|[1] An appeal.|[2] The facts.|[3] We hold so.|[4] Costs follow.|[1] Names are changed.",
+    "Reasons[1]|[1] An appeal.|[2] We hold so.",
+    "Reasons|[1] See [3] below.|[2] It has 9 m³ of air.|[3] We hold so.",
+  ])
+    assert.deepEqual(passageOf([page.replaceAll("|", "\n\n")], "We hold", "so.").notes, [], page);
 });
 
 test("an opinion that begins within a page, in whatever words, does not pass as the one that heads it", () => {

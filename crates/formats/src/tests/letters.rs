@@ -47,3 +47,16 @@ fn formulas_raised_letters_and_dropped_capitals_read_as_they_look() {
     let raised = "<p>Acme<sup>TM</sup> M<sup>c</sup>Kay 2<sup>nd</sup> <sup>1</sup>42 U.S.C.";
     assert_eq!(line(raised), "Acme TM McKay 2nd ¹ 42 U.S.C.");
 }
+
+#[test]
+fn what_is_raised_together_stays_raised_only_if_it_is_all_numbers() {
+    for (written, read) in [
+        ("$40.<sup>8-10</sup> So.<sup>11, 12</sup>", "$40.⁸⁻¹⁰ So.¹¹, ¹²"),
+        ("7<sup>3/4</sup> or 2<sup>1</sup>/<sub>2</sub>", "7 3/4 or 2 1/2"),
+        ("10<sup>-3</sup> m<sup>2</sup>/s<sup>2</sup>", "10⁻³ m²/s²"),
+        ("void.<sup>See 347 U.S. 483 (1954).</sup>", "void. See 347 U.S. 483 (1954)."),
+        ("in 1954<sup>347 U.S. 483</sup>", "in 1954 347 U.S. 483"),
+    ] {
+        assert_eq!(line(format!("<p>{written}")), read);
+    }
+}

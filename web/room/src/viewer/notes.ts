@@ -19,14 +19,14 @@ export interface Marks {
 }
 
 const RAISED = "[⁰¹²³⁴-⁹]{1,3}";
-/** As Word files and web pages are read. */
-const BRACKETED = String.raw`\[(?:\d{1,4}|[ivxlc]{1,8}|[A-Za-z]|[*†‡§]{1,3})\]`;
+/** As Word files and web pages are read. `[a]` is a word that a quotation has changed, and `[2009]` a year. */
+const BRACKETED = String.raw`\[(?:\d{1,3}|1[0-5]\d\d|[ivxlc]{1,8}|[*†‡§]{1,3})\]`;
 const PLAIN = String.raw`\d{1,3}|[*†‡]{1,3}`;
 const LABEL = new RegExp(String.raw`^(?:${RAISED}|${BRACKETED}(?![a-z])|(?:${PLAIN})(?=[\sA-Z“"‘(§[]|$))`);
 /** A label that is followed as a note's usually is. */
 const LIKELY_LABEL = new RegExp(String.raw`^(?:${RAISED}|(?:${PLAIN})(?= ?[A-Z“"‘(§]|$))`);
 const CALL = new RegExp(
-  String.raw`\[${RAISED}\]|[⁰¹²³⁴-⁹]+(?:,${RAISED})*|${BRACKETED}(?!\p{L})|(?:(?<!\d)\d{1,9}|(?<![*†‡])[*†‡]{1,3})(?=[\s—)\]”,;:.]|$)(?![.,:]\d)`,
+  String.raw`\[${RAISED}\]|[⁰¹²³⁴-⁹]+(?:(?:, ?| ?⁻ ?|[–-])${RAISED})*|${BRACKETED}(?!\p{L})|(?:(?<!\d)\d{1,9}|(?<![*†‡])[*†‡]{1,3})(?=[\s—)\]”,;:.]|$)(?![.,:]\d)`,
   "gu",
 );
 /** As in `5 U. S. C.` and `12 F.3d` */
@@ -38,6 +38,8 @@ const MOST_CALLS_A_PAGE = 20_000;
 const BEFORE_A_NUMBER =
   /(?:\b(?:[Aa]rts?|[Ss]ecs?|[Vv]ols?|[Pp]aras?|Nos?|[Cc][hl]|[Pp]t|pp?|nn?|Ex|Fig|App|Tr|Stat|Cert|Supp|Rev)\. ?|[§¶$#] ?|[(/–-])$/;
 const SMALL_WORD = "(?:a|an|and|as|at|by|for|from|in|is|of|on|or|than|that|the|to|was|which|with)";
+/** As in `10³` and `m²`. */
+const POWER = new RegExp(String.raw`(?:[\d)]|(?<!\p{L})(?:\p{L}|[cdkm]m|ft|in|mi|yd))${RAISED}$`, "u");
 
 /** How well a place suits a mark. Of those with a note's label, only the best count. */
 const enum Fit {
@@ -106,19 +108,21 @@ export function withOpenEnd(notes: Note[]): Note[] {
 }
 
 /** The first line that begins with a mark which the page has further up, and whether that surely makes it a note. */
-export function firstNote(page: Line[], lastNumber = 0): { at: number; isSure: boolean } | undefined {
+export function firstNote(
+  page: Line[],
+  isOnlyPage: boolean,
+  lastNumber = 0,
+): { at: number; isSure: boolean } | undefined {
+  const bracketed = isOnlyPage ? firstBracketedNote(page) : undefined;
   const called = new Map<string, Call>();
   let [lastCall, list, callsLeft] = [-1, -1, MOST_CALLS_A_PAGE];
   for (const [at, line] of page.entries()) {
+    if (line === bracketed) return { at, isSure: false };
     const [own] = line.text.match(LABEL) ?? [""];
     const [call, isNext] = [called.get(bare(own)), bare(own) === `${lastNumber + 1}`];
     const isSetClose = /^\d+\p{Lu}(?:\p{Ll}| \p{Ll})/u.test(line.text);
     if ((call && isRaised(own)) || (at > 0 && isSetClose && (call || isNext))) return { at, isSure: true };
-    if (call && own[0] === "[") {
-      // Paragraphs may be numbered in brackets too, but then the first has passed before any note is called.
-      const isFirst = isNext || !Number(call.label) || call === [...called.values()].find(isSetOff);
-      if (isFirst && isSetOff(call)) return { at, isSure: true };
-    } else if (call && !/\d[–-]$/.test(page[at - 1].text.slice(-2))) {
+    if (call && own[0] !== "[" && !/\d[–-]$/.test(page[at - 1].text.slice(-2))) {
       const isLikely = LIKELY_LABEL.test(line.text);
       const isAlone = line.text === own;
       const followsEnd = SENTENCE_END.test(page[at - 1].text.slice(-20)) && !VOLUME.test(line.text);
@@ -151,6 +155,30 @@ export function firstNote(page: Line[], lastNumber = 0): { at: number; isSure: b
   return isOfNotes && page[list].followsBlank ? { at: list, isSure: false } : undefined;
 }
 
+/** Paragraphs may be numbered in brackets too, but then no mark further up calls each of them. */
+function firstBracketedNote(page: Line[]): Line | undefined {
+  const starts = page.flatMap((line, at) => {
+    const [own] = line.text.match(LABEL) ?? [""];
+    const isStart = own[0] === "[" && at > 0 && (line.followsBlank || SENTENCE_END.test(page[at - 1].text.slice(-20)));
+    return isStart ? [{ line, own }] : [];
+  });
+  const calls = new Map(starts.map(({ own }): [string, Call[]] => [own, []]));
+  for (const call of callsIn(page))
+    if (call.fit > Fit.Poor && isSetOff(call) && !POWER.test(call.word)) calls.get(`[${call.label}]`)?.push(call);
+  const left = new Map<string, number>();
+  for (const { own } of starts) left.set(own, (left.get(own) ?? 0) + 1);
+  return starts.find(({ line, own }, at) => {
+    const isCalled = (label: string, times = 1) => calls.get(label)![times - 1]?.span[0] < line.at;
+    const [times, next] = [left.get(own)!, starts.slice(at + 1, at + 3)];
+    left.set(own, times - 1);
+    return (
+      isCalled(own, times) &&
+      (/^\[[1i]\]/.test(own) || calls.get(own)![0].fit >= Fit.Good) &&
+      (next.length === 0 || next.some((one) => isCalled(one.own)))
+    );
+  })?.line;
+}
+
 /** In a text with a blank after every line, a sentence may go on with the number of a note. */
 const isLikeProse = ({ text }: Line) => VOLUME.test(text) || /^\d+ (?:\p{Ll}|\((?:\d|[^)]*\d{4}\)))/u.test(text);
 
@@ -165,8 +193,10 @@ export function marksIn(body: Line[], notes: Note[]): Marks {
   const wanted = new Map<string, number>();
   for (const { label, mark } of notes.slice(0, MOST_NOTES_A_PAGE))
     if (mark) wanted.set(label!, (wanted.get(label!) ?? 0) + 1);
+  const inBrackets = new Set(notes.filter(({ lines }) => lines[0].text[0] === "[").map(({ label }) => label));
   for (const [label, count] of wanted) {
-    const own = calls.flatMap((call): Call[] => {
+    const alike = inBrackets.has(label) ? calls.filter(({ written }) => written === `[${label}]`) : [];
+    const own = (alike.length > 0 ? alike : calls).flatMap((call): Call[] => {
       if (call.label === label) return [call];
       if (!call.written.endsWith(label) || !/^\d/.test(label)) return [];
       const fit = /^(?:1[6-9]|20)\d\d$|,\d{3}$/.test(call.word.slice(0, -label.length)) ? Fit.Fair : Fit.Poor;
@@ -178,7 +208,10 @@ export function marksIn(body: Line[], notes: Note[]): Marks {
     const fitOf = ({ fit, word }: Call) =>
       fit === Fit.Fair && word !== label && words.get(word)! > 1 ? Fit.Poor : fit;
     const best = Math.max(Fit.Poor, ...own.map(fitOf));
-    const suited = own.filter((call) => fitOf(call) === best);
+    const mayBePower = best === Fit.Raised && own.some(({ word }) => POWER.test(word));
+    const isRival = (call: Call) =>
+      mayBePower ? fitOf(call) >= Fit.Fair : best === Fit.Fair && /^\d{5}/.test(call.written);
+    const suited = own.filter((call) => fitOf(call) === best || isRival(call));
     for (const { span } of suited)
       if (best > Fit.Poor && suited.length <= count) sure.add(span);
       else if (!sure.has(span)) doubtful.set(span[1], span);
@@ -207,8 +240,8 @@ function callsIn(lines: Line[], most = MOST_CALLS_A_PAGE): Call[] {
 function fitOf(before: string, written: string, after: string): Fit {
   if (!before) return after[0] === "\n" ? Fit.Poor : Fit.None;
   if (isRaised(written)) {
-    if (/^[⁄/]/.test(after) || /[⁰¹²³⁴-⁹]{4}/.test(written)) return Fit.None;
-    const mayBeCents = /\$[\d,]+\.$/.test(before) && /^(?:00|49|50|9\d)$/.test(bare(written));
+    if (/^[⁄/]/.test(after) || /[⁻⁄/]$/.test(before) || /[⁰¹²³⁴-⁹]{4}/.test(written)) return Fit.None;
+    const mayBeCents = /\d[.,]$/.test(before) && written.length === 2;
     return /[.,;:?!”’"] ?$/.test(before) && !mayBeCents ? Fit.Certain : Fit.Raised;
   }
   const followsSpace = /\s$/.test(before);
@@ -227,7 +260,7 @@ function fitOf(before: string, written: string, after: string): Fit {
     const isAfterNoun =
       /(?:^|\s)\p{Ll}+ $/u.test(before) &&
       !new RegExp(`\\b(?:${SMALL_WORD}|age|count|note|page|paragraph|section|step) $`).test(before);
-    return isAfterNoun && new RegExp(`^(?:—|\\s(?:“|${SMALL_WORD} \\D))`).test(after) ? Fit.Fair : Fit.Poor;
+    return isAfterNoun && after[0] === "—" ? Fit.Fair : Fit.Poor;
   }
   if (/\bCA$/.test(before)) return Fit.Poor;
   if (/\d\.$/.test(before)) return beginsSentence ? Fit.Fair : Fit.None;

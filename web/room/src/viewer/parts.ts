@@ -43,7 +43,7 @@ export function partsOf(pages: PageText[]): Parts[] {
       headLines(page, (line) => isHead(line, number)),
     );
     const foot = page.splice(page.length - leading(page.slice(-2).reverse(), (line) => isFoot(line, number)));
-    const { start, isSure } = notesStart(page, earlier?.lines ?? [], usualSize, lastNumber);
+    const { start, isSure } = notesStart(page, earlier?.lines ?? [], usualSize, pages.length === 1, lastNumber);
     const [notes, body] = [page.splice(start), page].map((part) => part.filter(({ text }) => !RULE.test(text)));
     const isNumber = (line: Line) => !/\p{L}/u.test(line.text);
     const margin = [...body, ...notes].reduce((least, { indent }) => Math.min(least, indent), Infinity);
@@ -121,11 +121,11 @@ function shuffledHeadLines(page: Line[], isRunning: (line: Line) => boolean): nu
 }
 
 /** Footnotes begin at a rule, or at a line with a mark that the page has further up, or at the rest of the last page's. */
-function notesStart(page: Line[], earlier: Line[], usualSize: number, lastNumber?: number) {
+function notesStart(page: Line[], earlier: Line[], usualSize: number, isOnlyPage: boolean, lastNumber?: number) {
   const rule = page.findLastIndex(({ text }, at) => RULE.test(text) && (at > 0 || earlier.length > 0));
   if (rule >= 0) return { start: rule, isSure: true };
 
-  const { at: start, isSure } = firstNote(page, lastNumber) ?? { at: page.length, isSure: true };
+  const { at: start, isSure } = firstNote(page, isOnlyPage, lastNumber) ?? { at: page.length, isSure: true };
   if (earlier.length === 0) return { start, isSure };
   const isUnfinished = !SENTENCE_END.test(earlier.at(-1)!.text);
   const small = leading(page.slice(1, start).reverse(), ({ size }) => size! <= SMALL_TYPE * usualSize);
