@@ -106,6 +106,9 @@ impl Prose {
     }
 
     pub fn gap(&mut self, gap: Gap) {
+        if !self.look.is_raised {
+            self.settle_raised(false);
+        }
         self.gap = self.gap.max(gap);
         self.is_paragraph_hidden &= gap < Gap::Paragraph;
     }

@@ -52,7 +52,12 @@ export class Matcher {
   }
 
   async find(query: string, ask: Ask, areWholeWords = false): Promise<Matches> {
-    const literal = async ({ plain }: Flow) => matchesIn(plain, pattern(plainly(query), areWholeWords));
+    const literal = async ({ text, plain }: Flow) => {
+      const sought = pattern(plainly(query), areWholeWords);
+      // A raised digit ends a word, which it no longer does once it is lowered.
+      const readings = areWholeWords ? [plain, text.replace(/[À-ɏ]+/g, plainly)] : [plain];
+      return [...new Map(readings.flatMap((one) => matchesIn(one, sought)).map((one) => [one[0][0], one])).values()];
+    };
     const similar = async ({ text }: Flow) => (await ask({ ask: "find", text, query, most: MOST_MATCHES })) ?? [];
     /** Such as `Weiß` for `Weiss`. Only the module knows how such letters are spelled. */
     const respelled = async (flow: Flow) => {
