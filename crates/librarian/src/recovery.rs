@@ -7,10 +7,10 @@
 use futures::future::join_all;
 use lanternfold_protocol::catalog::{Fork, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetHeld, GetManifests, GetStatus, Page, State, Status};
-use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::timing::{LINK_PATIENCE, RETRY_PAUSE};
 use lanternfold_protocol::trust::{Role, Roster};
 use lanternfold_protocol::{Members, Membership, Peer, Refusal};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::register::{Register, RegisterError};
 
@@ -70,7 +70,14 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
     let old = membership.members();
     join_all(old.servers.iter().map(|peer| membership.learn_from(peer))).await;
     let members = membership.members();
-    let Surveyed { newest, is_current, unheard } = survey(&members).await?;
+    // Just after a loss is declared, servers that are falling back give no head.
+    let began = Instant::now();
+    let Surveyed { newest, is_current, unheard } = loop {
+        match survey(&members).await {
+            Err(RecoveryError::TooFewServers { .. }) if began.elapsed() < LINK_PATIENCE => sleep(RETRY_PAUSE).await,
+            outcome => break outcome?,
+        }
+    };
 
     // The servers first: whatever head they have was in a sound register before they had it.
     let was = register.read().await?;

@@ -338,7 +338,6 @@ fn one_that_was_away_meanwhile_stops_old_copies_however_far_they_have_gone_until
             assert!(!is_served(load).await);
 
             crate::tenant::declare_loss(library).await;
-            sleep(SECOND).await;
             recover(library).await.unwrap();
             sleep(5 * SECOND).await;
             correct(load).await;
