@@ -23,3 +23,5 @@ The word of servers that the reader has itself heard ends the read by 4.8 s, tho
 **Tests.** The case `1152-…`, and `a_read_under_way_is_refused_in_time_when_every_server_restarts`, which allows 5 s with none to two relays.
 
 **What is left.** The other two seeds belong to earlier commits, and were not replayed. By the limits, a read whose only relay comes and goes in an outage can still take 6 s.
+
+The case stays on the open list. Once, on overloaded cores, its read succeeded although every server had restarted, and that is not explained. Three further runs were refused after 4 s.
