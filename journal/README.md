@@ -221,10 +221,9 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1031 | [No server started if all had lost the newest checkpoint](bugs/bug-1031-a-checkpoint-on-no-disk.md) | Partly fixed |
 | 1057 | [A search found a PDF's blacked-out words](bugs/bug-1057-blacked-out-words-are-found.md) | Partly fixed |
 | 1064 | [A removed member could fetch earlier documents](bugs/bug-1064-earlier-documents-for-a-removed-member.md) | Partly fixed |
-| 1066 | [An expired credential's keys opened later documents](bugs/bug-1066-expired-keys-opened-later-documents.md) | Partly fixed |
+| 1066 | [An expired credential's keys open later documents](bugs/bug-1066-expired-keys-opened-later-documents.md) | Open |
 | 1072 | [A deleted long document was still served, and a search told a deleted document's words](bugs/bug-1072-a-deleted-document-was-served-and-probed.md) | Partly fixed |
 | 1104 | [Quote changed figures and words](bugs/bug-1104-quote-changed-figures-and-words.md) | Partly fixed |
-| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Partly fixed |
 | 1108 | [`--citing` missed citers in silence](bugs/bug-1108-citers-were-missed-in-silence.md) | Partly fixed |
 | 1109 | [`--citing` and citations' links gave another case](bugs/bug-1109-citers-of-another-case.md) | Partly fixed |
 | 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Partly fixed |
@@ -232,6 +231,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1118 | [Names were garbled in silence](bugs/bug-1118-names-are-garbled.md) | Partly fixed |
 | 1123 | [The page's smaller untruths](bugs/bug-1123-the-pages-smaller-untruths.md) | Partly fixed |
 | 1153 | [A slow line passed for an outage](bugs/bug-1153-a-slow-line-passed-for-an-outage.md) | Partly fixed |
+| 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Partly fixed |
 | 1161 | [On a librarian's slow line, long documents could not be deleted or put together](bugs/bug-1161-long-documents-on-a-librarians-slow-line.md) | Partly fixed |
 | 1163 | [A distant librarian kept a new member out](bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) | Partly fixed |
 | 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
@@ -248,6 +248,9 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1414 | [Deleting other long documents fails a long read](bugs/bug-1414-deleting-others-fails-a-long-read.md) | Open |
 | 1440 | [Connections that had died silently refused the next request](bugs/bug-1440-dead-connections-refused-a-request.md) | Partly fixed |
 | 1442 | [Librarians that restart in turn spoil a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Open |
+| 1444 | [A burst of Node's puts is partly refused beside a paused librarian](bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md) | Partly fixed |
+| 1445 | [A reader that filled its own line never saw an outage](bugs/bug-1445-a-full-line-hid-an-outage.md) | Partly fixed |
+| 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Open |
 | 1450 | [One `get` stopped a library that was restored to before a change of root key](bugs/bug-1450-a-lost-change-of-root-key.md) | Partly fixed |
 | 1460 | [Until an indexer runs, a reader can test which words a deleted document had](bugs/bug-1460-unsearched-tells-a-deleted-documents-words.md) | Open |
 | 1462 | [A purge that was made while the library had gone back was undone by the next `sync`](bugs/bug-1462-a-purge-while-gone-back-left-no-mark.md) | Partly fixed |
@@ -315,6 +318,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
 | 1105 | [A quotation's citation had a wrong name or opinion, or lacked its date or note](bugs/bug-1105-a-quotations-citation-was-wrong.md) | Fixed |
 | 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
+| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Fixed |
 | 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
 | 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
 | 1112 | [A redacted document was found by its old words, unmarked](bugs/bug-1112-found-by-its-old-words.md) | Fixed |
@@ -327,7 +331,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1122 | [A sound PDF was called damaged](bugs/bug-1122-sound-pdf-called-damaged.md) | Fixed |
 | 1151 | [Silent name servers stopped writes, and a dead one passed for an outage](bugs/bug-1151-silent-name-servers-stopped-writes.md) | Fixed |
 | 1154 | [A Node reader that was paused stalled for up to six times as long](bugs/bug-1154-a-paused-node-reader-stalled.md) | Fixed |
-| 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Fixed |
 | 1156 | [One damaged hint stalled the Node reader](bugs/bug-1156-a-damaged-hint-stalled-the-reader.md) | Fixed |
 | 1157 | [One liar stopped direct reads of over 16 slots](bugs/bug-1157-one-liar-stopped-direct-long-reads.md) | Fixed |
 | 1164 | [A sound log was called rewritten](bugs/bug-1164-a-missing-key-was-called-forgery.md) | Fixed |
@@ -395,12 +398,21 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1409 | [In a chosen collection, Node said that nothing cites a ruling that is cited](bugs/bug-1409-node-found-no-citers-of-a-missing-name.md) | Fixed |
 | 1410 | [After a real unmount and mount, servers refused every write until they were restarted](bugs/bug-1410-remounted-folders-stopped-writes.md) | Fixed |
 | 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
+| 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
+| 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
+| 1451 | [A revocation filled the archive](bugs/bug-1451-a-revocation-filled-the-archive.md) | Fixed |
+| 1452 | [A removal took every scan out of search](bugs/bug-1452-a-removal-took-scans-out-of-search.md) | Fixed |
 | 1461 | [Once a long PDF's text was purged, `sync` never stored the redacted PDF](bugs/bug-1461-a-purged-text-kept-the-redacted-pdf-out.md) | Fixed |
 | 1463 | [After the upgrade, a long log kept every folder out, and each try stopped all writes](bugs/bug-1463-a-long-log-stopped-every-write.md) | Fixed |
 | 1464 | [Adding the same files again in the page brought a purged text back](bugs/bug-1464-the-page-brought-a-purged-text-back.md) | Fixed |
 | 1480 | [A PDF whose font maps English to another alphabet counted as searched](bugs/bug-1480-english-in-another-alphabet.md) | Fixed |
 | 1481 | [A dropped folder went to the collection that was chosen next](bugs/bug-1481-a-dropped-folder-went-to-the-next-collection.md) | Fixed |
 | 1482 | [The same file brought back a guess whose removal was the only correction](bugs/bug-1482-the-same-file-undid-the-only-correction.md) | Fixed |
+| 1483 | [Quote dropped powers, cents and counts as marks](bugs/bug-1483-quote-dropped-figures-as-marks.md) | Fixed |
+| 1484 | [A line that began with brackets made the rest of its page a footnote](bugs/bug-1484-brackets-made-the-body-a-note.md) | Fixed |
+| 1485 | [A complaint's guessed title was half in capitals](bugs/bug-1485-a-title-was-half-in-capitals.md) | Fixed |
+| 1486 | [Raised ranges, fractions and sentences were read half raised](bugs/bug-1486-raised-text-was-half-raised.md) | Fixed |
+| 1487 | [A search's word was not marked before a raised digit](bugs/bug-1487-a-word-before-a-raised-digit-was-not-marked.md) | Fixed |
 | 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
