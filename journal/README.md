@@ -397,6 +397,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1408 | [The guide's upgrade stranded a library between two wire versions](bugs/bug-1408-the-guides-upgrade-stranded-a-library.md) | Fixed |
 | 1409 | [In a chosen collection, Node said that nothing cites a ruling that is cited](bugs/bug-1409-node-found-no-citers-of-a-missing-name.md) | Fixed |
 | 1410 | [After a real unmount and mount, servers refused every write until they were restarted](bugs/bug-1410-remounted-folders-stopped-writes.md) | Fixed |
+| 1415 | [`recover-register` could come too soon after `declare-loss`](bugs/bug-1415-recover-register-came-too-soon.md) | Fixed |
 | 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
 | 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
 | 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
