@@ -26,7 +26,7 @@ const LAST_SECOND: u64 = 253_402_300_799;
 
 #[derive(clap::Args)]
 pub struct Log {
-    /// Only the writes to this document
+    /// Only the writes to this name, in any collection unless one is chosen
     name: Option<String>,
     /// Only this person's writes: their name as the log shows it, or the start of their key
     #[arg(long, value_name = "WHO")]
@@ -69,7 +69,6 @@ impl Log {
             .map_err(|why| Failure(Code::Verification, why.to_string()))?;
 
         let (is_in_scope, keyring) = (in_scope(&client, session)?, client.keyring());
-        let name = name.map(|name| name.within(client.scope()));
         let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
         let (mut out, mut written, mut since) = (BufWriter::new(std::io::stdout().lock()), Ok(()), self.since);
         let show = |one: Logged| {
@@ -78,7 +77,7 @@ impl Log {
                 if since.is_none()
                     && is_in_scope(&one)
                     && written.is_ok()
-                    && name.as_ref().is_none_or(|name| one.write.name == *name)
+                    && name.as_ref().is_none_or(|name| one.write.name.as_str() == name.as_str())
                 {
                     written =
                         writeln!(out, "{}", if self.json { as_json(&one, &keyring) } else { as_line(&one, &keyring) });

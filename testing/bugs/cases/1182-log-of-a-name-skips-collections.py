@@ -11,6 +11,12 @@ must(tenant("collection", "add", "Housing", "clerk", "--write"))
 must(library.writer.put("advice.txt", "Settle.", *(() if CONTROL else ("--collection", "Housing"))))
 if "advice.txt" not in must(library.admin("log")).out:
     no_scene("the whole log lacks the write")
-ran = library.admin("log", "advice.txt")
-is_silent = ran.code == 0 and "advice.txt" not in ran.out and "collection" not in ran.err
-verdict(not is_silent, "the write in `log advice.txt`, or word that collections are left out", ran)
+must(library.writer.put("advice.txt", "Wait."))
+must(library.writer.put("other.txt", "Wait."))
+counts = [
+    len(library.admin.must("log", "advice.txt", *chosen).out.splitlines())
+    for chosen in ((), ("--collection", "Housing"))
+]
+verdict(
+    counts == [2, 0 if CONTROL else 1], "both writes in `log advice.txt`, and only Housing's if that is chosen", counts
+)
