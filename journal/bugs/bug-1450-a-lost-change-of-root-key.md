@@ -5,9 +5,10 @@ Once the tenant had repeated that, a device showed the servers a given-up head, 
 
 **Cause.** A new root key begins a million versions on, beyond what the loss had skipped, and the second change used the versions of the first.
 
-**Fix.** After a loss, each new root key leaves out its first 10,000 versions, and a head that names one of those counts as lost.
+**Fix.** A new root key leaves out as many versions as the one before had reached, in steps of 10,000, and a head that names one of those counts as lost.
+Each loss adds a step. A fixed 10,000 was not enough: after an earlier loss the lost key and the new one skipped the same versions.
 
 **What remains.** A device that knew the lost key takes no roster of the other, since it cannot tell that from a theft of the recovery keys. Its state folder must be removed, and a profile from the lost key issued again.
-If a loss had been declared before the backup too, the lost key and the new one skip the same versions, and the library still stops. A key could skip as many as the one before had reached. That has not been tried.
+The steps end at half of a key's versions, which takes up to 50 losses. The two keys also meet if the lost rosters had themselves crossed into the next step, as by another loss.
 
-**Tests.** The case `1450-one-reader-…`. `1450-second-loss-…` shows what is left.
+**Tests.** The two cases 1450.

@@ -266,7 +266,7 @@ impl Tenant {
         // Their credentials end with the old root key.
         vault.collections.unrecorded.clear();
         // A change of root key may be among the rosters that a loss gave up.
-        let skipped = if old.version % Charters::VERSIONS > Charters::SKIPPED { Charters::SKIPPED } else { 0 };
+        let skipped = Charters::skipped_before(old.version);
         let mut roster = Roster {
             keeps_checking: old.checks_commits(),
             charters: self.charters.clone(),

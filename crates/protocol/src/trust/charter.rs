@@ -91,8 +91,14 @@ impl Charters {
     /// The rosters that one root key can sign. Each key has the next so many versions, so however high a thief counts,
     /// the next key's first roster is higher.
     pub const VERSIONS: u64 = 1_000_000;
-    /// More rosters than a tenant publishes between a backup and its use. A loss skips so many versions, and so does each later root key.
+    /// More rosters than a tenant publishes between a backup and its use. A loss skips at least so many versions.
     pub const SKIPPED: u64 = 10_000;
+
+    /// How many of its root key's versions this one has left behind, in whole steps of [`Self::SKIPPED`]. The next key begins
+    /// as far into its own, and so beyond any that a loss gave up. It always has half of them left.
+    pub fn skipped_before(version: u64) -> u64 {
+        (version % Self::VERSIONS / Self::SKIPPED * Self::SKIPPED).min(Self::VERSIONS / 2)
+    }
 
     /// The era in which a roster of this version is signed.
     pub fn era_of(version: u64) -> u64 {

@@ -69,7 +69,7 @@ impl Epoch {
     /// Whether the root key that it brought in left this version out, as one that a lost key may have used.
     pub fn has_skipped(&self, version: u64) -> bool {
         let first = Charters::era_of(self.since) * Charters::VERSIONS;
-        self.since > first + Charters::SKIPPED && (first..first + Charters::SKIPPED).contains(&version)
+        (first..first + Charters::skipped_before(self.since)).contains(&version)
     }
 
     /// Whether `later` are the epochs of a library that was migrated again, after going back from a try with the `earlier`.
