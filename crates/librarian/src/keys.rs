@@ -68,14 +68,16 @@ impl Librarian {
         std::mem::take(&mut self.keys.lock().has_late_secret)
     }
 
-    pub(crate) fn hand_out_keys(&self, GetKeys { edition, by }: GetKeys) -> Result<Bytes, Refusal> {
+    pub(crate) fn hand_out_keys(&self, GetKeys { edition, part, by }: GetKeys) -> Result<Bytes, Refusal> {
         // The person was let in under this roster or an earlier one, and must get no keys of one that shuts them out.
         let (vault, members) = (self.vault()?, self.membership.members());
         let person = by.filter(|person| !members.roster.revoked.contains(&person.key));
         let person = person.ok_or_else(|| Refusal::Denied("this credential was revoked".into()))?;
         match vault.keyring().edition().cmp(&edition) {
             std::cmp::Ordering::Less => Err(Refusal::Behind),
-            std::cmp::Ordering::Equal => Ok(members.roster.keys.pad(&vault.keyring_of(&person))),
+            std::cmp::Ordering::Equal => {
+                Ok(GetKeys::part_of(members.roster.keys.pad(&vault.keyring_of(&person)), part))
+            }
             std::cmp::Ordering::Greater => Err(Refusal::Changed),
         }
     }

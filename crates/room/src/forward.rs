@@ -152,8 +152,9 @@ async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>
 impl Forwarder {
     /// The page will call the nodes of any roster that it is sent, so the client takes that up first.
     async fn pass_on(self: Arc<Self>, callee: Callee, request: Bytes) -> Result<Bytes, Refusal> {
-        if let Ok(Request::GetKeys(_)) = Request::decode_from(Role::Writer, &request) {
-            return GetKeys::reply(Ok(encode(&self.client.steps().current_keys().await).into()));
+        if let Ok(Request::GetKeys(GetKeys { part, .. })) = Request::decode_from(Role::Writer, &request) {
+            let keys = encode(&self.client.steps().current_keys().await);
+            return GetKeys::reply(Ok(GetKeys::part_of(keys.into(), part)));
         }
         let reply = callee.call(self.signed(request.clone()).await).await?;
         if let Ok(Request::GetRoster(_)) = Request::decode_from(Role::Writer, &request)

@@ -102,13 +102,7 @@ impl KeyHolder {
         let first = home % librarians.len().max(1);
         librarians.rotate_left(first);
         let ask = async |librarian: &Peer| {
-            let padded = loop {
-                match librarian.call(GetKeys { edition: keys.edition, by: None }).await {
-                    // The tenant tells the librarians last.
-                    Err(Refusal::Behind) => sleep(USUAL_CALL).await,
-                    reply => break reply?,
-                }
-            };
+            let padded = fetch(librarian, keys.edition).await?;
             // Checking takes longer the more collections the ring has, and our next request would show that.
             let (checked_by, ring) =
                 (Instant::now() + POLL_PAUSE, if is_forwarded { decode(&padded).ok() } else { keys.check(&padded) });
@@ -125,4 +119,22 @@ impl KeyHolder {
         }
         Ok(())
     }
+}
+
+async fn fetch(librarian: &Peer, edition: u64) -> Result<Vec<u8>, Refusal> {
+    let mut keys = Vec::new();
+    for part in 0..GetKeys::MOST_PARTS {
+        let more = loop {
+            match librarian.call(GetKeys { edition, part, by: None }).await {
+                // The tenant tells the librarians last.
+                Err(Refusal::Behind) => sleep(USUAL_CALL).await,
+                reply => break reply?,
+            }
+        };
+        keys.extend_from_slice(&more);
+        if more.len() < GetKeys::PART_BYTES {
+            return Ok(keys);
+        }
+    }
+    Err(Refusal::Malformed)
 }
