@@ -10,7 +10,8 @@ that a person must accept. `profile update` keeps the old file, and the guide sa
 
 **Test.** `a_device_that_read_a_migration_which_was_gone_back_from_reads_the_next`.
 
-**What remains.** If the old library made no commit between the tries, they are the same library. A device that saw the first go beyond its genesis then reports that it went back, and its state must be removed.
-So must that of a device which read the first try with a program that did not yet store its roster.
+**What remains.** If the old library made no commit between the tries, they are the same library. A device that saw the first go beyond its genesis then reports that it went back, which is true, and only the tenant's word may release it.
+The guide therefore has the tenant declare the loss, as the case 1308 does with `indexed`.
+The state must be removed of a device which read the first try with a program that did not yet store its roster.
 
 **Rejected.** A higher roster version for each try. The tenant's old folder does not know of the first, and `migrate node` goes by that version to see whether the folder lacked a roster.

@@ -10,11 +10,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use lanternfold_disk::{claim, sync_everything};
+use lanternfold_disk::{claim, create_folder_for_owner, replace_for_owner, sync_everything};
 use lanternfold_format3 as old;
 use lanternfold_librarian::register;
-use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
-use lanternfold_node::settings::{NodeSettings, create_folder, read_binary, read_roster, write};
+use lanternfold_node::genesis::{Founders, Genesis, can_be_copied, has_moved_on};
+use lanternfold_node::settings::{NodeSettings, read_binary, read_roster};
 use lanternfold_node::{bad_input, membership, require};
 use lanternfold_operations::operator;
 use lanternfold_protocol::catalog::SnapshotId;
@@ -55,10 +55,9 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
         return finish(data).map(|()| Some(role));
     }
     let by_parcel = NodeSettings { roster: roster_file.clone(), ..settings.clone() };
-    let shard = match new.share_of(&key).map_or(Ok(None), |share| Founders::shard_for(&genesis, &genesis_file, share)) {
-        Err(_) if has_moved_on(&membership(&by_parcel, &keys)?.members()).await => None,
-        shard => shard?,
-    };
+    let shard = new.share_of(&key).map_or(Ok(None), |share| Founders::shard_for(&genesis, &genesis_file, share));
+    let copies = shard.is_err() && can_be_copied(&membership(&by_parcel, &keys)?.members()).await;
+    let shard = if copies { None } else { shard? };
 
     let claimed = claim_stopped(settings)?;
     if has_switched {
@@ -70,7 +69,7 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
             "nothing was changed: this node has served a migrated library"
         );
         check(settings, &new, &before.join("roster"), vec![before.clone()])?;
-        write(&before.join(UNFINISHED), b"")?;
+        replace_for_owner(&before.join(UNFINISHED), b"")?;
         operator::join(settings, &roster_file, None).await?;
         make_room(data, &genesis, shard.as_deref())?;
     } else {
@@ -79,7 +78,7 @@ pub async fn migrate(settings: &NodeSettings, parcel: &Path) -> Result<Option<Ro
     drop(claimed);
 
     // One that comes late copies from its peers.
-    if !has_moved_on(&membership(settings, &keys)?.members()).await {
+    if !copies && !has_moved_on(&membership(settings, &keys)?.members()).await {
         operator::join(settings, &roster_file, Some(&genesis_file)).await?;
         begin_register(settings, genesis.head.id).await?;
     }
@@ -110,9 +109,9 @@ async fn switch(settings: &NodeSettings, new: &Roster, roster_file: &Path) -> Re
     if before.exists() {
         rename(&before, &moving)?;
     }
-    create_folder(&moving)?;
-    write(&moving.join("roster"), &own)?;
-    write(&moving.join(UNFINISHED), b"")?;
+    create_folder_for_owner(&moving)?;
+    replace_for_owner(&moving.join("roster"), &own)?;
+    replace_for_owner(&moving.join(UNFINISHED), b"")?;
     // From here on the earlier version does not start.
     operator::join(settings, roster_file, None).await?;
     // While an old head is here this version does not start either, and so takes no old piece for a leftover.
@@ -143,7 +142,7 @@ fn make_room(data: &Path, genesis: &Genesis, shard: Option<&Path>) -> Result<()>
 }
 
 fn move_into(folder: &Path, files: Vec<PathBuf>) -> Result<()> {
-    create_folder(folder)?;
+    create_folder_for_owner(folder)?;
     Ok(files.iter().try_for_each(|file| fs::rename(file, folder.join(file.file_name().unwrap_or_default())))?)
 }
 
@@ -187,8 +186,8 @@ fn retire(settings: &NodeSettings, new: &Roster, key: &PublicKey) -> Result<()> 
     require!(has_served, "the new roster does not list this node");
     let _claim = claim_stopped(settings)?;
     check(settings, new, &own, vec![data.clone(), before.clone()])?;
-    create_folder(&before)?;
-    write(&before.join("roster"), &fs::read(own)?)?;
+    create_folder_for_owner(&before)?;
+    replace_for_owner(&before.join("roster"), &fs::read(own)?)?;
     // From here on the earlier version does not start.
     [settings.given_roster(), settings.roster.clone()]
         .iter()

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, sync_everything};
 use lanternfold_format3 as old;
-use lanternfold_node::settings::{create_folder, require_empty, write};
+use lanternfold_node::settings::{create_folder, require_empty};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::Tenant;
 
@@ -57,7 +57,9 @@ pub fn migrate(
     create_folder(output)?;
     let _claim = claim(output).with_context(|| format!("cannot use {}", output.display()))?;
     require!(!output.canonicalize()?.starts_with(tenant.canonicalize()?), "name a folder outside the tenant's");
-    write(&output.join(UNFINISHED), b"")?;
+    // With no draft, which a kill would leave in a folder that is not yet marked as ours.
+    fs::File::create(output.join(UNFINISHED))?;
+    sync_everything(output)?;
     [&exported, &new].into_iter().try_for_each(|folder| remove_folder(folder))?;
     copy_folder(&tenant, &new, |path| LEFT_BEHIND.iter().any(|name| path == Path::new(name)))?;
     create_folder(&new.join("published"))?;

@@ -16,7 +16,7 @@ use lanternfold_protocol::catalog::{
     ArchiveChanges, Blob, Catalog, Commit, CommitAttempt, Contents, Head, Lodger, Manifest, Part, Piece, Seated, Seats,
     Section, Sizing, Stripe, Summary, WideRow,
 };
-use lanternfold_protocol::messages::GetStatus;
+use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
@@ -68,6 +68,11 @@ impl Genesis {
     /// travels with each server's pieces instead.
     pub fn without_names(self) -> Self {
         if self.has_pieces { Self { blobs: Vec::new(), ..self } } else { self }
+    }
+
+    /// Whether each server needs a [folder of pieces](Founders::shard_for) too.
+    pub fn has_pieces(&self) -> bool {
+        self.has_pieces
     }
 
     /// Fails with the first file of this share that `folder` lacks, or has damaged.
@@ -238,7 +243,22 @@ fn shard(genesis_file: &Path, share: usize) -> PathBuf {
 /// Whether any server holds more than the genesis.
 /// To found a node then would have it vouch for a snapshot that is long gone.
 pub async fn has_moved_on(members: &Members) -> bool {
+    holdings(members).await.iter().any(|&(snapshot, _)| snapshot > 1)
+}
+
+/// Whether a server with an empty disk can copy its shard from the others, and so needs no folder of pieces.
+pub async fn can_be_copied(members: &Members) -> bool {
+    let held = holdings(members).await;
+    held.iter().any(|&(snapshot, _)| snapshot > 1)
+        || held.iter().filter(|&&(_, is_whole)| is_whole).count() >= members.roster.scheme.seats
+}
+
+/// For each server that has a snapshot, its number, and whether the server has all of it.
+async fn holdings(members: &Members) -> Vec<(u64, bool)> {
     let statuses = join_all(members.servers.iter().map(|peer| timeout(2 * LINK_PATIENCE, peer.call(GetStatus)))).await;
-    let mut heads = statuses.into_iter().filter_map(|status| status.ok()?.ok()?.head);
-    heads.any(|head| head.id.number > 1 && members.verify(&head).is_ok())
+    let held = statuses.into_iter().flatten().flatten().filter_map(|status| {
+        let head = status.head.filter(|head| members.verify(head).is_ok())?;
+        Some((head.id.number, status.state != State::Starting && status.missing_pieces == 0))
+    });
+    held.collect()
 }

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use lanternfold_net::transport::Dialer;
-use lanternfold_node::genesis::has_moved_on;
-use lanternfold_node::membership;
+use lanternfold_node::genesis::{can_be_copied, has_moved_on};
 use lanternfold_node::settings::{NodeSettings, read_secret_toml, write, write_binary};
+use lanternfold_node::{bad_input, membership};
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Link, Network, Refusal};
@@ -28,14 +28,21 @@ pub async fn fetch_first_roster(dir: &Path) -> Result<()> {
     let Some(desk) = desk else { return Ok(()) };
     let card = std::fs::read(dir.join(CARD)).with_context(|| format!("cannot read {}", dir.join(CARD).display()))?;
     let link = Dialer::new(secret_key, None).link(&desk);
-    let Papers { roster, genesis } =
-        until_listed(&*link, card.into())
-            .await
-            .map_err(lanternfold_client::Error::from)
-            .with_context(|| format!("the tenant's desk at {} turned this server away", desk.address))?;
+    let Papers { roster, genesis, founds_with_pieces } = until_listed(&*link, card.into())
+        .await
+        .map_err(lanternfold_client::Error::from)
+        .with_context(|| format!("the tenant's desk at {} turned this server away", desk.address))?;
 
     let (roster_file, genesis_file) = (settings.given_roster(), settings.roster.with_file_name("genesis"));
     write_binary(&roster_file, &roster)?;
+    let as_given = NodeSettings { roster: roster_file.clone(), ..settings.clone() };
+    if founds_with_pieces && !can_be_copied(&membership(&as_given, &settings.load_keys()?)?.members()).await {
+        std::fs::remove_file(&roster_file)?;
+        bail!(bad_input!(
+            "this library begins with documents, and too few servers run to copy them from. On its first day, get your \
+             folder of them from the tenant, for `node join`. Otherwise start again once the others run"
+        ));
+    }
     join(&settings, &roster_file, None).await?;
     if let Some(genesis) = genesis
         && !has_moved_on(&membership(&settings, &settings.load_keys()?)?.members()).await

@@ -31,6 +31,9 @@ for node, offset in (("relay", 90), ("librarian", 91)):
     shutil.copy(node + "/card.toml", f"tenant/cards/{node}s/a.toml")
 must(run("tenant", "enrol", *(node + "/card.toml" for node in servers)))
 must(run("tenant", "sign", *(() if CONTROL else ("--from", "backup"))))
+spawn([NEW, "tenant", "desk", "--listen", desk], "desk.log")
+if not CONTROL and "node join" not in (first := run("serve", "server-0")).err:
+    verdict(False, "on the first day the server is told to get its folder", first)
 running = {}
 for node in servers + ["relay", "librarian"]:
     must(run("node", "join", node, "tenant/roster", "--genesis", "tenant/genesis"))
@@ -45,7 +48,6 @@ end(running["server-0"])
 shutil.rmtree("server-0/data")
 for name in ("roster", "roster.given"):
     os.remove("server-0/" + name)
-spawn([NEW, "tenant", "desk", "--listen", desk], "desk.log")
 server = spawn([NEW, "serve", "server-0"], "again.log")
 waited = run("node", "wait", "server-0", "--for", "20s")
 verdict(

@@ -1,8 +1,9 @@
 """One server is down during the migration. The library runs, takes a write, and the tenant deletes `shards`, as step
 6 of docs/migrating.md says. The late operator's `migrate node` then demands that folder, though it would not read
-it. control: the tenant keeps `shards`."""
+it. With `unwritten` the library has taken no write. control: the tenant keeps `shards`."""
 
 import shutil
+import sys
 import time
 
 from harness.programs import must, run
@@ -30,7 +31,8 @@ library.switch_to(NEW)
 library.start(*library.all[1:])
 library.wait(*library.all[1:])
 must(run("profile", "update", "clerk.toml", "moved/tenant/roster"))
-library.put("note", "A note.")
+if "unwritten" not in sys.argv:
+    library.put("note", "A note.")
 if not CONTROL:
     shutil.rmtree("moved/tenant/shards")
 

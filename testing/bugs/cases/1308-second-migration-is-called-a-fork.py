@@ -2,12 +2,13 @@
 back, as its last paragraph says. The old library takes a write, and is migrated again. The device that made the
 comparison must read the new library, at worst after `accept-loss`. With `control` the first try leaves the
 comparison out. With `profile` it looks earlier: after going back, the admin must be able to read with the old
-program, at worst after `profile update` with either."""
+program, at worst after `profile update` with either. With `indexed` the first try has committed an index, which
+going back loses, so the tenant declares that loss."""
 
 import shutil
 import time
 
-from harness.programs import Person, must, run
+from harness.programs import Person, must, run, until
 from harness.rehearsal import Rehearsal
 from harness.scene import CONTROL, NEW, OLD, sys, verdict
 
@@ -33,6 +34,8 @@ def migrate(to, compares):
 
 if first := migrate("first", not CONTROL):
     must(first)
+if "indexed" in sys.argv:
+    admin.must("index")
 library.go_back_from_a_migration()
 library.put("ruling.txt", "Reversed.")
 
@@ -43,6 +46,10 @@ if "profile" in sys.argv:
     verdict(got.out == "Reversed.", "the admin reads the library that went back", got)
 
 print("step 5 of the second migration:", migrate("second", True))
+if "indexed" in sys.argv:
+    must(until(lambda: run("tenant", "--dir", "second/tenant", "declare-loss")))
+    must(until(lambda: run("recover-register", "librarian")))
+    library.wait(*library.all)
 print("accept-loss:", admin("accept-loss"))
 got = admin("get", "ruling.txt")
 verdict(got.out == "Reversed.", "the ruling", got)

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use lanternfold_net::transport::{Admitted, Gate, bind, serve};
-use lanternfold_node::genesis::Founders;
+use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::{port_of, read_binary, read_secret_toml, write_toml};
 use lanternfold_node::{BadInput, bad_input, require, stop_signal};
 use lanternfold_protocol::trust::encoding::encode;
@@ -32,6 +32,8 @@ pub(crate) struct Papers {
     pub roster: Signed<Roster>,
     /// Encoded, and only on the library's first day.
     pub genesis: Option<Vec<u8>>,
+    /// Whether it is among the first servers of a library that begins with documents. The desk does not carry those.
+    pub founds_with_pieces: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,15 +70,14 @@ impl Tenant {
         let Some(share) = last.share_of(key) else {
             let is_drafted = self.pending_draft()?.is_some_and(|draft| draft.share_of(key).is_some());
             let draft = is_drafted.then(|| read_binary(&self.dir.join(ROSTER))).transpose()?;
-            return Ok(draft.map(|roster| Papers { roster, genesis: None }));
+            return Ok(draft.map(|roster| Papers { roster, genesis: None, founds_with_pieces: false }));
         };
-        let (file, mut genesis) = (self.dir.join(GENESIS), None);
-        if first.share_of(key).is_some() && file.exists() {
-            let why = "this library begins with documents; get your folder of them from the tenant, for `node join`";
-            require!(Founders::shard_for(&read_binary(&file)?, &file, share)?.is_none(), "{why}");
-            genesis = Invited::takes_genesis(&self.dir, share)?.then(|| std::fs::read(&file)).transpose()?;
-        }
-        Ok(Some(Papers { roster: signed.clone(), genesis }))
+        let file = self.dir.join(GENESIS);
+        let is_a_founder = first.share_of(key).is_some() && file.exists();
+        let founds_with_pieces = is_a_founder && read_binary::<Genesis>(&file)?.has_pieces();
+        let takes_genesis = is_a_founder && !founds_with_pieces && Invited::takes_genesis(&self.dir, share)?;
+        let genesis = takes_genesis.then(|| std::fs::read(&file)).transpose()?;
+        Ok(Some(Papers { roster: signed.clone(), genesis, founds_with_pieces }))
     }
 }
 

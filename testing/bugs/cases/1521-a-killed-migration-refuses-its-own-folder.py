@@ -1,0 +1,27 @@
+"""`migrate library` is killed as soon as its folder has a file, and is repeated. With `control` it is not killed."""
+
+import os
+import time
+
+from harness.programs import run, spawn
+from harness.rehearsal import Rehearsal
+from harness.scene import CONTROL, NEW, OLD, verdict
+
+library = Rehearsal(40, program=OLD)
+library.put("ruling", "Judgment for the tenant.")
+time.sleep(1)
+library.stop(*library.all)
+disks = [f"{node}/data" for node in library.servers]
+words = ["migrate", "library", *disks, "--register", "librarian/data/register", "-o", "moved"]
+os.mkdir("moved")
+if not CONTROL:
+    first = spawn([NEW, *words], "first.log")
+    while first.poll() is None and not os.listdir("moved"):
+        pass
+    first.kill()
+    first.wait()
+    print("it left:", left := sorted(os.listdir("moved")))
+    if left == ["export", "tenant"]:
+        raise SystemExit(3)
+again = run(*words)
+verdict(again.code == 0, "the command can be repeated", again)
