@@ -14,8 +14,14 @@ fn a_command_that_waits_for_a_folder_says_so_and_a_read_waits_for_none() {
     };
     let has_said = |words| String::from_utf8_lossy(&user.read("said")).contains(words);
 
-    // `up` holds the tenant's folder.
     let issuing = start(&["tenant", "--dir", &user.library(""), "issue", "ada", "-o", "ada.toml"]);
+    eventually("it does not wait for a folder that it could never use", || has_said("was made by `up`"));
+    drop(issuing);
+
+    user.command(&["tenant", "init", "Test"]).env("LANTERNFOLD_PASSPHRASE", "only for this test").output().unwrap();
+    let tenants = File::open(user.path("tenant")).unwrap();
+    tenants.lock().unwrap();
+    let issuing = start(&["tenant", "issue", "ada", "-o", "ada.toml"]);
     eventually("it says what it waits for", || has_said("Waiting for another command"));
     drop(issuing);
 

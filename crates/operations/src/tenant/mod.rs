@@ -114,6 +114,11 @@ impl Tenant {
             "{} is not a tenant's folder; make one with `lanternfold tenant init`",
             dir.display()
         );
+        require!(
+            !dir.join("nodes").is_dir() || [PUBLISHED, ROSTER].iter().any(|name| dir.join(name).exists()),
+            "{} was made by `up`, and the tenant's commands do not work on it; see \"Rehearse on one machine\" in docs/tenants.md",
+            dir.display()
+        );
         let _turn = take_turn(dir)?;
         let (library, charters) = read_toml::<KeyFile>(&dir.join(KEYS))?.public();
         Ok(Self {
@@ -281,7 +286,7 @@ fn take_turn(dir: &Path) -> std::io::Result<std::fs::File> {
             return Err(error);
         }
         eprintln!(
-            "Waiting for another command that is using {}: `up`, or one that asks for the passphrase.",
+            "Waiting for another command that is using {}, such as one that asks for the passphrase.",
             dir.display()
         );
         lanternfold_disk::take_turn(dir, std::time::Duration::MAX)
