@@ -20,4 +20,10 @@ A profile had the minutes up to the end of its credential, which is at most 26 k
 - One write under a fast clock left an archived version that no admin could open, and `export` called it damaged. The minute needs a bound, such as the servers' clocks.
 - A renewal that the earlier release had issued kept the old credential's minutes. The device should compare them with its credential's expiry.
 
+**A second look** was at the design alone, and nothing was built. The first and the third need only the changes above. Three things stood in the way:
+
+- Servers tell a librarian no time, so the bound needs a new message. Any slack in it still keeps an acknowledged document from a page whose token ends within that slack.
+- A long document's stub then differs each minute, so the same bytes get a second row. The librarian would have to find the earlier stub among the versions.
+- No check in the roster covers the minutes. One stolen librarian could hand out false ones, where today a device passes over false keys.
+
 The case `1066-expired-keys-open-later-documents` shows the bug. `1066-two-tabs-lose-a-group` shows that an unaltered page lets go.

@@ -4,7 +4,9 @@
 
 **Cause.** The command sealed them afresh unasked, and each keeps an earlier version.
 
-**Fix.** It leaves the long documents if their versions would fill over half of the archive, and says so. They then stay open to the leaver until `reseal`.
-Keeping no version would be better, but undoing a writer goes by those versions. That has not been tried.
+**Fix.** Beyond half of the archive's room, the librarian keeps no version of what it seals afresh. The document is the same, so that was only a precaution against a thief of an admin's key, who can purge anyway.
+If the name has earlier versions it must keep one, since they may lie in the same row. It refuses that beyond nine tenths, and the command then exits with 4.
 
-**Test.** The case 1451.
+**What failed.** The first fix left the long documents as they were, and so open to the leaver.
+
+**Tests.** The two cases 1451.

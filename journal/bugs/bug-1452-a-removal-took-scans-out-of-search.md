@@ -4,6 +4,7 @@
 
 **Cause.** The command made the whole index anew on the tenant's machine, which had no Tesseract.
 
-**Fix.** If it meets a scan that it cannot read, it leaves the index as it is, and says so. The leaver's keys then open that until the indexer makes it anew.
+**Fix.** If it meets a scan that it cannot read, it leaves the index as it is, and exits with 4, since the leaver's keys still open that.
+The tenant's folder notes the snapshot, and `tenant publish` succeeds once all of the index has been made since then.
 
 **Test.** The case 1452.

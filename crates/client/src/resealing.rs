@@ -16,23 +16,11 @@ impl Admin<'_> {
     /// Seals afresh all that the client's collection holds, while others read and write it. No write is overwritten, and
     /// if this is cut short it can be repeated. `progress` is told how many documents are done, and of how many.
     pub async fn reseal(self, progress: impl Fn(usize, usize)) -> Result<(), Error> {
-        self.reseal_within(u64::MAX, progress).await.map(drop)
-    }
-
-    /// The same, but it leaves the long documents as they are if their earlier versions would fill more than this `percent`
-    /// of the archive. Returns how many it has left.
-    pub async fn reseal_within(self, percent: u64, progress: impl Fn(usize, usize)) -> Result<usize, Error> {
         self.0.require(Role::Admin, "sealing afresh")?;
         let (catalog, collection) = (self.catalog(None).await?, self.0.scope());
         let generation = self.0.members().roster.keys.generation();
         self.0.keyring().sealer_at(collection, generation)?;
-        let (mut long, mut short): (Vec<_>, Vec<_>) =
-            catalog.listing_of(collection).iter().partition(|it| it.parts > 1);
-        let (keeping, bytes) =
-            (self.0.members().roster.keeping, long.iter().map(|it| u64::from(it.bytes)).sum::<u64>());
-        let added = if keeping.seconds == 0 { 0 } else { (100 * bytes).div_ceil(keeping.bytes.max(1)) };
-        let fits = catalog.archive().percent_of(keeping).saturating_add(added) <= percent;
-        let left = if fits { 0 } else { std::mem::take(&mut long).len() };
+        let (long, mut short): (Vec<_>, Vec<_>) = catalog.listing_of(collection).iter().partition(|it| it.parts > 1);
         // So that each stripe is written as seldom as can be.
         short.sort_by_cached_key(|listed| catalog.get(&listed.to_name()).map(|entry| entry.slot.0));
         let (writer, total) = (self.0.provisional(), short.len() + long.len());
@@ -55,7 +43,7 @@ impl Admin<'_> {
         let long = Vec::from_iter(long.iter().map(Listed::to_name));
         let outcome = self.reseal_each(catalog.clone(), &long, |done| progress(short.len() + done, total)).await;
         writer.settle(newest).await?;
-        outcome.map(|()| left)
+        outcome
     }
 
     /// A long document is [restored](Self::restore) under the key that it had. This seals afresh those among `names` that are
@@ -75,8 +63,11 @@ impl Admin<'_> {
                 match self.reseal_long(&current, name.clone(), generation).await {
                     Err(Error::Refused(Cause::Changed | Cause::Unavailable(Outage::StripeGone)))
                         if tries < MOST_TRIES => {}
-                    // One that its writer has stored wrongly must not keep the others from their turn.
-                    Err(error @ (Error::Refused(Cause::Changed) | Error::Verification(Mismatch::Packing))) => {
+                    // One that its writer has stored wrongly, or whose version has no room, must not keep the others from their turn.
+                    Err(
+                        error @ (Error::Refused(Cause::Changed | Cause::ArchiveFull)
+                        | Error::Verification(Mismatch::Packing)),
+                    ) => {
                         failure = Some(error);
                         break;
                     }

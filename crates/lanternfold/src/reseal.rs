@@ -8,16 +8,22 @@ use lanternfold_intake::indexer::{Error, Goal};
 use lanternfold_node::stop_signal;
 use lanternfold_operations::tenant::{Exposed, Tenant};
 
+use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::bar;
 
 pub fn run(session: &Session) -> Result<()> {
-    online(reseal(session, &[session.reader(false)?], true))?
+    let client = session.reader(false)?;
+    online(async {
+        reseal_documents(&client).await?;
+        let why = "the index of the text is still under earlier keys; run this again when that is mended";
+        reseal_index(session, &client, Goal::Resealed, None).await.context(why)
+    })?
 }
 
-/// Closes the earlier documents to those whom the tenant's rosters have shut out.
+/// Closes the earlier documents to those whom the tenant's rosters have shut out. It fails if any stay open.
 pub fn after_leavers(tenant: Tenant, dir: &Path) -> Result<()> {
-    let exposed = tenant.exposed();
+    let (exposed, resealed_by) = (tenant.exposed(), tenant.resealed_by());
     if exposed.is_empty() {
         return Ok(());
     }
@@ -30,54 +36,65 @@ pub fn after_leavers(tenant: Tenant, dir: &Path) -> Result<()> {
     let state = tempfile::tempdir()?;
     let session = Session::with(profile, state.path());
     let client = session.reader(true)?;
-    let clients = Vec::from_iter(exposed.keys().map(|title| client.collection(title)));
+    let reseal = async {
+        if resealed_by.is_none() {
+            let catalog = client.admin().catalog(None).await?;
+            for collection in exposed.keys().map(|title| client.collection(title)) {
+                if catalog.listing_of(collection.scope()).iter().next().is_some() {
+                    reseal_documents(&collection).await?;
+                }
+            }
+        }
+        match reseal_index(&session, &client, Goal::ResealedWithScans, resealed_by).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Scans)) => {
+                if resealed_by.is_none() {
+                    // An indexer may be building under the earlier keys.
+                    let overtaken = client.admin().overtake_indexers().await?;
+                    Tenant::open(dir)?.note_resealed_by(&exposed, overtaken)?;
+                }
+                let advice = "First run `lanternfold index --rebuild` where the indexer runs";
+                bail!(Failure(Code::Blocked, format!("the index of their text is left, since {error}. {advice}")))
+            }
+            outcome => outcome?,
+        }
+        Ok(client.refresh().await?)
+    };
     let work = async {
         // Or the documents' text would stay in the state folder.
         let stopped = stop_signal()?;
-        tokio::select! { outcome = reseal(&session, &clients, false) => outcome, _ = stopped => bail!("interrupted") }
+        tokio::select! { outcome = reseal => outcome, _ = stopped => bail!("interrupted") }
     };
-    online(work)?.with_context(|| format!("the roster is in force, but {}", what_is_left(&exposed)))?;
-    Tenant::open(dir)?.note_resealed(&exposed)
+    let snapshot = online(work)?.with_context(|| format!("the roster is in force, but {}", what_is_left(&exposed)))?;
+    Tenant::open(dir)?.note_resealed(&exposed, snapshot)
 }
 
 pub fn what_is_left(exposed: &Exposed) -> String {
-    let titles = Vec::from_iter(exposed.keys().map(|title| format!("{title:?}"))).join(", ");
-    format!("a leaver's keys still open the earlier documents of {titles}. `lanternfold tenant publish` closes them")
+    const MOST_NAMED: usize = 10;
+    let mut titles = Vec::from_iter(exposed.keys().take(MOST_NAMED).map(|title| format!("{title:?}"))).join(", ");
+    if exposed.len() > MOST_NAMED {
+        titles += &format!(" and {} more", exposed.len() - MOST_NAMED);
+    }
+    format!("a leaver's keys open earlier documents of {titles} until `lanternfold tenant publish` has closed them")
 }
 
-/// Each of the `clients` stands for its collection. Unless this `was_asked_for`, it leaves out what would harm the library.
-async fn reseal(session: &Session, clients: &[Client], was_asked_for: bool) -> Result<()> {
-    for client in clients {
-        let progress = bar("Sealing afresh", "{human_pos} of {human_len}", 0);
-        let show = |done, total| {
-            progress.set_length(total as u64);
-            progress.set_position(done as u64);
-        };
-        // A full archive stops every replacement and deletion.
-        let left = client.admin().reseal_within(if was_asked_for { u64::MAX } else { 50 }, show).await?;
-        progress.finish_and_clear();
-        eprintln!("{} documents are sealed under the newest keys.", progress.position());
-        if left > 0 {
-            eprintln!(
-                "warning: a leaver's keys still open {left} long documents of {:?}, since their earlier versions would fill \
-                 over half of the archive. Raise restore_gigabytes, and have an admin run `lanternfold reseal`",
-                client.keyring().title(client.scope()).unwrap_or_default()
-            );
-        }
-    }
-    if let Some(client) = clients.first()
-        && client.steps().text_index().await?.exists()
-    {
-        let why = "the index of the text is still under earlier keys; run this again when that is mended";
-        let goal = if was_asked_for { Goal::Resealed } else { Goal::ResealedWithScans };
-        match crate::index::bring_to(goal, None, session).await {
-            Ok(()) => eprintln!("So is the index of the text."),
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Scans)) => eprintln!(
-                "warning: a leaver's keys still open the index of the text, since {error}. Run `lanternfold index --rebuild` \
-                 where the indexer runs"
-            ),
-            Err(error) => return Err(error.context(why)),
-        }
+async fn reseal_documents(collection: &Client) -> Result<()> {
+    let progress = bar("Sealing afresh", "{human_pos} of {human_len}", 0);
+    let show = |done, total| {
+        progress.set_length(total as u64);
+        progress.set_position(done as u64);
+    };
+    collection.admin().reseal(show).await?;
+    progress.finish_and_clear();
+    eprintln!("{} documents are sealed under the newest keys.", progress.position());
+    Ok(())
+}
+
+/// An index that was wholly made since the snapshot `resealed_by` will do.
+async fn reseal_index(session: &Session, client: &Client, goal: Goal, resealed_by: Option<u64>) -> Result<()> {
+    let index = client.steps().text_index().await?;
+    if index.exists() && !resealed_by.is_some_and(|snapshot| index.is_made_since(snapshot)) {
+        crate::index::bring_to(goal, None, session).await?;
+        eprintln!("The index of the text is sealed under the newest keys.");
     }
     Ok(())
 }

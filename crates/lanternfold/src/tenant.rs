@@ -290,16 +290,16 @@ impl TenantArgs {
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
                 if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
-                publish_and_reseal(tenant, &self.dir)
+                publish_and_reseal(tenant, &self.dir, true)
             }
             Action::Collection(action) => {
-                let tenant = tenant()?;
-                if action.run(&tenant)? { publish_and_reseal(tenant, &self.dir) } else { Ok(()) }
+                let (tenant, is_a_removal) = (tenant()?, matches!(action, CollectionAction::Remove { .. }));
+                if action.run(&tenant)? { publish_and_reseal(tenant, &self.dir, is_a_removal) } else { Ok(()) }
             }
             Action::TurnKeys => {
                 let tenant = tenant()?;
                 tenant.turn_keys()?;
-                publish_and_reseal(tenant, &self.dir)
+                publish_and_reseal(tenant, &self.dir, false)
             }
             Action::Page { output, connect } => {
                 let mut site = locked()?.site()?;
@@ -410,9 +410,16 @@ fn publish_alone(tenant: &Tenant) -> Result<()> {
     publish(tenant, false)
 }
 
-fn publish_and_reseal(tenant: Tenant, dir: &Path) -> Result<()> {
+/// A command that removes nobody goes on with what an earlier one left, but does not fail for that.
+fn publish_and_reseal(tenant: Tenant, dir: &Path, is_a_removal: bool) -> Result<()> {
     publish_alone(&tenant)?;
-    reseal::after_leavers(tenant, dir)
+    match reseal::after_leavers(tenant, dir) {
+        Err(error) if !is_a_removal => {
+            eprintln!("warning: {error:#}");
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 /// Nothing can be sealed afresh if the register has yet to be recovered.

@@ -3,10 +3,11 @@ readers leaves, and the tenant revokes her. Clerks must still replace and delete
 
 import os
 import re
+from glob import glob
 
 from harness.programs import do, tenant
 from harness.rehearsal import LONG_DOCUMENTS, Rehearsal
-from harness.scene import CONTROL, text_of, verdict, write
+from harness.scene import CONTROL, read, text_of, verdict, write
 
 library = Rehearsal(10, settings=LONG_DOCUMENTS, begin=False)
 settings = "tenant/library.toml"
@@ -31,4 +32,13 @@ got = {
 }
 print(got["revoke"], got["replace"], got["create"], sep="\n")
 codes = {name: done.code for name, done in got.items()}
-verdict(not any(codes.values()), "every command succeeds", codes)
+resealed = library.admin.must("log").out.count("\treseal\t")
+library.admin.must("export", "all")
+is_whole = all(
+    read(path) == read(glob(f"all/**/{os.path.basename(path)}", recursive=True)[0]) for path in glob("drive/*")
+)
+verdict(
+    not any(codes.values()) and resealed == (0 if CONTROL else 12) and is_whole,
+    "every command succeeds, and all of her collection is sealed afresh and whole",
+    (codes, resealed, is_whole),
+)

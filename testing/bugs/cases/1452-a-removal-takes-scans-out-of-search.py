@@ -1,12 +1,13 @@
 """The indexer has Tesseract, and has read one of everybody's scans. The tenant, whose machine has none, removes a member
-from an unrelated collection. The scan must still be found. With `follow` the indexer runs on. control: the tenant has Tesseract."""
+from an unrelated collection. The scan must still be found, and the command must fail until the index has been made anew.
+With `follow` the indexer runs on. control: the tenant has Tesseract."""
 
 import os
 import sys
 
 from harness.clients import finds, search
 from harness.documents import scan
-from harness.programs import do, must, run, spawn
+from harness.programs import do, must, run, spawn, until
 from harness.rehearsal import LONG_DOCUMENTS, Rehearsal
 from harness.scene import CONTROL, need, verdict, wait_for
 
@@ -21,21 +22,17 @@ if "follow" in sys.argv:
 else:
     indexer.must("index")
 need(wait_for(lambda: finds(library.writer, "boiler", "order.pdf"), 120, 1), "the scan was never read")
-print(
-    must(
-        run(
-            "tenant",
-            "collection",
-            "remove",
-            "Housing",
-            "ada",
-            env=os.environ | ({} if CONTROL else {"PATH": os.getcwd()}),
-        )
-    )
-)
+tenants = os.environ | ({} if CONTROL else {"PATH": os.getcwd()})
+print(removed := run("tenant", "collection", "remove", "Housing", "ada", env=tenants))
+need("is in force" in removed.out, "the removal was not published")
 print("at once:", search(library.writer, "--text", "boiler"))
 found = wait_for(lambda: finds(library.writer, "boiler", "order.pdf"), 100 if "follow" in sys.argv else 5, 1)
 got = library.writer("search", "--text", "boiler")
-if not found and "follow" not in sys.argv:
-    print("index again:", indexer("index"), finds(library.writer, "boiler", "order.pdf"))
-verdict(found, "the scan is still found by its words", got)
+must(until(lambda: indexer.on("rebuilding")("index", "--rebuild")))
+print(finished := run("tenant", "publish", env=tenants))
+codes = removed.code, finished.code
+verdict(
+    found and codes == (0 if CONTROL else 4, 0),
+    "the scan is still found by its words, and the removal succeeds only once the index is under the new keys",
+    (got, codes),
+)

@@ -53,13 +53,16 @@ fn a_long_document_that_is_restored_after_a_removal_gets_a_new_key() {
     shell.prints("housing registrar restore bundle", "It is restored already.");
 }
 
-/// Whether Ada opens an earlier document after these `commands`, with the keys that she kept and a visitor's profile.
 fn kept_keys_open_after(commands: &str) -> bool {
+    let issue = "lanternfold tenant issue ada --key $KEY -o again; lanternfold profile accept ada.toml again";
+    keys_open_after("ada.toml", &format!("{issue}; {commands}"))
+}
+
+/// Whether an earlier document opens after these `commands`, with the keys of the `leaver`'s profile in a visitor's.
+fn keys_open_after(leaver: &str, commands: &str) -> bool {
     let mut shell = crate::mistakes::small_library(&["Make a collection"]);
-    shell.run("lanternfold tenant issue ada --key $KEY -o again; lanternfold profile accept ada.toml again");
     shell.run(&format!("{commands}; lanternfold tenant issue visitor -o visitor.toml"));
-    let [kept, visitor] =
-        ["ada.toml", "visitor.toml"].map(|it| lanternfold_client::Profile::load(shell.path(it)).unwrap());
+    let [kept, visitor] = [leaver, "visitor.toml"].map(|it| lanternfold_client::Profile::load(shell.path(it)).unwrap());
     std::fs::write(shell.path("visitor.toml"), lanternfold_client::Profile { keys: kept.keys, ..visitor }.to_toml())
         .unwrap();
     shell.prints("lanternfold --profile clerk.toml get advice.txt --collection Housing", "deposit");
@@ -74,6 +77,29 @@ fn kept_keys_open_no_earlier_document_after_a_removal_or_a_revocation() {
     assert!(kept_keys_open_after("lanternfold tenant collection remove Family clerk"));
     assert!(!kept_keys_open_after("lanternfold tenant collection remove Housing ada"));
     assert!(!kept_keys_open_after("lanternfold tenant revoke ada"));
+}
+
+#[test]
+fn kept_keys_open_no_earlier_document_after_an_admin_or_an_indexer_is_revoked() {
+    for commands in [
+        "lanternfold tenant issue eve --role admin -o eve.toml; lanternfold tenant revoke eve",
+        "cp -a tenant twin; EVE=$(lanternfold profile new eve.toml)
+        lanternfold tenant --dir twin issue eve --role indexer --key $EVE -o eves; lanternfold profile accept eve.toml eves
+        lanternfold tenant revoke $EVE",
+    ] {
+        assert!(!keys_open_after("eve.toml", commands), "{commands}");
+    }
+}
+
+/// Ada's keys stand for those that a member of the group was handed, which are the same.
+#[test]
+fn kept_keys_open_no_earlier_document_after_a_member_of_a_group_is_revoked() {
+    assert!(!kept_keys_open_after(
+        r#"printf '%s\n' 'issuer = "https://login.quillmarsh.example"' 'client_id = "lanternfold"' 'scope = "openid"' \
+          'roles_claim = "roles"' 'readers = ["caseworker"]' 'writers = []' 'retrievals_per_second = 10' >tenant/sign-in.toml
+        lanternfold tenant sign; lanternfold tenant publish; lanternfold tenant collection add Housing --group housing
+        lanternfold tenant revoke --subject dora"#
+    ));
 }
 
 const WITHOUT_A_LIBRARIAN: &str = "stop librarian; lanternfold tenant collection remove Housing ada; start librarian; lanternfold node wait librarian";

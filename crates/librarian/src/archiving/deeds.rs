@@ -29,6 +29,9 @@ pub struct Deeds {
     written: Written,
     keeps_versions: bool,
     is_full: bool,
+    /// The archive's room, and how much of it is taken together with what this commit has sealed afresh.
+    room: u64,
+    taken: u64,
 }
 
 impl Deeds {
@@ -45,6 +48,8 @@ impl Deeds {
             written,
             keeps_versions,
             is_full: archive.percent_of(keeping) >= 100,
+            room: keeping.bytes,
+            taken: archive.weight(),
         }
     }
 
@@ -104,7 +109,10 @@ impl Deeds {
         if let (Action::Reseal, Some(text), Some(seen)) = (action, name.of_text(), seen) {
             self.written.check(&text, seen)?;
         }
-        let old = old.filter(|_| self.keeps_versions);
+        let old = match old.filter(|_| self.keeps_versions) {
+            Some(old) if action == Action::Reseal => self.kept_by_resealing(plan.catalog().archive(), old)?,
+            old => old,
+        };
         // To make room instead would let a thief push out the very versions that undo the theft.
         if self.is_full && old.is_some() && !matches!(action, Action::Restore(_) | Action::Purge) {
             return Err(Refusal::ArchiveFull);
@@ -142,6 +150,20 @@ impl Deeds {
         let by = Person { key: by.key, holder: format!("{}{}", by.holder, LogEntry::GIVEN_UP) };
         self.entries.push(LogEntry { by, name, action: Action::Delete, existed: true });
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
+    }
+
+    /// The document stays the same, so its version is only a precaution, and must not fill the archive: that stops every writer.
+    /// But an earlier version of the name may lie in the same row, which would go with this one.
+    fn kept_by_resealing(&mut self, archive: &Archive, old: Put) -> Result<Option<Put>, Refusal> {
+        let (taken, tag) = (self.taken + u64::from(old.length()), old.tag());
+        if taken > self.room / 2 && archive.versions().all(|kept| kept.tag != tag) {
+            return Ok(None);
+        }
+        if taken > self.room / 10 * 9 {
+            return Err(Refusal::ArchiveFull);
+        }
+        self.taken = taken;
+        Ok(Some(old))
     }
 
     fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {

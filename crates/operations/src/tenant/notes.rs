@@ -1,6 +1,6 @@
 //! What the tenant's folder remembers from one command to the next, beside its rosters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use lanternfold_node::settings::{read_toml, write_toml};
@@ -24,7 +24,11 @@ pub(super) struct Notes {
     pub inherited: BTreeSet<PublicKey>,
     /// When the last roster was filed.
     pub filed_unix_seconds: Option<u64>,
+    /// The snapshot by which the `exposed` documents were sealed afresh, if only the index of their text is left.
+    pub resealed_by: Option<u64>,
     pub exposed: Exposed,
+    /// The snapshot by which each collection was last sealed afresh. A loss may give that up.
+    pub closed: BTreeMap<String, u64>,
 }
 
 impl Tenant {
