@@ -71,7 +71,7 @@ impl Index {
 
 /// For `purge` and `reseal`.
 pub async fn bring_to(goal: Goal, overtaken: Option<u64>, session: &Session) -> Result<()> {
-    let (profile, state, spare) = (session.profile()?, session.state()?, tempfile::tempdir()?);
+    let (profile, state, spare) = (session.profile()?, session.state()?, words_kept::Scratch::new()?);
     let cache = words_kept::folder(&profile, &state);
     let had_a_cache = cache.exists();
     // An indexer that follows the library from this machine holds the usual cache.

@@ -11,6 +11,7 @@ use lanternfold_operations::tenant::{Exposed, Tenant};
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::bar;
+use crate::words_kept::Scratch;
 
 pub fn run(session: &Session) -> Result<()> {
     let client = session.reader(false)?;
@@ -33,7 +34,7 @@ pub fn after_leavers(tenant: Tenant, dir: &Path) -> Result<()> {
     };
     // This may take hours, in which neither the root key should be in memory nor a revocation wait for the folder.
     drop(tenant);
-    let state = tempfile::tempdir()?;
+    let state = Scratch::new()?;
     let session = Session::with(profile, state.path());
     let client = session.reader(true)?;
     let reseal = async {

@@ -1,6 +1,6 @@
 //! An admin's commands: `log` and `restore`. docs/undoing.md is their guide.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -218,7 +218,8 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
     codes.extend(failed.into_values());
     settle_all(client, &Vec::from_iter(restored.values().copied())).await?;
     eprintln!("Put back {} of the {names} names that {who} wrote.", restored.len());
-    reseal(client, restored.into_keys()).await?;
+    // Also those that an interrupted run put back.
+    reseal(client, BTreeSet::from_iter(unwanted.iter().map(|one| one.write.name.clone()))).await?;
     // Restores may be our own, since an admin can undo their own work.
     let is_busy = log
         .by(theirs, Since::Entry(last + 1))

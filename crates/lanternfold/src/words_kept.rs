@@ -1,13 +1,51 @@
 //! The indexer's cache on an admin's device. It has every document's words, and nothing there follows the library to keep it true.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lanternfold_client::Profile;
 use lanternfold_protocol::trust::Role;
+use tempfile::TempDir;
 
 use crate::session::{Session, online};
+
+const SCRATCH_PREFIX: &str = "lanternfold-words-";
+
+/// A temporary folder for a cache. It is claimed while it is in use, so that one which a killed command left can be told.
+pub struct Scratch {
+    folder: TempDir,
+    _claim: File,
+}
+
+impl Scratch {
+    /// It first removes those that were left.
+    pub fn new() -> Result<Self> {
+        for entry in fs::read_dir(std::env::temp_dir()).into_iter().flatten().flatten() {
+            let is_folder = entry.file_type().is_ok_and(|kind| kind.is_dir());
+            if is_folder && entry.file_name().to_string_lossy().starts_with(SCRATCH_PREFIX) {
+                // It may be another user's.
+                _ = remove(&entry.path());
+            }
+        }
+        loop {
+            let folder = TempDir::with_prefix(SCRATCH_PREFIX)?;
+            match lanternfold_disk::claim(folder.path()) {
+                Ok(_claim) if folder.path().exists() => return Ok(Self { folder, _claim }),
+                Err(error) if !matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::NotFound) => {
+                    return Err(error.into());
+                }
+                // Another command took it for one that was left.
+                _ => {}
+            }
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+}
 
 pub fn folder(profile: &Profile, state: &Path) -> PathBuf {
     state.join(format!("texts-{}", profile.library))
