@@ -134,6 +134,11 @@ impl Disk for Folder {
         .await
     }
 
+    async fn try_writing(&self) -> io::Result<()> {
+        // A file with no name, since one that came and went would trip whoever is copying the folder.
+        self.blocking(|held| tempfile::tempfile_in(&held.path)?.write_all(&[0])).await
+    }
+
     async fn remove(&self, names: Vec<String>) -> io::Result<()> {
         self.blocking(move |held| {
             held.check_in_place()?;

@@ -46,6 +46,11 @@ pub trait Disk: Send + Sync {
     /// this does not make its name durable.
     async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
+    /// Fails or hangs if a write would before its sync. It leaves nothing behind.
+    async fn try_writing(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Removes those of the files that exist. A crash may bring them back.
     async fn remove(&self, names: Vec<String>) -> io::Result<()>;
 }

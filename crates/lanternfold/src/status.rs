@@ -80,6 +80,9 @@ pub fn slack(status: &LibraryStatus) -> String {
         0 => "It cannot take another server failure.".into(),
         1 => "It can take 1 more server failure.".into(),
         spare @ 2.. => format!("It can take {spare} more server failures."),
+        _ if status.serves_retrievals && status.refuses_long_retrievals => {
+            "Long reads are refused until the servers that are catching up are ready.".into()
+        }
         _ if status.has_few_whole() => "It may answer slowly until the servers that are catching up are ready.".into(),
         _ if status.awaits_the_register() => {
             "Its servers have started together, and cannot tell that they are current.".into()

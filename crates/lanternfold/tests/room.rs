@@ -120,6 +120,7 @@ impl Library for Recorder {
             snapshot: 7,
             spare_failures: 6,
             serves_retrievals: true,
+            refuses_long_retrievals: false,
             nodes: Vec::new(),
         };
         Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })

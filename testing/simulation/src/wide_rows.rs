@@ -300,6 +300,23 @@ fn an_upload_that_was_left_unfinished_is_erased_and_its_write_then_holds_up_no_o
 }
 
 #[test]
+fn status_counts_no_server_that_lacks_a_row_which_queries_cover() {
+    holds_once(shape(), async |load| {
+        let writer = load.person(Role::Writer).client;
+        let status = async || {
+            let status = writer.status().await.unwrap();
+            (status.spare_failures, status.serves_retrievals, status.refuses_long_retrievals)
+        };
+        put(&writer, "read", 3).await;
+        assert_eq!(status().await, (2, true, false));
+        lose(load, &load.library.servers()[..7], &files(load).await).await;
+        assert_eq!(status().await, (-5, true, true));
+        writer.delete(name("read")).await.unwrap();
+        assert_eq!(status().await, (2, true, false));
+    });
+}
+
+#[test]
 fn a_lost_wide_row_stops_no_plain_read_and_costs_only_its_own_documents() {
     holds_once(shape(), async |load| {
         let writer = load.person(Role::Writer).client;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_protocol::messages::{GetStatus, State};
+use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::unix_seconds;
 use lanternfold_protocol::vitals::common_time;
@@ -37,7 +37,7 @@ pub async fn watch(membership: &Membership, library_health: &Mutex<Option<Librar
 async fn look(members: &Members) -> LibraryHealth {
     let calls: Vec<_> = members.servers.iter().map(|peer| timeout(LINK_PATIENCE, peer.call(GetStatus))).collect();
     let statuses: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
-    let ready = statuses.iter().filter(|status| status.state == State::Ready).count();
+    let ready = statuses.iter().filter(|status| status.serves_every_class()).count();
     let mut heads: Vec<_> = statuses.iter().filter_map(|status| status.head).collect();
     heads.sort_by_key(|head| head.number());
     let now = unix_seconds();

@@ -38,13 +38,18 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
         let is_any_out = with_role(status, Role::Server).any(|server| server.state != "ready");
         return (spare <= FEW_SPARE && is_any_out).then_some(Finding::warning(subject, trouble, advice));
     }
-    if status.has_few_whole() {
+    if status.has_few_whole() && !status.refuses_long_retrievals {
         let trouble =
             "No server can be spared, and retrievals may be slow, until those that are catching up are ready.";
         return Some(Finding::warning(subject, trouble.into(), "Restart and upgrade nothing until more are back."));
     }
     let refused = if status.serves_retrievals { "Writes are" } else { "Retrievals and writes are" };
     let (trouble, advice) = match status.awaits_the_register() {
+        _ if status.has_few_whole() => (
+            "Long reads are refused, since too many servers lack pieces of long documents.".into(),
+            "Restart nothing, and bring back any server or disk that is away. If the figures do not move, an admin runs \
+             `lanternfold give-up`.",
+        ),
         true => (
             format!(
                 "{refused} refused until the register shows that the servers, which started together, are current."

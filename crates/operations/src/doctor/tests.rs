@@ -53,8 +53,15 @@ fn healthy() -> Facts {
     };
     let nodes = roles.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)));
     let nodes = nodes.enumerate().map(node).collect();
-    let status =
-        LibraryStatus { name: "".into(), roster: 3, snapshot: 9, spare_failures: 6, serves_retrievals: true, nodes };
+    let status = LibraryStatus {
+        name: "".into(),
+        roster: 3,
+        snapshot: 9,
+        spare_failures: 6,
+        serves_retrievals: true,
+        refuses_long_retrievals: false,
+        nodes,
+    };
     Facts { status, own_clock_unix_seconds: NOW, seen: BTreeMap::new(), provider_failure: None }
 }
 
@@ -110,6 +117,9 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Slack, Reach 0 1 2 3", |it| it.stop(0..4)),
         ("Slack, Reach 0 1 2 3 4 5", |it| it.stop(0..6)),
         ("!Slack 0 1 2 3 4 5 6, Reach 0 1 2 3 4 5 6", |it| it.stop(0..7)),
+        ("!Slack 0, State 0", |it| {
+            (it.node(0).state, it.status.spare_failures, it.status.refuses_long_retrievals) = ("catching-up", -1, true)
+        }),
         ("!Answers", |it| it.status.serves_retrievals = false),
         ("Reach 40, Clock 1", |it| (it.vitals(1).clock_unix_seconds += 31, it.stop([40])).1),
         ("!Pages 40 41, Reach 40 41", |it| it.stop(RELAYS)),

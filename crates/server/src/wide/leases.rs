@@ -182,6 +182,14 @@ fn is_in_doubt(purged: &BTreeMap<Option<NameTag>, Instant>, tag: NameTag, last: 
 }
 
 impl Inventory {
+    /// Whether a row that queries cover lacks a piece that is not merely on its way.
+    pub fn lacks_long_documents(&self) -> bool {
+        let Self { leases: Leases { rows, dropped, .. }, volumes, has_been_whole, .. } = self;
+        let covered = rows.iter().filter(|(id, (row, _))| row.kept_by.is_none() && !dropped.contains_key(id));
+        let is_lacking = |root| if *has_been_whole { volumes.is_late(root) } else { volumes.is_missing(root) };
+        volumes.missing() > 0 && covered.flat_map(|(_, (row, _))| &row.roots).any(is_lacking)
+    }
+
     /// The stripes of a range at this snapshot, or why they are not here. `None` until the snapshot is.
     pub fn stripes_of_range(
         &self,

@@ -1,0 +1,14 @@
+# Bug 1158: `status` and `doctor` allowed 6 more failures while long reads or writes were refused
+
+**Fixed.** Found by reviews of the operator's tools and of disasters, made within the project. With one wide stripe lost, or 7 disks frozen, both exited with 0.
+
+**Cause.** A server is ready once it has its shard, and only that state was counted. An idle server never wrote, so it could not know of a frozen disk.
+
+**Fix.** A server's status says whether it lacks a piece of a row that queries cover. The commands and the metrics then count it as catching up, and report an outage if too few are left.
+Every 10 s a server writes one byte to a file with no name. If that fails or hangs, the server is blocked.
+
+**Not chosen.** To change the server's own state would have relays report an outage of plain reads, which work.
+
+**Tests.** The three cases `1158-…`, and `status_counts_no_server_that_lacks_a_row_which_queries_cover`.
+
+**Cost.** A byte in each status. The trial is not synced, so a disk on which only syncs fail still shows at the next write.
