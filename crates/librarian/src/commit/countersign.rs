@@ -149,6 +149,9 @@ impl Committer {
             verdict = self.countersign(&members, &choices) => verdict,
             refusal = watch::until_servers_are_lost(&members, Instant::now()) => Err(refusal),
         };
+        if matches!(verdict, Ok(Verdict::Signed(_))) && !choices.applied.is_empty() {
+            self.standing_back_until = Instant::now() + STAGING_CALL_LIMIT;
+        }
         _ = reply.send(verdict);
     }
 
