@@ -1,6 +1,13 @@
-# Bug 1413: a piece that cannot be rebuilt draws 400 MB a second between idle servers
+# Bug 1413: a piece that could not be rebuilt drew 400 MB a second between idle servers
 
-**Open,** and no fix has been tried. A review of the operator's tools, made within the project, found it with one document of 250 KB, and 17 disks that had gone back to before it. `28db192e` has it too.
+**Fixed.** A review of the operator's tools, made within the project, found it with one document of 250 KB, and 17 disks that had gone back to before it. `28db192e` has it too.
 
-A server tries again after a fixed 100 ms (`inventory/gaps.rs`). Each try fetches the pieces that do exist and drops them, and those bytes do not count against its pace. One back-off would mend this and bug 1167.
-The case `1413-…` shows it.
+**Cause.** A server tried again every 100 ms. Each try fetched the pieces that do exist, and dropped them.
+
+**Fix.** A server remembers which shares gave none, and asks those first. It fetches from the others only once one of them has a piece.
+
+**Not chosen.** A back-off alone. One round of tries is 100 MB, so the pauses would have to last a minute, and the outage would outlast the disks' return by as long.
+
+**Tests.** The case 1413, and `a_lost_stripe_draws_no_pieces_and_is_rebuilt_once_one_disk_is_back`.
+
+**Cost.** A piece that has failed is rebuilt up to half a second and one round trip later, and the shares that are back send theirs twice.

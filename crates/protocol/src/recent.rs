@@ -33,6 +33,13 @@ impl<K: Ord + Clone, V: Clone> Recent<K, V> {
         }
     }
 
+    /// Drops this key's value. That is quickest for the oldest.
+    pub fn remove(&mut self, key: &K) {
+        self.values.remove(key);
+        let at = self.arrivals.iter().position(|(other, _)| other == key);
+        self.bytes -= at.and_then(|at| self.arrivals.remove(at)).map_or(0, |(_, bytes)| bytes);
+    }
+
     /// Drops the values that are not wanted.
     pub fn retain(&mut self, wanted: impl Fn(&K, &V) -> bool) {
         self.values.retain(|key, value| wanted(key, value));

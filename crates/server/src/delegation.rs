@@ -116,7 +116,7 @@ impl Server {
             return Err(Refusal::Busy);
         }
         let began = Instant::now();
-        let piece = rebuild(&self.members(), wanted.root, wanted.share).await?;
+        let piece = rebuild(&self.members(), wanted.root, wanted.share, |_| {}).await?;
         // So a line or a processor that is too slow for the pace is left to readers for half of the time.
         rest(began.elapsed().min(CHORE_PAUSE));
         Ok(piece)

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold_net::gather::quorum::any_of;
-use lanternfold_net::gather::{fetch_piece, stripe_pieces};
+use lanternfold_net::gather::quorum::{any_of, first_of};
+use lanternfold_net::gather::{fetch_piece, stripe_pieces_noting};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::timing::{LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, USUAL_CALL};
+use lanternfold_protocol::timing::{LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
@@ -22,6 +23,17 @@ pub(crate) const AT_ONCE: usize = 3;
 const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
 pub(crate) const BYTES_PER_SECOND: f64 = 120e6;
 const TICK: Duration = Duration::from_millis(10);
+/// The next try at a piece waits for one part in so many of the time for which tries have failed.
+const BACK_OFF: u32 = 16;
+pub(crate) const SHORTFALLS_BYTES: usize = 32 << 20;
+
+/// Why a piece could not be rebuilt.
+#[derive(Clone)]
+pub(crate) struct Shortfall {
+    since: Instant,
+    /// The shares that gave none at the last try. The others are too few.
+    refusers: Vec<usize>,
+}
 
 impl Server {
     pub(crate) async fn repair(&self) {
@@ -91,17 +103,51 @@ impl Server {
             return Ok((piece, fetched_bytes));
         }
 
-        let piece = rebuild(&members, root, share).await;
+        let piece = self.rebuild_unless_hopeless(&members, root).await;
         self.is_rebuilding.store(piece.is_ok(), Relaxed);
         let piece = piece?;
         let fetched_bytes = piece.data.len() * scheme.seats;
         Ok((piece, fetched_bytes))
     }
+
+    /// A try that fails has fetched every piece that does exist. So the next begins with the shares that had none.
+    async fn rebuild_unless_hopeless(&self, members: &Members, root: Digest) -> Result<Piece, Refusal> {
+        let earlier = self.shortfalls.lock().get(&root);
+        if let Some(Shortfall { since, refusers }) = &earlier {
+            sleep((since.elapsed() / BACK_OFF).min(LARGE_CALL)).await;
+            let ask = |at: usize| fetch_piece(&members.servers[refusers[at]], root, refusers[at]);
+            // One that stalls must not keep us from finding that the others are enough by now.
+            if let Ok(Err(refusal)) =
+                timeout(STRAGGLER_LIMIT, first_of(refusers.len(), 1, None, |_, _| true, ask)).await
+            {
+                return Err(refusal);
+            }
+        }
+        let refusers = Mutex::new(Vec::new());
+        let piece = rebuild(members, root, self.share, |share| refusers.lock().push(share)).await;
+        let (refusers, mut shortfalls) = (refusers.into_inner(), self.shortfalls.lock());
+        if self.scheme.servers - refusers.len() < self.scheme.seats {
+            let bytes = size_of::<(Digest, Shortfall)>() + size_of_val(&refusers[..]);
+            shortfalls.insert(
+                root,
+                Shortfall { since: earlier.map_or_else(Instant::now, |it| it.since), refusers },
+                bytes,
+            );
+        } else if earlier.is_some() {
+            shortfalls.remove(&root);
+        }
+        piece
+    }
 }
 
 /// The piece of `share` under `root`, from the other shares' pieces, and checked.
-pub(crate) async fn rebuild(members: &Members, root: Digest, share: usize) -> Result<Piece, Refusal> {
-    let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, root).await?);
+pub(crate) async fn rebuild(
+    members: &Members,
+    root: Digest,
+    share: usize,
+    has_refused: impl Fn(usize),
+) -> Result<Piece, Refusal> {
+    let (scheme, pieces) = (members.roster.scheme, stripe_pieces_noting(members, root, has_refused).await?);
     offload(move || {
         let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
         let piece = match pieces.iter().find(|(other, _)| *other == share) {

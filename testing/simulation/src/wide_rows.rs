@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::attacks::{holds_once, real_code};
 use crate::dice;
+use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::losses::{give_up, lose};
@@ -313,6 +314,50 @@ fn status_counts_no_server_that_lacks_a_row_which_queries_cover() {
         assert_eq!(status().await, (-5, true, true));
         writer.delete(name("read")).await.unwrap();
         assert_eq!(status().await, (2, true, false));
+    });
+}
+
+/// How many pieces the servers send one another in the next half minute.
+async fn pieces_sent(load: &Load) -> usize {
+    let sent = Arc::new(AtomicUsize::new(0));
+    for server in load.library.servers() {
+        let sent = sent.clone();
+        server.misbehave(move |honest, request| {
+            let (sent, pieces) = (sent.clone(), usize::from(matches!(request, Request::GetPiece(_))));
+            async move { honest.handle(request).await.inspect(|_| _ = sent.fetch_add(pieces, Relaxed)) }
+        });
+    }
+    sleep(30 * SECOND).await;
+    sent.load(Relaxed)
+}
+
+#[test]
+fn a_full_disk_draws_next_to_no_pieces_and_is_filled_once_it_has_room() {
+    holds_once(shape(), async |load| {
+        let full = &load.library.servers()[0];
+        put(&load.person(Role::Writer).client, "read", 60).await;
+        let files = files(load).await;
+        full.drive.ail(Some(Ailment::Full));
+        lose(load, std::slice::from_ref(full), &files).await;
+        assert!(pieces_sent(load).await <= files.len());
+        full.drive.ail(None);
+        sleep(3 * SECOND).await;
+        assert!(files.iter().all(|file| full.drive.files().contains_key(&file.to_string())));
+    });
+}
+
+#[test]
+fn a_lost_stripe_draws_no_pieces_and_is_rebuilt_once_one_disk_is_back() {
+    holds_once(shape(), async |load| {
+        let (writer, servers) = (load.person(Role::Writer).client, load.library.servers());
+        let document = put(&writer, "read", 3).await;
+        let (files, disk) = (files(load).await, servers[0].drive.files());
+        lose(load, &servers[..7], &files).await;
+        assert_eq!(pieces_sent(load).await, 0);
+        servers[0].drive.install(disk.into_iter().filter(|(name, _)| *name == files[0].to_string()));
+        sleep(3 * SECOND).await;
+        assert!(servers.iter().all(|server| server.drive.files().contains_key(&files[0].to_string())));
+        assert_eq!(read(&writer, "read").await, Some(document));
     });
 }
 
