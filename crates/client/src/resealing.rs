@@ -1,7 +1,7 @@
 //! Sealing a collection's documents under the newest generation, which those who have been removed do not have.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lanternfold_protocol::catalog::{Catalog, Change, Listed, Name};
+use lanternfold_protocol::catalog::{Catalog, Change, Listed, Name, WriteId};
 use lanternfold_protocol::keyring::Generation;
 use lanternfold_protocol::trust::Role;
 
@@ -94,7 +94,8 @@ impl Admin<'_> {
         if let Some(text) = name.of_text().and_then(|text| catalog.listed(&text)).filter(|text| text.is_text) {
             upload = upload.with_text(self.0.limits(), read(text).await?.into());
         }
-        let change = Change::Reseal(generation, Some(self.0.send_ahead(&name, upload).await?.into()));
-        self.0.having_seen(catalog.snapshot()).change(name, change).await.map(drop)
+        let (upload, chunks) = self.0.send_ahead(&name, upload).await?;
+        let change = Change::Reseal(generation, Some(upload.into()));
+        self.0.having_seen(catalog.snapshot()).change_as(WriteId::random(), name, change, chunks).await.map(drop)
     }
 }

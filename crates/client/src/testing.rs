@@ -33,7 +33,7 @@ impl Testing<'_> {
     pub async fn change(self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         match change {
             Change::Put(upload) if upload.document.shelved().is_none() => self.0.store(id, name, upload).await,
-            change => self.0.change_as(id, name, change).await,
+            change => self.0.change_as(id, name, change, None).await,
         }
     }
 

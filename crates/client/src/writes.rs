@@ -9,7 +9,7 @@ use lanternfold_protocol::messages::{GetUnheld, ShortKeys, Write};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::{HistoryId, Role, Seen};
 
-use crate::network::NetworkHalf;
+use crate::network::{Chunks, NetworkHalf};
 use crate::vetting::{self, Caution};
 use crate::{Client, Doubt, Error, Mistake};
 
@@ -168,11 +168,17 @@ impl Client {
     }
 
     pub(crate) async fn change(&self, name: Name, change: Change) -> Result<Receipt, Error> {
-        self.change_as(WriteId::random(), name, change).await
+        self.change_as(WriteId::random(), name, change, None).await
     }
 
     /// Step 2 of a write: the network half sends it to a librarian.
-    pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
+    pub(crate) async fn change_as(
+        &self,
+        id: WriteId,
+        name: Name,
+        change: Change,
+        chunks: Option<Chunks>,
+    ) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
         let name = self.scoped(name).await?;
         let waiting = match &change {
@@ -191,10 +197,10 @@ impl Client {
         let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
         let send = |network: Arc<NetworkHalf>| async move {
-            let Some(waiting) = waiting else { return network.write(write, &marks).await };
+            let Some(waiting) = waiting else { return network.write(write, chunks, &marks).await };
             network
                 .unsent
-                .when_the_line_is_free(&network.traffic, waiting, Box::pin(network.write(write, &marks)))
+                .when_the_line_is_free(&network.traffic, waiting, Box::pin(network.write(write, chunks, &marks)))
                 .await
         };
         let written = self.ask(send).await.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)));
@@ -211,19 +217,21 @@ impl Client {
     pub(crate) async fn store(&self, id: WriteId, name: Name, upload: Upload) -> Result<Receipt, Error> {
         self.require(Role::Writer, "writing")?;
         let name = self.scoped(name).await?;
-        let mut upload = self.send_ahead(&name, upload).await?;
+        let (mut upload, chunks) = self.send_ahead(&name, upload).await?;
         upload.has_company = self.is_importing && upload.document.is_long();
-        self.change_as(id, name, Change::Put(upload)).await
+        self.change_as(id, name, Change::Put(upload), chunks).await
     }
 
-    pub(crate) async fn send_ahead(&self, name: &Name, mut upload: Upload) -> Result<Upload, Error> {
+    pub(crate) async fn send_ahead(&self, name: &Name, mut upload: Upload) -> Result<(Upload, Option<Chunks>), Error> {
         let limits = self.limits();
-        if upload.document.length() as usize > limits.enclosed_bytes() {
-            upload.document = offload(move || upload.document.encrypted(limits)).await;
-            let (name, stored) = (name.clone(), upload.document.stored().clone());
-            let shelved = self.ask(|network| async move { network.send_chunks(name, stored).await }).await??;
-            upload.document = upload.document.sent_ahead(shelved);
+        if upload.document.length() as usize <= limits.enclosed_bytes() {
+            return Ok((upload, None));
         }
-        Ok(upload)
+        upload.document = offload(move || upload.document.encrypted(limits)).await;
+        let chunks = Chunks::new(name.clone(), upload.document.stored().clone());
+        let sent = chunks.clone();
+        let shelved = self.ask(|network| async move { network.send_chunks(sent).await }).await??;
+        upload.document = upload.document.sent_ahead(shelved);
+        Ok((upload, Some(chunks)))
     }
 }

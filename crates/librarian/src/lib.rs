@@ -228,7 +228,10 @@ impl Librarian {
         let (testimonies, (known, subject)) = tokio::try_join!(biased; passed_on, account.offload(check))?;
         // Or its commit would fail, and with it everybody else's writes.
         if let Some(Supply::Shelved(roots)) = subject.long().map(|long| &long.supply) {
-            let lacking = |refusal| Refusal::Unavailable(format!("too few servers have all of the upload: {refusal}"));
+            let lacking = |refusal| match refusal {
+                Refusal::Unshelved(_) => refusal,
+                _ => Refusal::Unavailable(format!("too few servers have all of the upload: {refusal}")),
+            };
             wide::see_that_they_are_shelved(&let_in_by, roots).await.map_err(lacking)?;
         }
         let size = subject.long().filter(|long| long.has_company).and_then(|long| long.lodger.stub.size_group());

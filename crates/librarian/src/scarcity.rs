@@ -26,22 +26,29 @@ pub struct Inquiry {
 
 /// Those of these roots whose pieces fewer than a write quorum say that they have on disk.
 pub async fn scarce_among(members: &Members, roots: BTreeSet<Digest>) -> Result<BTreeSet<Digest>, Refusal> {
-    let (servers, needed, mut scarce) = (&members.servers, members.roster.scheme.write_quorum(), BTreeSet::new());
+    let (needed, mut scarce) = (members.roster.scheme.write_quorum(), BTreeSet::new());
     for roots in Vec::from_iter(roots).chunks(Lacking::MOST) {
-        let ask = |share: usize| async move {
-            let Lacking(lacking) = servers[share].call(GetUnshelved(Lacking(roots.to_vec()))).await?;
-            Ok::<_, Refusal>(BTreeSet::from_iter(lacking))
-        };
-        let first = timeout(STAGING_CALL_LIMIT, of_cell(servers, needed, Some(STRAGGLER_LIMIT), ask)).await;
-        let (heard, mut replies): (Vec<_>, Vec<_>) = first.unwrap_or(Err(Refusal::Stalling))?.into_iter().unzip();
-        if replies.iter().any(|lacking| !lacking.is_empty()) {
-            let rest = (0..servers.len()).filter(|at| !heard.contains(at) && !servers[*at].health().is_lost());
-            let rest = Vec::from_iter(rest.map(|share| timeout(LINK_PATIENCE, ask(share))));
-            replies.extend(join_all(rest).await.into_iter().flatten().flatten());
-        }
+        let replies = lacking_by_server(members, roots).await?;
         scarce.extend(roots.iter().filter(|root| replies.iter().filter(|it| !it.contains(root)).count() < needed));
     }
     Ok(scarce)
+}
+
+/// Which of these roots each server lacks. That is a write quorum's word if those lack none, and otherwise that of all that reply.
+pub async fn lacking_by_server(members: &Members, roots: &[Digest]) -> Result<Vec<BTreeSet<Digest>>, Refusal> {
+    let (servers, needed) = (&members.servers, members.roster.scheme.write_quorum());
+    let ask = |share: usize| async move {
+        let Lacking(lacking) = servers[share].call(GetUnshelved(Lacking(roots.to_vec()))).await?;
+        Ok::<_, Refusal>(BTreeSet::from_iter(lacking))
+    };
+    let first = timeout(STAGING_CALL_LIMIT, of_cell(servers, needed, Some(STRAGGLER_LIMIT), ask)).await;
+    let (heard, mut replies): (Vec<_>, Vec<_>) = first.unwrap_or(Err(Refusal::Stalling))?.into_iter().unzip();
+    if replies.iter().any(|lacking| !lacking.is_empty()) {
+        let rest = (0..servers.len()).filter(|at| !heard.contains(at) && !servers[*at].health().is_lost());
+        let rest = Vec::from_iter(rest.map(|share| timeout(LINK_PATIENCE, ask(share))));
+        replies.extend(join_all(rest).await.into_iter().flatten().flatten());
+    }
+    Ok(replies)
 }
 
 impl Librarian {

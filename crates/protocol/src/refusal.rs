@@ -87,6 +87,9 @@ pub enum Refusal {
     /// The put is [one of many](crate::catalog::EarlierDetails::for_many), and its name or its bytes have been purged. No try of it is applied.
     #[error("a document with this name or these bytes was purged")]
     Purged,
+    /// Too few servers still have the chunks with these numbers. The write was not applied, and can be once they are sent again.
+    #[error("the servers have lost a part of the upload; repeat it")]
+    Unshelved(Vec<u16>),
 }
 
 impl Refusal {

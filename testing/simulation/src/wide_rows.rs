@@ -198,6 +198,68 @@ fn an_upload_whose_chunks_reached_different_quorums_is_whole_on_one_before_it_is
     });
 }
 
+/// Any three servers end a quorum's hope, and what those three lack is not all that must be mended.
+#[test]
+fn an_upload_is_stored_although_each_server_missed_another_chunk() {
+    holds(shape(), async |load| {
+        for (share, server) in load.library.servers().iter().enumerate() {
+            let offers = AtomicUsize::new(0);
+            server.misbehave(move |honest, request| {
+                let is_missed = matches!(&request, Request::Shelve(shelve)
+                    if shelve.piece.label.origin().1 as usize == share && offers.fetch_add(1, Relaxed) == 0);
+                async move { if is_missed { Err(Refusal::Missing) } else { honest.handle(request).await } }
+            });
+        }
+        for librarian in load.library.machines_of(&load.library.roster().librarians) {
+            librarian.misbehave(async |honest, request| {
+                let is_write = matches!(request, Request::Write(_));
+                honest
+                    .handle(request)
+                    .await
+                    .map_err(|why| if is_write { Refusal::Invalid(why.to_string()) } else { why })
+            });
+        }
+        let writer = load.person(Role::Writer).client;
+        let document = put(&writer, "read", 40).await;
+        assert_eq!(read(&writer, "read").await, Some(document));
+    });
+}
+
+#[test]
+fn a_writer_sends_again_just_the_chunks_that_restarted_servers_have_let_go() {
+    for librarians in [1, 3] {
+        holds_once(Shape { librarians, ..shape() }, async |load| {
+            let (library, sent) = (&load.library, Arc::new(Mutex::new(Vec::new())));
+            let (go_on, may_go_on) = tokio::sync::watch::channel(false);
+            for librarian in library.machines_of(&library.roster().librarians) {
+                let (sent, may_go_on) = (sent.clone(), may_go_on.clone());
+                librarian.misbehave(move |honest, request| {
+                    let number = if let Request::StoreChunk(chunk) = &request { Some(chunk.id.number) } else { None };
+                    sent.lock().extend(number);
+                    let mut may_go_on = may_go_on.clone();
+                    async move {
+                        _ = may_go_on.wait_for(|&may| may || number < Some(4)).await;
+                        honest.handle(request).await
+                    }
+                });
+            }
+            let restarts = async {
+                for server in library.servers() {
+                    sleep(2 * SECOND).await;
+                    inject(library, &server, MachineFault::Kill);
+                    restore(library, &server);
+                }
+                sleep(3 * RETENTION).await;
+                go_on.send_replace(true);
+            };
+            let writer = load.person(Role::Writer).client;
+            let (document, ()) = tokio::join!(biased; put(&writer, "read", 40), restarts);
+            assert_eq!(BTreeSet::from_iter(sent.lock().split_off(10)), (0..4).collect());
+            assert_eq!(read(&writer, "read").await, Some(document));
+        });
+    }
+}
+
 #[test]
 fn an_upload_goes_on_through_another_librarian_and_wiped_servers_get_it_back() {
     holds(shape(), async |load| {

@@ -47,3 +47,4 @@ mod writer;
 pub use half::NetworkHalf;
 pub use marks::Marks;
 pub use status::{LibraryStatus, NodeStatus};
+pub use uploads::Chunks;

@@ -9,9 +9,10 @@ use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::StoreChunk;
 use lanternfold_protocol::runtime::{Instant, sleep};
 use lanternfold_protocol::timing::{
-    RETRY_PAUSE, WATCH_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT, WRITER_SHORT_PATIENCE,
+    LARGE_CALL, RETRY_PAUSE, WATCH_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT, WRITER_SHORT_PATIENCE,
 };
 use lanternfold_protocol::{Refusal, offload};
+use lanternfold_scheme::Scheme;
 
 use super::NetworkHalf;
 use super::writer::{in_office, is_silence};
@@ -20,13 +21,35 @@ use crate::{Error, Outage};
 /// One is on the line while the one before is coded and stored.
 const CHUNKS_AT_ONCE: usize = 2;
 
+/// What goes ahead of a write. The same chunk makes the same pieces, however often it is sent.
+#[derive(Clone)]
+pub struct Chunks {
+    name: Name,
+    salt: [u8; 16],
+    document: Bytes,
+}
+
+impl Chunks {
+    pub fn new(name: Name, document: Bytes) -> Self {
+        Self { name, salt: fresh::random(), document }
+    }
+
+    fn cut(&self, scheme: &Scheme) -> Vec<StoreChunk> {
+        let Self { name, salt, document } = self;
+        let chunk = |(number, bytes)| StoreChunk {
+            id: ChunkId { name: name.clone(), salt: *salt, number },
+            bytes: document.slice_ref(bytes),
+        };
+        (0..).zip(document.chunks(ChunkId::chunk_bytes(scheme))).map(chunk).collect()
+    }
+}
+
 impl NetworkHalf {
     /// Returns once the servers have every chunk of the document. Nothing is written until a write names them.
-    pub async fn send_chunks(&self, name: Name, document: Bytes) -> Result<Shelved, Error> {
-        let (scheme, salt) = (self.members().roster.scheme, fresh::random());
-        let transfer = &self.uploads.begin(document.len());
-        let send = |(number, bytes): (u16, Bytes)| {
-            let chunk = StoreChunk { id: ChunkId { name: name.clone(), salt, number }, bytes };
+    pub async fn send_chunks(&self, chunks: Chunks) -> Result<Shelved, Error> {
+        let scheme = self.members().roster.scheme;
+        let transfer = &self.uploads.begin(chunks.document.len());
+        let send = |chunk: StoreChunk| {
             let own = chunk.clone();
             async move {
                 let described = offload(move || own.id.describe(&scheme, &own.bytes));
@@ -35,11 +58,20 @@ impl NetworkHalf {
                 Ok::<_, Error>(described)
             }
         };
-        let chunks = document.chunks(ChunkId::chunk_bytes(&scheme)).map(|chunk| document.slice_ref(chunk));
-        let chunks = Vec::from_iter((0..).zip(chunks));
         let (hashes, labels): (Vec<_>, _) =
-            stream::iter(chunks).map(send).buffered(CHUNKS_AT_ONCE).try_collect().await?;
-        Ok(Shelved { salt, labels, hashes: hashes.concat() })
+            stream::iter(chunks.cut(&scheme)).map(send).buffered(CHUNKS_AT_ONCE).try_collect().await?;
+        Ok(Shelved { salt: chunks.salt, labels, hashes: hashes.concat() })
+    }
+
+    /// Servers keep a chunk only for a while, and not through a restart.
+    pub(super) async fn send_again(&self, chunks: &Chunks, numbers: &[u16]) -> Result<(), Error> {
+        let mut lost = chunks.cut(&self.members().roster.scheme);
+        lost.retain(|chunk| numbers.contains(&chunk.id.number));
+        let transfer = &self.uploads.begin(lost.iter().map(|chunk| chunk.bytes.len()).sum());
+        let send = |chunk: StoreChunk| async move {
+            self.send_chunk(&chunk).await.map(|()| transfer.advance(chunk.bytes.len()))
+        };
+        stream::iter(lost).map(send).buffered(CHUNKS_AT_ONCE).try_collect().await
     }
 
     /// Any librarian will do, any number of times. Once some of an upload is stored, it is worth waiting for one to
@@ -73,8 +105,13 @@ impl NetworkHalf {
                     failures < in_office.len() || has_begun && !matches!(refusal, Refusal::Denied(_))
                 }
             };
-            told = Some(refusal).filter(|refusal| !is_silence(refusal)).or(told);
+            let was_silent = is_silence(&refusal);
+            told = Some(refusal).filter(|_| !was_silent).or(told);
             if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() > WRITER_PATIENCE_IN_DOUBT {
+                // A try may be so long that those who failed before it are back, as when they restart in turn.
+                if was_silent && self.turn_from(&members, &mut in_vain, Instant::now() + LARGE_CALL).await {
+                    continue;
+                }
                 self.check_librarians(RETRY_PAUSE).await;
                 if self.members().roster.librarians == members.roster.librarians {
                     return Err(told.map_or(Outage::NoLibrarian.into(), Error::from));

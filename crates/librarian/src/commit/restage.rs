@@ -32,7 +32,7 @@ impl Committer {
                 let parcels = Vec::from_iter(pieces.into_iter().map(Into::into));
                 delivery::stage(&self.librarian, members, manifest, &parcels, true).await
             }
-            Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
+            Err(Refusal::Missing | Refusal::Unshelved(_)) => Err(Refusal::Unavailable(format!(
                 "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \
                  none can be brought back, run `lanternfold tenant declare-loss` and then `lanternfold recover-register`",
                 manifest.number

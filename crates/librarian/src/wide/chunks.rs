@@ -1,6 +1,5 @@
 //! The chunks of an upload. Each goes straight on to the servers, so a librarian holds none, and any can take the next.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternfold_protocol::catalog::{ChunkId, Limits, NameTag, Piece};
@@ -9,11 +8,15 @@ use lanternfold_protocol::messages::{Call, GetUnshelved, Lacking, Shelve, StoreC
 use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::commit::every_piece;
 use crate::delivery::to_a_quorum;
+use crate::scarcity::lacking_by_server;
+use crate::watch;
+
+/// Servers may miss or lose pieces while others are being mended.
+const MOST_MENDINGS: usize = 3;
 
 /// Returns once a write quorum has the chunk's pieces on disk.
 pub async fn store_chunk(
@@ -36,31 +39,37 @@ pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> R
     if roots.is_empty() {
         return Ok(());
     }
-    let scarce = Arc::new(Mutex::new(BTreeSet::new()));
-    let ask = |server: Arc<Peer>, _| {
-        let (roots, scarce) = (roots.to_vec(), scarce.clone());
-        async move {
-            let Lacking(lacking) = call(&server, GetUnshelved(Lacking(roots))).await?;
-            scarce.lock().extend(lacking.iter().copied());
-            if lacking.is_empty() { Ok(()) } else { Err(Refusal::Missing) }
-        }
-    };
-    let Err(refusal) = to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, &ask).await else { return Ok(()) };
-    let wanted = Vec::from_iter(roots.iter().copied().filter(|root| scarce.lock().contains(root)));
-    if wanted.is_empty() {
-        return Err(refusal);
-    }
     // A commit is about to name them.
     let upload = (NameTag::default(), [0; 16]);
-    for root in wanted {
-        shelve(members, upload, AccountId::default(), every_piece(members, root).await?).await?;
+    let mut outcome = Ok(());
+    for _ in 0..MOST_MENDINGS {
+        let replies = lacking_by_server(members, roots).await?;
+        if replies.iter().filter(|lacking| lacking.is_empty()).count() >= members.roster.scheme.write_quorum() {
+            return Ok(());
+        }
+        let mut lost = Vec::new();
+        for (number, root) in (0..).zip(roots) {
+            if replies.iter().any(|lacking| lacking.contains(root)) {
+                match every_piece(members, *root).await {
+                    Err(Refusal::Missing) => lost.push(number),
+                    pieces => shelve(members, upload, AccountId::default(), pieces?).await?,
+                }
+            }
+        }
+        if !lost.is_empty() {
+            return Err(Refusal::Unshelved(lost));
+        }
+        // Those that lacked a piece may be the last to store it.
+        let has_all = |server: Arc<Peer>, _| {
+            let asked = GetUnshelved(Lacking(roots.to_vec()));
+            async move { call(&server, asked).await?.0.is_empty().then_some(()).ok_or(Refusal::Behind) }
+        };
+        outcome = to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, has_all).await;
+        if outcome.is_ok() || watch::outage(members).is_some() {
+            break;
+        }
     }
-    // Those that lacked a piece may be the last to store it.
-    let again = |server, share| {
-        let asked = ask(server, share);
-        async move { asked.await.map_err(|refusal| if refusal == Refusal::Missing { Refusal::Behind } else { refusal }) }
-    };
-    to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, again).await
+    outcome
 }
 
 async fn shelve(

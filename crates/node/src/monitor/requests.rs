@@ -47,6 +47,7 @@ impl Observer for Requests {
             Refusal::UnknownKey => "unknown_key",
             Refusal::Changed => "changed",
             Refusal::Purged => "purged",
+            Refusal::Unshelved(_) => "unshelved",
             Refusal::ArchiveFull => "archive_full",
             Refusal::TurnedDown(..) => "turned_down",
             Refusal::Expired(_) => "expired",
