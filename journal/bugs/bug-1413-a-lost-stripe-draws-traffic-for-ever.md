@@ -6,8 +6,10 @@
 
 **Fix.** A server remembers which shares gave none, and asks those first. It fetches from the others only once one of them has a piece.
 
+**What failed.** Fetching from all whenever those shares took over 3.5 s to refuse. On crowded cores the library then still carried 3 to 9 MB a second.
+
 **Not chosen.** A back-off alone. One round of tries is 100 MB, so the pauses would have to last a minute, and the outage would outlast the disks' return by as long.
 
 **Tests.** The case 1413, and `a_lost_stripe_draws_no_pieces_and_is_rebuilt_once_one_disk_is_back`.
 
-**Cost.** A piece that has failed is rebuilt up to half a second and one round trip later, and the shares that are back send theirs twice.
+**Cost.** A piece that has failed is rebuilt up to a second and one round trip later, and the shares that are back send theirs twice.

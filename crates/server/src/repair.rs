@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::{any_of, first_of};
 use lanternfold_net::gather::{fetch_piece, stripe_pieces_noting};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::timing::{LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL};
+use lanternfold_protocol::timing::{CHORE_PAUSE, LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
 use parking_lot::Mutex;
@@ -114,14 +114,9 @@ impl Server {
     async fn rebuild_unless_hopeless(&self, members: &Members, root: Digest) -> Result<Piece, Refusal> {
         let earlier = self.shortfalls.lock().get(&root);
         if let Some(Shortfall { since, refusers }) = &earlier {
-            sleep((since.elapsed() / BACK_OFF).min(LARGE_CALL)).await;
+            sleep((since.elapsed() / BACK_OFF).min(CHORE_PAUSE)).await;
             let ask = |at: usize| fetch_piece(&members.servers[refusers[at]], root, refusers[at]);
-            // One that stalls must not keep us from finding that the others are enough by now.
-            if let Ok(Err(refusal)) =
-                timeout(STRAGGLER_LIMIT, first_of(refusers.len(), 1, None, |_, _| true, ask)).await
-            {
-                return Err(refusal);
-            }
+            first_of(refusers.len(), 1, Some(STRAGGLER_LIMIT), |_, _| true, ask).await?;
         }
         let refusers = Mutex::new(Vec::new());
         let piece = rebuild(members, root, self.share, |share| refusers.lock().push(share)).await;
