@@ -106,6 +106,11 @@ pub enum Outage {
     NoLibrarian,
     #[error("the servers have lost a snapshot that was committed; tell the library's tenant")]
     SnapshotLost,
+    #[error(
+        "no server proves that the library still holds what this device last saw; tell the tenant, whose operators can put \
+         back lost `tile-` files from any backup. Only if the tenant says that none is left, remove this device's state folder"
+    )]
+    NoAncestry,
     #[error("the servers no longer hold a stripe, which a write may have replaced")]
     StripeGone,
     #[error("part of the log cannot be read: {0}")]

@@ -33,7 +33,13 @@ impl Attempt<'_> {
 
     fn objecting_to(&self, head: Head, objection: Objection) -> AttemptError {
         match objection {
-            Objection::Unproven(refusal) => self.without_history(head, refusal),
+            Objection::Unproven(refusal) => {
+                let error = self.without_history(head, refusal);
+                if matches!(error, AttemptError::Refused(Refusal::Missing)) {
+                    self.note_lacking_ancestry();
+                }
+                error
+            }
             Objection::Final(error) => AttemptError::Final(error),
         }
     }
