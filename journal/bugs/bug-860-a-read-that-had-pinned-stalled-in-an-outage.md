@@ -24,4 +24,5 @@ The word of servers that the reader has itself heard ends the read by 4.8 s, tho
 
 **What is left.** The other two seeds belong to earlier commits, and were not replayed. By the limits, a read whose only relay comes and goes in an outage can still take 6 s.
 
-The case stays on the open list. Once, on overloaded cores, its read succeeded although every server had restarted, and that is not explained. Three further runs were refused after 4 s.
+**A read that succeeded.** Once the case's read completed although every server had restarted. The case then stopped its reader by the time, and took a process that still ran for one that still fetched.
+But that read fetches for 8 s on busy cores, and decodes for 11. Stopped on purpose just after its last range, it again exited with 0. The case now goes by the bytes, and counts a success as the bug.

@@ -26,8 +26,9 @@ if not CONTROL:
     reader = spawn(library.reader.words(*words), "get.log")
     need(wait_for(lambda: carried() > part, 120, 0.01), "the read did not get under way")
     reader.send_signal(signal.SIGSTOP)
-    if reader.poll() is not None or os.path.exists("got"):
-        missed_the_moment("the read ended too soon")
+    # It then decodes for as long again, which takes no server.
+    if carried() > part + 500_000_000:
+        missed_the_moment("the read had fetched too much")
 library.kill(*library.servers)
 library.start(*library.servers)
 time.sleep(2)
@@ -35,6 +36,5 @@ began = time.time()
 if CONTROL:
     reader = spawn(library.reader.words(*words), "get.log")
 reader.send_signal(signal.SIGCONT)
-need(reader.wait() == 4, f"the read exited with {reader.returncode}")
-took = time.time() - began
-verdict(took <= 8, "a refusal within 5 s", f"it after {took:.0f} s: {text_of('get.log')}")
+code, took = reader.wait(), time.time() - began
+verdict(code == 4 and took <= 8, "a refusal within 5 s", f"exit {code} after {took:.0f} s: {text_of('get.log')}")
