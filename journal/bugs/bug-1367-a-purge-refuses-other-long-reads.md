@@ -6,4 +6,4 @@
 
 **Fix.** A retrieval that has lost a lease takes neither the followed head nor a relay's unless it is later, and so goes by the newest that its pin shows. If that is still the same, it waits before its last try. None of this depends on the name.
 
-**Test.** The case `1367-…`. **Cost.** One more round trip for such a read.
+**Tests.** The case `1367-…`, and `a_long_read_just_after_a_purge`, which requires the same calls for every name. **Cost.** One more round trip for such a read.

@@ -1,9 +1,17 @@
 # Bug 1414: deleting other long documents fails a long read
 
-**Open.** A check of the fix of bug 1072, made within the project, found it. That fix causes it, and is kept, since serving a deleted document is worse.
+**Partly fixed.** A check of the fix of bug 1072, made within the project, found it. That fix causes it, and is kept, since serving a deleted document is worse.
 
 A read of 12 MB at 2 Mbit/s was told after 66 s that no answer came in time, while a clerk deleted another long document every 10 s.
-Each deletion ends its row's lease after 8 s. Every read that covers the row then begins again, and it has three tries.
+Each deletion ends its row's lease after 8 s. Every read that covers the row then begins again, and it had three tries.
 
-More tries would only fill the line for as long as the deletions go on. Servers cannot leave the row out either, since its own reader alone would then fail. A read would have to keep its ranges from one snapshot to the next, which has not been tried.
-The case `1414-…` shows it.
+**Fix.** For its first ten minutes, a read does not count a try that it lost if the catalog shows that one of its rows was dropped. So it completes at the first long enough gap, and no relay's word can keep it going.
+
+**Cost.** It fills its line for as long as the deletions go on. In the case `1414-…` those last 200 s, and the read 280.
+
+**What is left.** Deletions that go on for over ten minutes still fail it. Two other designs were dropped on paper, since each gives up privacy:
+
+- *Servers leave the row out.* Its own reader alone then gets ranges that fail their check.
+- *The reader keeps its ranges for the next snapshot.* A stub has one digest for all its ranges, so the reader of the deleted document cannot check those that it kept. Damage to one would fail every read but that one.
+
+**Tests.** The case, and `a_slow_long_read_outlasts_a_run_of_deletions`, which also requires the same calls for every name.

@@ -1,7 +1,7 @@
 //! Choosing a collection.
 
 use lanternfold_protocol::catalog::Name;
-use lanternfold_protocol::keyring::{CollectionId, NoKey};
+use lanternfold_protocol::keyring::CollectionId;
 
 use crate::scope::Scope;
 use crate::{Client, Error};
@@ -33,7 +33,7 @@ impl Client {
 
     /// Fails for somebody who is no member, as of then. Asking before a retrieval would show peers the answer.
     pub fn require_member(&self) -> Result<(), Error> {
-        if self.scope() == CollectionId::NONE { Err(NoKey::NotAMember.into()) } else { Ok(()) }
+        if self.scope() == CollectionId::NONE { Err(self.keyring().lack().into()) } else { Ok(()) }
     }
 
     /// `name` within this client's collection, for what is not private. If the device does not know that collection, it

@@ -7,7 +7,7 @@ use lanternfold_client::search::{Hit, NameSearch};
 use lanternfold_client::vetting::Caution;
 use lanternfold_client::{Error, Listed, Name};
 use lanternfold_protocol::catalog::{Part, SealedListing};
-use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Unopened};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
 use lanternfold_protocol::trust::encoding::decode;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -49,7 +49,7 @@ impl Listing {
 
     /// The documents of one collection alone, whichever is chosen.
     pub fn within(&self, title: Option<String>) -> Outcome<Self> {
-        let opened = self.1.within(title.as_deref()).ok_or(Error::from(NoKey::NotAMember))?;
+        let opened = self.1.within(title.as_deref()).map_err(Error::from)?;
         let problem = opened.as_ref().err().copied();
         Ok(Self(opened.unwrap_or_default().into(), Default::default(), problem))
     }

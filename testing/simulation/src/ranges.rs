@@ -27,7 +27,7 @@ use crate::wide_rows::{name, put, shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn range_of(request: &Request) -> Option<u16> {
+pub fn range_of(request: &Request) -> Option<u16> {
     match request {
         Request::Ask(Ask { span: Span::Range(range), .. })
         | Request::Retrieve(Retrieve { span: Span::Range(range), .. }) => Some(range.number),

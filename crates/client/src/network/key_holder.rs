@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, Shared};
 use lanternfold_net::gather::quorum::any_of;
-use lanternfold_protocol::keyring::{CollectionId, Keyring};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
 use lanternfold_protocol::messages::GetKeys;
-use lanternfold_protocol::runtime::{Instant, sleep, sleep_until, timeout};
+use lanternfold_protocol::runtime::{Instant, sleep, sleep_until};
 use lanternfold_protocol::timing::{NODE_PATIENCE, POLL_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Role, SigningKey};
-use lanternfold_protocol::{Members, Peer, Refusal};
+use lanternfold_protocol::{Members, Network, Peer, Refusal};
 use parking_lot::Mutex;
 
 use crate::Given;
@@ -33,8 +33,12 @@ pub(super) struct Asking {
     pub(super) edition: u64,
     pub(super) began: Instant,
     pub(super) is_repeat: bool,
-    pub(super) outcome: Shared<BoxFuture<'static, Result<(), Refusal>>>,
+    pub(super) outcome: Outcome,
+    /// It ends when operations should no longer wait for that.
+    pub(super) wait: Outcome,
 }
+
+pub(super) type Outcome = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 
 impl KeyHolder {
     pub fn new(given: &Given, state: State) -> Arc<Self> {
@@ -88,15 +92,25 @@ impl KeyHolder {
         }
     }
 
+    /// Until its ring is of the roster's edition, a device cannot tell that a person is no member.
+    pub(super) fn doubt_if_outdated(&self, members: &Members) {
+        let mut ring = self.ring.lock();
+        let is_outdated = ring.edition() < members.roster.keys.edition;
+        if is_outdated && ring.lack() == NoKey::NotAMember && matches!(self.role, Role::Reader | Role::Writer) {
+            *ring = ring.in_doubt().into();
+        }
+    }
+
     pub(super) async fn ask(
         self: Arc<Self>,
         members: Arc<Members>,
         home: usize,
         began: Instant,
-        is_forwarded: bool,
+        network: Arc<dyn Network>,
     ) -> Result<(), Refusal> {
         let (keys, revoked) = (&members.roster.keys, &members.roster.revoked);
         // The program that passes a page's calls on answers this one itself, with whatever keys it has.
+        let is_forwarded = network.stand_in().is_some();
         let nodes = if is_forwarded { &members.relays } else { &members.librarians };
         let mut librarians = Vec::from_iter(nodes.iter().filter(|it| !revoked.contains(&it.node.key)));
         let first = home % librarians.len().max(1);
@@ -109,8 +123,11 @@ impl KeyHolder {
             sleep_until(checked_by).await;
             ring.map(Arc::new).ok_or(Refusal::Malformed)
         };
-        let ring =
-            timeout(NODE_PATIENCE, any_of(librarians, USUAL_CALL, ask)).await.map_err(|_| Refusal::TimedOut)??;
+        let ring = network
+            .clock()
+            .within(NODE_PATIENCE, any_of(librarians, USUAL_CALL, ask))
+            .await
+            .ok_or(Refusal::TimedOut)??;
         if self.asking.lock().as_ref().is_some_and(|last| (last.edition, last.began) == (keys.edition, began)) {
             *self.ring.lock() = ring.clone();
             if let Some(owner) = &self.owner() {

@@ -4,23 +4,23 @@
 //! to be missing causes nothing, since asking for it would show what was read.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::MayWrite;
 use lanternfold_protocol::runtime::Instant;
-use lanternfold_protocol::timing::{LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
+use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
 use lanternfold_protocol::warrant::AnyWrite;
-use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_protocol::{LineClock, Members, Peer, Refusal};
 
 use super::NetworkHalf;
-use super::key_holder::Asking;
+use super::key_holder::{Asking, Outcome};
 
 impl NetworkHalf {
     pub fn keyring(&self) -> Arc<Keyring> {
         // Another call may have brought a roster since this one began.
         self.keys.take_spare(&self.members());
+        self.keys.doubt_if_outdated(&self.members());
         self.keys.ring()
     }
 
@@ -48,24 +48,36 @@ impl NetworkHalf {
             return;
         }
         keys.take_spare(&members);
-        let Asking { began, is_repeat, outcome, .. } = {
+        let Asking { is_repeat, wait, .. } = {
             let mut asking = keys.asking.lock();
             asking.take_if(|last| last.edition != edition);
             let is_in_need = !keys.has_everybodys(&members);
             let is_over = |last: &mut Asking| {
-                last.began.elapsed() > NODE_PATIENCE || is_in_need && last.outcome.clone().now_or_never().is_some()
+                (is_in_need || last.began.elapsed() > NODE_PATIENCE) && last.outcome.clone().now_or_never().is_some()
             };
             let is_repeat = asking.take_if(is_over).is_some();
             let begin = || {
                 let began = Instant::now();
-                let ask =
-                    keys.clone().ask(members.clone(), self.options.home, began, self.network.stand_in().is_some());
-                Asking { edition, began, is_repeat, outcome: self.rosters.detached(ask).shared() }
+                let ask = keys.clone().ask(members.clone(), self.options.home, began, self.network.clone());
+                let outcome = self.rosters.detached(ask).shared();
+                let wait = self.rosters.detached(briefly(outcome.clone(), members.clone(), self.network.clock()));
+                Asking { edition, began, is_repeat, outcome, wait: wait.shared() }
             };
             asking.get_or_insert_with(begin).clone()
         };
         // Reads go on while every librarian is down, so they wait only for the first try.
-        let patience = if is_repeat && keys.has_everybodys(&members) { Duration::ZERO } else { LINK_PATIENCE };
-        self.network.clock().within(patience.saturating_sub(began.elapsed()), outcome).await;
+        if !(is_repeat && keys.has_everybodys(&members)) {
+            _ = wait.await;
+        }
     }
+}
+
+/// Waits for the `keys` for as long as they may hold an operation up.
+async fn briefly(mut keys: Outcome, members: Arc<Members>, clock: Arc<LineClock>) -> Result<(), Refusal> {
+    let outcome = match clock.within(LINK_PATIENCE, &mut keys).await {
+        // A distant librarian has by now only let us connect, and needs one more round trip.
+        None if members.librarians.iter().any(|it| it.health().is_up()) => clock.within(CONNECT_LIMIT, keys).await,
+        outcome => outcome,
+    };
+    outcome.unwrap_or(Err(Refusal::TimedOut))
 }

@@ -37,15 +37,14 @@ impl NetworkHalf {
         aimer: &Aimer,
         snapshot: &Snapshot,
     ) -> Result<Finding, AttemptError> {
-        let (Snapshot { head, index, keys, .. }, members) = (snapshot.clone(), self.members());
+        let (Snapshot { head, index, keys, keyring, .. }, members) = (snapshot.clone(), self.members());
         let (scheme, span) = (members.roster.scheme, Span::Directory(LookUp::Document));
         let stripes = index.guide_at(head.id).ok().flatten().ok_or(AttemptError::Afresh)?.stripes(&scheme);
         let ready = attempt.preparing(Ready::new(members.clone(), keys, span, stripes)).await;
         let Prepared { sealed, secrets } = ready.prepared;
         let (narrow, finding, time_left) = (span.narrowed(&scheme)?, Finding::InTheIndex, attempt.time_left());
-        let Aim { number, bytes } = aimer
-            .aim(Order { part: 0, head, index, finding, scheme, narrow, keyring: self.keyring(), secrets })
-            .await?;
+        let Aim { number, bytes } =
+            aimer.aim(Order { part: 0, head, index, finding, scheme, narrow, keyring, secrets }).await?;
 
         let ways = (None, Queries::Enclosed(sealed.clone()));
         let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };

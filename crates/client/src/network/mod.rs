@@ -13,6 +13,7 @@ mod first_catch_up;
 mod following;
 mod full_line;
 mod half;
+mod head_count;
 mod history;
 mod key_holder;
 mod keys;

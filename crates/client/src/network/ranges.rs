@@ -22,7 +22,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError, Failover};
 use super::following::Ready;
-use super::full_line::until_a_full_line_hides_an_outage;
 use super::retries::{LONGEST_DOWNLOAD, Phase};
 use super::retrieval::Snapshot;
 use super::route::Route;
@@ -134,17 +133,12 @@ impl Ranges<'_> {
         }
         let set = Set { has_left: true, ..set };
         let fetch = |number| self.fetch(attempt, &set, number);
-        let members = self.half.members();
-        tokio::select! {
-            biased;
-            all = stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>() => all?,
-            outage = until_a_full_line_hides_an_outage(&members), if !is_relayed => return Err(outage.into()),
-        }
+        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
         Ok(set)
     }
 
     async fn aim(&self, attempt: &Attempt<'_>, axes: Axes) -> Result<Set, AttemptError> {
-        let (half, Snapshot { head, index, keys, .. }) = (self.half, self.snapshot);
+        let (half, Snapshot { head, index, keys, keyring, .. }) = (self.half, self.snapshot);
         // A pin shows that the route works, and brings the keys of servers that have restarted.
         let keys = match &attempt.route {
             _ if attempt.is_first => keys.clone(),
@@ -167,7 +161,7 @@ impl Ranges<'_> {
             finding: self.finding.clone(),
             scheme,
             narrow: scheme,
-            keyring: half.keyring(),
+            keyring: keyring.clone(),
             secrets,
         };
         let Aim { number, bytes } = self.aimer.aim(order).await?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, TextIndex};
-use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::runtime::Instant;
 use lanternfold_text::{Address, Directory, Found, Header, Keys, Question, SearchPlan, Unreadable};
@@ -331,7 +331,7 @@ impl TextSearch {
 
     /// Fails if any step has. Call it only when no round is left.
     pub fn check(&mut self) -> Result<(), Error> {
-        self.keyring.holds(self.subject.collection).then_some(()).ok_or(NoKey::NotAMember)?;
+        self.keyring.holds(self.subject.collection).then_some(()).ok_or(self.keyring.lack())?;
         self.failure.take().map_or(Ok(()), Err)
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Listing, SealedListing};
-use lanternfold_protocol::keyring::{CollectionId, Keyring, Unopened};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey, Unopened};
 use lanternfold_protocol::trust::encoding::{Malformed, decode};
 
 /// What the [updates](crate::apart::Apart::update_of_listing) so far have brought. Clones share nearly all of it.
@@ -37,10 +37,10 @@ impl PostedListing {
         })
     }
 
-    /// The documents of one collection alone, chosen or not. `None` for somebody who is no member.
-    pub fn within(&self, title: Option<&str>) -> Option<Result<Listing, Unopened>> {
-        let collection = title.map_or(Some(CollectionId::EVERYBODY), |title| self.keyring.find(title))?;
-        Some(self.clone().follow(collection))
+    /// The documents of one collection alone, chosen or not. It fails unless that collection is held.
+    pub fn within(&self, title: Option<&str>) -> Result<Result<Listing, Unopened>, NoKey> {
+        let collection = title.map_or(Some(CollectionId::EVERYBODY), |title| self.keyring.find(title));
+        Ok(self.clone().follow(collection.ok_or(self.keyring.lack())?))
     }
 
     fn follow(&mut self, collection: CollectionId) -> Result<Listing, Unopened> {

@@ -82,6 +82,8 @@ impl CollectionId {
     pub const STAFF: Self = Self(9999);
     /// Nobody holds it. It stands for a title that a device does not know, so that it goes on as for any other.
     pub const NONE: Self = Self(9998);
+    /// A ring that is [in doubt](Keyring::in_doubt) holds it, without keys.
+    const UNTOLD: Self = Self(9997);
     /// How many collections a tenant can make. They count from 1.
     pub const MOST: usize = 4096;
 
@@ -139,6 +141,18 @@ impl Keyring {
     /// The same keys, for a device that is to ask for them again.
     pub fn outdated(&self) -> Self {
         Self { edition: 0, ..self.clone() }
+    }
+
+    /// The same keys, for a device that knows of a later edition. That may give it more collections.
+    pub fn in_doubt(&self) -> Self {
+        let (mut ring, (title, naming, generations, subtrees)) = (self.clone(), Default::default());
+        ring.holdings.insert(CollectionId::UNTOLD, Holding { title, naming, generations, subtrees });
+        ring
+    }
+
+    /// What to say of a collection that it does not hold.
+    pub fn lack(&self) -> NoKey {
+        if self.holds(CollectionId::UNTOLD) { NoKey::Behind } else { NoKey::NotAMember }
     }
 
     /// The newest generation that it has of everybody's collection. A device may have only earlier ones of the others.
@@ -203,7 +217,7 @@ impl Keyring {
 
     /// Seals as another party did, or would have, under that generation.
     pub fn sealer_at(&self, collection: CollectionId, generation: Generation) -> Result<Sealer, NoKey> {
-        let lacking = if collection == CollectionId::EVERYBODY { NoKey::Behind } else { NoKey::NotAMember };
+        let lacking = if collection == CollectionId::EVERYBODY { NoKey::Behind } else { self.lack() };
         let holding = self.holdings.get(&collection).ok_or(lacking)?;
         let mut subtrees = holding.generations.subtrees().zip(&holding.subtrees);
         let leaf = subtrees.find_map(|(subtree, key)| subtree.leaf(key, generation));

@@ -1,5 +1,6 @@
 //! What a reader's index has of the wide rows: their shapes, and in a small library the short hashes of their names.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternfold_scheme::{Scheme, Slot};
@@ -101,6 +102,11 @@ impl WideIndex {
         let mut rows = [0; 2];
         self.covered(class, snapshot).for_each(|row| rows[row.kind()] += 1);
         Range { class, rows, number: 0 }
+    }
+
+    /// The rows that such a retrieval covers.
+    pub fn rows(&self, class: Class, snapshot: u64) -> BTreeSet<RowId> {
+        self.covered(class, snapshot).map(|row| row.id).collect()
     }
 
     /// The row and the seat of `name`, in a small library. It reads every key, and branches on none.

@@ -1,0 +1,220 @@
+//! A read that has to begin again, or to count the servers, ends rightly, and makes the same calls for every name.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lanternfold_client::{Cause, Change, Class, Client, Error, Options, Testing};
+use lanternfold_protocol::catalog::WriteId;
+use lanternfold_protocol::keyring::{NoKey, Right};
+use lanternfold_protocol::messages::{Ask, GetRoster, Request};
+use lanternfold_protocol::timing::{BEAT, REFUSAL_DUE, SLOWEST_LINE};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Node, PublicKey, Role};
+use lanternfold_protocol::{LineClock, Link, Network};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::attacks::holds_once;
+use crate::collections::{A, add, create, person};
+use crate::dice;
+use crate::load::Load;
+use crate::ranges::range_of;
+use crate::readers::{Reply, Taps};
+use crate::shape::Shape;
+use crate::wide_rows::{name, put, shape};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// When, to whom, what, and how many bytes.
+type Calls = Vec<(Duration, String, &'static str, usize)>;
+
+struct Device {
+    client: Client,
+    key: PublicKey,
+    clock: Arc<LineClock>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+struct WithClock(Taps, Arc<LineClock>);
+
+impl Network for WithClock {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        self.0.link(node)
+    }
+
+    fn clock(&self) -> Arc<LineClock> {
+        self.1.clone()
+    }
+}
+
+impl Device {
+    fn new(load: &Load, hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
+        let ((profile, network), began) = (load.library.network_of(Role::Reader), Instant::now());
+        let (calls, clock) = (Arc::<Mutex<Calls>>::default(), Arc::<LineClock>::default());
+        let notes = calls.clone();
+        let tap = move |node: &Node, request: Request, reply| {
+            // A ticket is random, and so is the length of its encoding.
+            let request = if let Request::Ask(ask) = request { Ask { ticket: 0, ..ask }.into() } else { request };
+            notes.lock().push((began.elapsed(), node.address.clone(), kind_of(&request), encode(&request).len()));
+            hook(node, request, reply)
+        };
+        let network = Arc::new(WithClock(Taps(network, Arc::new(tap)), clock.clone()));
+        let client = load.library.open_at_home(&profile, Options { home: 0, ..Options::default() }, network);
+        Self { client, key: profile.secret_key.public(), clock, calls }
+    }
+
+    async fn on_a_full_line<T>(&self, read: impl Future<Output = T>) -> T {
+        let arrival = self.clock.begin_arrival();
+        let fill = async {
+            loop {
+                sleep(BEAT).await;
+                arrival.note(SLOWEST_LINE as usize);
+            }
+        };
+        tokio::select! { biased; outcome = read => outcome, never = fill => never }
+    }
+
+    fn count(&self, kind: &str) -> usize {
+        self.calls.lock().iter().filter(|call| call.2 == kind).count()
+    }
+}
+
+fn kind_of(request: &Request) -> &'static str {
+    match request {
+        Request::GetRoster(GetRoster { newer_than: u64::MAX, .. }) => "head count",
+        _ if range_of(request) == Some(0) => "first range",
+        _ => request.name(),
+    }
+}
+
+/// Tells the story for a long document, a short one and an absent one, each with its bytes. The dice fall the same each time.
+fn is_the_same_for_every_name(relays: usize, story: impl AsyncFn(&Load, &str, Option<Vec<u8>>) -> Device) {
+    let visits = Mutex::new(Vec::new());
+    for wanted in ["long", "short", "absent"] {
+        holds_once(Shape { relays, librarians: 1, ..shape().followed() }, async |load| {
+            let (writer, mut due) = (load.person(Role::Writer).client, None);
+            for (text, slots) in [("long", 9), ("short", 1), ("other", 16)] {
+                let document = put(&writer, text, slots).await;
+                due = due.or((text == wanted).then_some(document));
+            }
+            let device = story(load, wanted, due).await;
+            visits.lock().push(device.calls.lock().clone());
+        });
+    }
+    visits.into_inner().windows(2).for_each(|pair| assert_eq!(pair[0], pair[1]));
+}
+
+fn after(delay: Duration, reply: Reply) -> Reply {
+    reply.then(move |reply| sleep(delay).map(|()| reply)).boxed()
+}
+
+/// Bug 1367.
+#[test]
+fn a_long_read_just_after_a_purge() {
+    is_the_same_for_every_name(1, async |load, wanted, due| {
+        let device = Device::new(load, |_, request, reply| {
+            sleep(SECOND * u32::from(range_of(&request).is_some()) / 2).then(|()| reply).boxed()
+        });
+        let (admin, wanted) = (load.person(Role::Admin).client, name(wanted));
+        device.client.get(&load.name(0)).await.unwrap();
+        let purge = Testing(&admin).change(WriteId(dice::array()), name("other"), Change::Purge);
+        let (read, purged) = tokio::join!(biased; device.client.get_as(&wanted, Class::Sixteen), purge);
+        assert!(purged.is_ok() && read.unwrap().bytes == due);
+        assert_eq!(device.count("first range"), 2 + load.library.servers().len());
+        device
+    });
+}
+
+/// Bug 1414.
+#[test]
+fn a_slow_long_read_outlasts_a_run_of_deletions() {
+    is_the_same_for_every_name(1, async |load, wanted, due| {
+        let (writer, wanted) = (load.person(Role::Writer).client, name(wanted));
+        let others = Vec::from_iter((0..12).map(|number| format!("old-{number}")));
+        for other in &others {
+            put(&writer, other, 64).await;
+        }
+        let device =
+            Device::new(load, |_, request, reply| after(2 * SECOND * u32::from(range_of(&request).is_some()), reply));
+        let delete = async {
+            for other in &others {
+                sleep(4 * SECOND).await;
+                Testing(&writer).write(WriteId(dice::array()), name(other), None).await.unwrap();
+            }
+        };
+        let began = Instant::now();
+        let read = device.client.get_as(&wanted, Class::SixtyFour).map(|read| (read, began.elapsed()));
+        let ((read, took), ()) = tokio::join!(biased; read, delete);
+        assert!(read.unwrap().bytes == due && took > 50 * SECOND, "{took:?}");
+        device
+    });
+}
+
+/// Bug 1446.
+#[test]
+fn an_outage_behind_a_full_line_is_refused_in_time() {
+    for relays in [0, 1] {
+        is_the_same_for_every_name(relays, async |load, wanted, _| {
+            let device = Device::new(load, |_, request, reply| match request {
+                Request::Ask(_) | Request::Retrieve(_) => after(15 * SECOND, reply),
+                _ => reply,
+            });
+            let (out, wanted) = (&load.library.servers()[..=load.library.shape.scheme.silent], name(wanted));
+            let pause = sleep(SECOND).map(|()| out.iter().for_each(|server| server.set_paused(true)));
+            let began = Instant::now();
+            let (read, ()) = tokio::join!(biased; device.on_a_full_line(device.client.get(&wanted)), pause);
+            assert!(matches!(read, Err(Error::Refused(Cause::Unavailable(_)))), "{read:?}");
+            assert!(began.elapsed() <= SECOND + REFUSAL_DUE, "{:?}", began.elapsed());
+            out.iter().for_each(|server| server.set_paused(false));
+            device
+        });
+    }
+}
+
+#[test]
+fn a_false_alarm_on_a_full_line_costs_only_the_sums_that_were_on_their_way() {
+    is_the_same_for_every_name(0, async |load, wanted, due| {
+        let (began, heard) = (Instant::now(), load.library.servers()[0].node());
+        let device = Device::new(load, move |node, request, reply| match kind_of(&request) {
+            "Ask" => after(3 * SECOND, reply),
+            "head count" if *node != heard && began.elapsed() < 5 * SECOND / 2 => pending().boxed(),
+            _ => reply,
+        });
+        match device.on_a_full_line(device.client.get(&name(wanted))).await {
+            Err(Error::Long { .. }) => assert_eq!(wanted, "long"),
+            read => assert_eq!(read.unwrap().bytes, due),
+        }
+        assert_eq!(device.count("Ask"), 2 * load.library.servers().len());
+        device
+    });
+}
+
+/// Bugs 1412 and 1163.
+#[test]
+fn a_new_member_is_never_told_that_she_is_none() {
+    for (tenths, has_keys) in [(0, true), (28, true), (45, false)] {
+        is_the_same_for_every_name(1, async |load, wanted, _| {
+            let (library, (writer, writers)) = (&load.library, person(&load.library, Role::Writer));
+            let device = Device::new(load, |_, _, reply| reply);
+            create(library).await;
+            add(library, writers, Right::Write).await;
+            Testing(&writer)
+                .write(WriteId(dice::array()), name("short").within(A), Some("Settle.".into()))
+                .await
+                .unwrap();
+            device.client.get(&load.name(0)).await.unwrap();
+            library.machines_of(&library.roster().librarians)[0].misbehave(move |honest, request| {
+                let delay = SECOND * tenths * u32::from(matches!(request, Request::GetKeys(_))) / 10;
+                sleep(delay).then(move |()| honest.handle(request))
+            });
+            add(library, device.key, Right::Read).await;
+            match device.client.collection("A").get(&name(wanted)).await {
+                Ok(read) => assert!(has_keys && read.bytes == (wanted == "short").then(|| "Settle.".into())),
+                Err(error) => assert!(!has_keys && error.to_string().ends_with(&NoKey::Behind.to_string()), "{error}"),
+            }
+            device
+        });
+    }
+}
