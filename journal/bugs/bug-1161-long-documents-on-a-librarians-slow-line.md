@@ -6,5 +6,12 @@
 
 **Fix.** Staging has time by its size, up to 80 s, which is what its writers will wait. The deletion then took 30 s. Other writes wait behind it.
 
-**What is left.** By arithmetic it fails under about 17 Mbit/s. And 40 uploads starve each other, so the librarian may take servers for silent: the folder was refused with "only 31 of 40".
-A node has no [clock for a full line](bug-1153-a-slow-line-passed-for-an-outage.md). Shelving rows ahead of their commit, a few servers at a time, would mend both. The cases `1161-…` show it.
+**A second cause.** A folder was still refused with "only 33 of 40". Under BBR the 40 uploads starve each other, and the librarian took servers for silent.
+The case failed 4 times of 4 with BBR, and passed 5 of 5 with cubic and 2 of 2 with Reno. A librarian now asks for Reno, which Linux allows to every user.
+It starts slowly after an idle spell, so a commit to distant servers may take some round trips more. That was not measured.
+
+**Not chosen.** Sending to a few servers at a time. Seven that stall could hold up the rest, and put off a refusal.
+
+**What is left.** By arithmetic a shared row fails under about 17 Mbit/s. Shelving rows ahead of their commit would mend that.
+
+**Tests.** The cases `1161-…`.
