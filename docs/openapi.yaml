@@ -286,7 +286,7 @@ components:
                 properties:
                   indexed: { type: [integer, "null"], description: "The snapshot that was searched, or null if there is no index" }
                   without_text: { type: integer, description: "How many documents are not searched in full, such as scans" }
-                  unsearched: { type: integer, description: "How many were written too lately to be searched. Of those after `indexed`, a large library counts by how many it has grown" }
+                  unsearched: { type: integer, description: "How many were written too lately to be searched. Of those after `indexed`, a large library counts each put and correction, in any collection" }
                   left_out: { type: array, items: { type: string }, description: Words that the search had no room for }
     Problem:
       description: |

@@ -8,6 +8,8 @@ The cost is about 25 bytes for each such case in what every device downloads, fo
 
 The parser now takes any apostrophe, spaces of no width, `Nev., Adv. Op.` and `83 id. 154`.
 
-**What is left** is no longer silent: those shelves still miss what cites the case by its parties alone, or a case beyond the 4,096, and the answer is then cut short. Lists of cited parties and years would mend the first, which `known_bug_1108_…` shows.
+Every shelf also lists its documents by the parties and years that they cite, and the directory has each such case's title and year, at about 40 bytes more. With the blocks that it has left, a search asks for up to 16 ways to shorten the title.
 
-The tests are `citers_are_those_of_the_case_…` in `crates/text/tests/shelves.rs`, `a_case_is_cited_in_any_spelling_…` in `searching.rs` there, and `a_collections_case_is_cited_by_a_document_of_everybodys`.
+**What is left** is not silent, since the answer is cut short. Those lists give only near misses, as the reader cannot compare the court and the volume, which `known_bug_1108_…` shows. A case beyond the 4,096 is still missed.
+
+The tests are `citers_are_those_of_the_case_…` and `a_shelf_that_does_not_know_a_case_lists_…` in `crates/text/tests/shelves.rs`, `a_case_is_cited_in_any_spelling_…` in `searching.rs` there, and `a_collections_case_is_cited_by_a_document_of_everybodys`.

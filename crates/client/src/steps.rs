@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lanternfold_protocol::catalog::{BlockNumber, Head, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, Head, Tally, TextIndex};
 use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::search::SearchRequest;
@@ -80,9 +80,9 @@ impl<'a> Steps<'a> {
         self.0.network.index.id().map(|id| id.number)
     }
 
-    /// How many documents a large library has at that snapshot, if the device knows.
-    pub fn documents(self) -> Option<u64> {
-        self.0.network.index.view()?.documents()
+    /// A large library's at that snapshot.
+    pub fn tally(self) -> Option<Tally> {
+        self.0.network.index.view()?.tally()
     }
 
     /// The newest snapshot of the index that no later retrieval goes back behind. The index may be further by a relay's

@@ -76,11 +76,25 @@ impl Admin<'_> {
     /// Switches to the index that is in use, or to none if there is none, and returns the snapshot that did. Whatever an
     /// indexer has begun can then not be stored, and one that follows the library next makes all of the index anew.
     pub async fn overtake_indexers(self) -> Result<u64, Error> {
+        Ok(self.overtake_with(|old| old.generations.clone()).await?.switched)
+    }
+
+    /// The same, and they also read all documents again. It returns the index that has that order.
+    pub async fn order_rebuilding(self) -> Result<TextIndex, Error> {
+        // The last of a full list is only there for searches that are under way.
+        let with_order = |old: &TextIndex| {
+            let kept = old.generations.iter().copied().take(TextIndex::MOST_GENERATIONS - 1);
+            kept.chain(old.exists().then(|| Generation::order_to_rebuild(old.switched))).collect()
+        };
+        self.overtake_with(with_order).await
+    }
+
+    async fn overtake_with(self, generations: impl Fn(&TextIndex) -> Vec<Generation>) -> Result<TextIndex, Error> {
         for _ in 0..MOST_OVERTAKINGS {
             let old = self.0.text_index().await?;
-            match self.switch_text_index(WriteId::random(), &old, old.header.clone(), old.generations.clone()).await {
+            match self.switch_text_index(WriteId::random(), &old, old.header.clone(), generations(&old)).await {
                 Err(Error::Superseded) => {}
-                outcome => return outcome.map(|new| new.switched),
+                outcome => return outcome,
             }
         }
         Err(Error::Superseded)

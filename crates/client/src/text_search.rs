@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_protocol::catalog::{Listing, TextIndex};
+use lanternfold_protocol::catalog::{Listing, Tally, TextIndex};
 use lanternfold_protocol::keyring::CollectionId;
 
 use crate::search::{About, RANKING, SearchRequest, Subject, TextPage, TextSearch};
@@ -27,8 +27,8 @@ enum Fetched {
     Nothing(u64),
     /// With how many documents all collections have, and what opens the listings that are searched.
     Lists(TextSearch, Delivery, u32, Box<dyn FnOnce() -> Result<Listings, Error> + Send + Sync>),
-    /// With a snapshot, and where each record's document lies.
-    Records(TextSearch, u64, Result<Vec<Hint>, Error>),
+    /// With a snapshot, a tally that is no older, and where each record's document lies.
+    Records(TextSearch, u64, Option<Tally>, Result<Vec<Hint>, Error>),
 }
 
 impl Client {
@@ -66,8 +66,7 @@ impl Client {
             other => other,
         };
         let subject = Subject { about, citations: Vec::new(), collection, query };
-        let mut search =
-            TextSearch::new(index, self.steps().documents(), self.keyring(), self.directories.clone(), subject)?;
+        let mut search = TextSearch::new(index, self.keyring(), self.directories.clone(), subject)?;
         let listings = match search.has_records() {
             true => Vec::new(),
             false if is_by_name => return Ok(nothing),
@@ -111,7 +110,7 @@ impl Client {
         let (wanted, names, search) = self.threads.on_opening(read, move || delay.end()).outcome().await?;
         // The index may not know yet that one of them has been deleted.
         let hints = self.locate_hashed(&names, wanted?).await;
-        Ok(Fetched::Records(search, self.steps().seen_snapshot().unwrap_or_default(), hints))
+        Ok(Fetched::Records(search, self.steps().seen_snapshot().unwrap_or_default(), self.steps().tally(), hints))
     }
 
     /// A reader that follows the library has it already.
@@ -157,7 +156,7 @@ impl TextDelivery {
                 search.check()?;
                 search.rank(&blocks, &listings()?, |_| true)
             }
-            Fetched::Records(search, snapshot, hints) => Ok(search.page(snapshot, &hints?)?.0),
+            Fetched::Records(search, snapshot, tally, hints) => Ok(search.page(snapshot, tally, &hints?)?.0),
         }
     }
 }

@@ -81,6 +81,15 @@ pub struct Known {
 }
 
 impl Case {
+    /// Whether it can be cited by its parties and year.
+    pub(crate) fn is_named(&self) -> bool {
+        self.year.is_some() && !Caption::all_of(self.title.as_deref().unwrap_or_default()).is_empty()
+    }
+
+    pub(crate) fn can_be_cited(&self) -> bool {
+        !self.citations.is_empty() || self.is_named()
+    }
+
     pub(crate) fn print(&self) -> u32 {
         hashes::print(&crate::header::encode(self))
     }
@@ -136,9 +145,7 @@ impl Cases {
     pub fn reported_at(&self, mention: &Mention, citing: &Known) -> Meant<'_> {
         let cases = Key::cited_by(mention).and_then(|key| self.0.get(&key)).into_iter().flatten();
         let is_like = |case: &Known| mention.caption.as_ref()?.shares_a_party_with(case.title.as_deref()?);
-        let is_own = || {
-            mention.caption.iter().any(|it| Caption::all_of(citing.title.as_deref().unwrap_or_default()).contains(it))
-        };
+        let is_own = || mention.caption.iter().any(|it| citing.captions().contains(it));
         let is_other = |case: &Known| is_like(case) == Some(false) && !is_own();
         let (perhaps, surely) = cases.partition(|case| mention.is_in_table || case.is_in_table || is_other(case));
         Meant { surely, perhaps }
@@ -146,7 +153,7 @@ impl Cases {
 
     /// Of the cases on a table's page, those that have the cited parties.
     fn in_table(&self, mention: &Mention, caption: &Caption, citing: &Known) -> Vec<&Known> {
-        let is_named = |case: &&Known| Caption::all_of(case.title.as_deref().unwrap_or_default()).contains(caption);
+        let is_named = |case: &&Known| case.captions().contains(caption);
         self.reported_at(mention, citing).perhaps.into_iter().filter(is_named).collect()
     }
 }
@@ -175,8 +182,13 @@ impl Known {
 
     /// All that it is looked up by.
     pub fn keys(&self) -> Vec<Key> {
-        let named = Caption::all_of(self.title.as_deref().unwrap_or_default()).into_iter().cartesian_product(self.year);
+        let named = self.captions().into_iter().cartesian_product(self.year);
         named.map(|(caption, year)| Key::Named(caption, year)).chain(self.given().map(Key::Cited)).unique().collect()
+    }
+
+    /// Those that its title may be cited by.
+    pub fn captions(&self) -> Vec<Caption> {
+        Caption::all_of(self.title.as_deref().unwrap_or_default())
     }
 
     /// The citations among its details.

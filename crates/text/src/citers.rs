@@ -3,10 +3,17 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::cases::Case;
 use crate::hashes::Term;
-use crate::header::{EVERYBODY, Shelf};
+use crate::header::{EVERYBODY, Keys, Shelf, Unreadable};
+use crate::mentions::Caption;
+use crate::pairs;
 use crate::plan::SearchPlan;
-use crate::question::Question;
+use crate::question::{Kind, Need, Question};
+use crate::rank::{Pages, Ranking};
+
+/// Of the ways to shorten a title, so many are looked for.
+const MOST_CAPTIONS: usize = 16;
 
 /// Those of a shelf's cases that other shelves do not know. Earlier parts know nothing of a later one's, and everybody's
 /// shelves nothing of a collection's.
@@ -15,6 +22,9 @@ pub struct Strangers {
     pub cases: Vec<Stranger>,
     /// There was room for them all.
     pub is_whole: bool,
+    /// Each one's, with its year. They are stored after the other fields.
+    #[serde(skip)]
+    pub titles: Vec<(String, Option<u16>)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,26 +40,101 @@ impl SearchPlan {
     /// For the documents that cite the one of this name. `citations` are its own, if the reader knows them.
     pub fn citing(shelves: Vec<Shelf>, collection: u16, name: &str, citations: &[String], room: usize) -> Self {
         let terms = [Term::citing(collection, name), Term::perhaps_citing(collection, name)];
-        let (mut told, mut since, mut misses_citers) = (&[][..], 0, false);
+        let (mut told, mut title, mut since, mut misses_citers) = (&[][..], None, 0, false);
+        let is_unaware = |shelf: &Shelf, part| {
+            shelf.with_words > 0 && (shelf.part < part || shelf.collection == EVERYBODY && collection != EVERYBODY)
+        };
         for shelf in shelves.iter().filter(|shelf| shelf.collection == collection) {
-            let is_unaware =
-                |other: &Shelf| other.part < shelf.part || other.collection == EVERYBODY && collection != EVERYBODY;
-            let matters = shelves.iter().any(|other| other.with_words > 0 && is_unaware(other));
+            let matters = shelves.iter().any(|other| is_unaware(other, shelf.part));
             // All are read, wherever it is among them.
-            let case = shelf.strangers.cases.iter().filter(|case| case.term == terms[0].0).collect_vec().pop();
-            misses_citers |= matters && case.map_or(!shelf.strangers.is_whole, |case| case.is_named);
-            if let Some(case) = case {
-                (told, since) = (&case.citations, shelf.part);
+            let Strangers { cases, is_whole, titles } = &shelf.strangers;
+            let at = cases.iter().positions(|case| case.term == terms[0].0).collect_vec().pop();
+            misses_citers |= matters && at.map_or(!is_whole, |at| cases[at].is_named);
+            if let Some(at) = at {
+                (told, title, since) = (&cases[at].citations, titles.get(at).cloned(), shelf.part);
             }
         }
-        let citations = if citations.is_empty() { told } else { citations };
-        let question = Question::citing(collection, name, citations.iter().map(String::as_str));
-        Self { outdated_lists: Some((terms, since)), misses_citers, ..Self::new(shelves, &question, room) }
+        let question = |citations: &[String]| Question::citing(collection, name, citations.iter().map(String::as_str));
+        let asked = question(if citations.is_empty() { told } else { citations });
+        let plan = Self::new(shelves, &asked, room);
+        let given = question(citations).needs;
+        let mut plan = Self { outdated_lists: Some((terms, since)), misses_citers, given, ..plan };
+        if let Some((title, year)) = title {
+            plan.ask_for_parties(&title, year, |shelf| is_unaware(shelf, since), room);
+        }
+        plan
     }
 
-    /// The same for a cited document that is newer than the index, so that what is under its name there is about another.
-    pub fn without_cited(&self) -> Self {
+    /// With the blocks that are left, has the shelves that do not know a case tell what their documents call it.
+    fn ask_for_parties(&mut self, title: &str, year: Option<u16>, is_unaware: impl Fn(&Shelf) -> bool, room: usize) {
+        let Some(parties) = Caption::parties_of(title) else { return };
+        self.parties = parties;
+        let of_citations = self.needs.iter().filter_map(|(need, _)| match need.kind {
+            Kind::Word(term) if term == Term::citation(&need.label) => Some(Kind::Parties(term)),
+            _ => None,
+        });
+        // The last word of a party is the likeliest to stand for it.
+        let captions = Caption::all_of(title).into_iter().rev().unique().take(MOST_CAPTIONS);
+        let named = captions.filter_map(|caption| Some(Kind::Perhaps(Term::naming(caption.words(), year?))));
+        for kind in of_citations.chain(named).collect_vec() {
+            let page_of = |shelf: &Shelf| match kind {
+                Kind::Parties(citation) => Some(shelf.page_of_pair(citation.with_party(""))),
+                _ => Some(*shelf.pages_of_term(kind.term()?).start()),
+            };
+            let pages = self.shelves.iter().map(|shelf| page_of(shelf).filter(|_| is_unaware(shelf))).collect_vec();
+            if self.make_room(pages.iter().enumerate().filter_map(|(at, page)| Some((at, (*page)?))), room) {
+                let need = Need { kind, label: String::new(), weight: 1, marks: 0 };
+                self.needs.push((need, pages.into_iter().map(Vec::from_iter).collect()));
+            }
+        }
+    }
+
+    /// Whether a document in this list of a shelf gives the case's citation only with parties that are not the case's.
+    pub(crate) fn has_other_parties(&self, list: Kind, at: usize, pages: &Pages) -> impl Fn(u64) -> bool + Copy {
+        let asked = self.needs.iter().find_map(|(need, wanted)| match need.kind {
+            Kind::Parties(citation) if list == Kind::Word(citation) => Some((citation, &pages[wanted[at].first()?])),
+            _ => None,
+        });
+        move |number| {
+            let Some((citation, page)) = asked else { return false };
+            let filter = self.shelves[at].filter(page, number);
+            let has = |word| pairs::may_hold(filter, citation.with_party(word), number, false);
+            has("") && !self.parties.iter().any(|word| has(word))
+        }
+    }
+
+    /// As [`Self::rank`], for a reader who knows the cited document's `serial` and present details. If the index was made
+    /// with others, what it has under the name may be about another case, and only the present citations count, and the reader's own.
+    pub fn rank_citers(
+        &self,
+        (collection, serial, case): (u16, u64, &Case),
+        blocks: &[impl AsRef<[u8]>],
+        keys: &dyn Keys,
+    ) -> Result<Ranking, Unreadable> {
+        if serial <= self.last_serial(collection) && self.has_details(collection, case, blocks, keys)? {
+            return self.rank(blocks, keys);
+        }
+        let present = Question::citing(collection, &case.name, case.citations.iter().map(String::as_str));
         let outdated_lists = self.outdated_lists.map(|(terms, _)| (terms, usize::MAX));
-        Self { outdated_lists, misses_citers: true, ..self.clone() }
+        let misses_citers = case.can_be_cited() || serial > self.last_serial(collection);
+        let mut plan = Self { outdated_lists, misses_citers, ..self.clone() };
+        plan.needs.retain(|(need, _)| {
+            let is_in = |needs: &[Need]| needs.iter().any(|other| other.kind == need.kind);
+            is_in(&present.needs) || is_in(&self.given)
+        });
+        plan.rank(blocks, keys)
+    }
+
+    fn has_details(
+        &self,
+        collection: u16,
+        case: &Case,
+        blocks: &[impl AsRef<[u8]>],
+        keys: &dyn Keys,
+    ) -> Result<bool, Unreadable> {
+        let (mut plan, citing) = (self.clone(), Term::citing(collection, &case.name));
+        plan.needs.retain(|(need, _)| need.kind == Kind::Word(citing));
+        plan.needs.iter_mut().for_each(|(need, _)| need.kind = Kind::Word(citing.described(case.print())));
+        Ok(self.shelves.iter().any(|shelf| !shelf.has_prints) || !plan.rank(blocks, keys)?.found.is_empty())
     }
 }

@@ -42,6 +42,22 @@ impl Term {
         Self::of(&format!("?{collection} "), name)
     }
 
+    /// Those that cite any case by these words on each side of its `v.`, and this year.
+    pub fn naming([before, after]: [&str; 2], year: u16) -> Self {
+        Self::of("<", &format!("{before} {after} {year}"))
+    }
+
+    /// For a [`Self::citing`], the cited document itself if its details have this hash. The two lie in one cell.
+    pub fn described(self, print: u32) -> Self {
+        Self(self.0 ^ u64::from(print >> 8 | 1))
+    }
+
+    /// For a [`Self::citation`], a pair of each document that never gives it without parties. The `word` is one of
+    /// theirs, or empty. All lie in the page of the empty one.
+    pub fn with_party(self, word: &str) -> u32 {
+        Run(self.0).and(Run::of(word)).hash()
+    }
+
     /// The documents whose names or details give this key.
     pub fn label(key: &str) -> Self {
         Self::of("@", key)

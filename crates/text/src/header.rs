@@ -43,9 +43,9 @@ pub struct Header {
     pub has_outdated: bool,
     /// The main part, and then those that bring it up to date.
     pub parts: Vec<Part>,
-    /// How many documents that snapshot has in all collections. It is stored after the other fields, if it is known.
+    /// In a large library, that snapshot's tally of writes: since when, and how many. It is stored after the other fields.
     #[serde(skip)]
-    pub documents: Option<u64>,
+    pub tally: Option<(u64, u32)>,
     /// Whether it is of the format before this one, which knows less of phrases and of names.
     #[serde(skip)]
     pub is_former: bool,
@@ -87,6 +87,9 @@ pub struct Shelf {
     /// And these after those.
     #[serde(skip)]
     pub(crate) strangers: Strangers,
+    /// Whether it has the lists of [`Term::described`]. Those that do end with their strangers' titles.
+    #[serde(skip)]
+    pub(crate) has_prints: bool,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -151,7 +154,11 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    postcard::from_bytes(bytes).map_err(|_| Unreadable::Format)
+    Ok(take(bytes)?.0)
+}
+
+fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Unreadable> {
+    postcard::take_from_bytes(bytes).map_err(|_| Unreadable::Format)
 }
 
 impl Header {
@@ -160,7 +167,7 @@ impl Header {
 
     /// A format's number, and then the fields in postcard, sealed for everybody.
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
-        let plain = [encode(self), self.documents.as_ref().map(encode).unwrap_or_default()].concat();
+        let plain = [encode(self), self.tally.as_ref().map(encode).unwrap_or_default()].concat();
         Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
     }
 
@@ -169,8 +176,8 @@ impl Header {
         let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMER_FORMAT].contains(format);
         let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
         let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
-        let (header, rest) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Format)?;
-        let header = Self { is_former: format != FORMAT, documents: decode(rest).ok(), ..header };
+        let (header, rest) = take(&plain)?;
+        let header = Self { is_former: format != FORMAT, tally: decode(rest).ok(), ..header };
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 
@@ -182,9 +189,11 @@ impl Header {
             let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
             for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
                 let (plain, is_former) = (Sealed::Shelf { salt }.open(keys, collection, sealed)?, self.is_former);
-                let (shelf, (serials, strangers)) =
-                    if is_former { (decode(&plain)?, Default::default()) } else { decode(&plain)? };
-                shelves.push(Shelf { collection, part, salt, is_former, serials, strangers, ..shelf });
+                let (shelf, rest) = take(&plain)?;
+                let ((serials, strangers), rest) = if is_former { Default::default() } else { take(rest)? };
+                let has_prints = !rest.is_empty();
+                let strangers = Strangers { titles: if has_prints { decode(rest)? } else { Vec::new() }, ..strangers };
+                shelves.push(Shelf { collection, part, salt, is_former, serials, strangers, has_prints, ..shelf });
             }
         }
         Ok(shelves)

@@ -1,5 +1,7 @@
 //! What a document cites, as the index keeps it.
 
+use std::ops::Range;
+
 use foldhash::HashSet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -72,10 +74,18 @@ impl Caption {
 
     /// On either side, since an appeal may turn them round. `None` if the title names no parties.
     pub fn shares_a_party_with(&self, title: &str) -> Option<bool> {
+        Some(Self::parties_of(title)?.iter().any(|word| self.words().contains(&word.as_str())))
+    }
+
+    /// Every word that may stand for one of a title's parties, if it names any.
+    pub fn parties_of(title: &str) -> Option<Vec<String>> {
         let words = words::split(title);
         let (first, second) = sides(&words)?;
-        let mut all = words.iter().map(|word| word.text.clone()).chain(initials(first)).chain(initials(second));
-        Some(all.any(|word| word == self.before || word == self.after))
+        Some(words.iter().map(|word| word.text.clone()).chain(initials(first)).chain(initials(second)).collect())
+    }
+
+    pub fn words(&self) -> [&str; 2] {
+        [&self.before, &self.after]
     }
 }
 
@@ -102,16 +112,26 @@ fn is_ending(word: &Word) -> bool {
 }
 
 /// The volume in which a document says that it will appear, and all that it cites, also across the ends of its pages.
-pub fn read(text: &str, words: &[Word], seams: &[(usize, usize)]) -> (Option<Volume>, Vec<Mention>) {
+/// Only what begins `within` these bytes counts.
+pub fn read(
+    text: &str,
+    within: &Range<usize>,
+    words: &[Word],
+    seams: &[(usize, usize)],
+) -> (Option<Volume>, Vec<Mention>) {
+    let is_within = |it: &Cited| within.contains(&it.parties.as_ref().map_or(&it.range, |it| &it.range).start);
     let (own, others): (Vec<_>, Vec<_>) = find_citations(text).into_iter().partition(|cited| cited.is_own);
-    let mut mentions = of(&others, false);
+    let (inner, outer): (Vec<_>, Vec<_>) = others.into_iter().partition(is_within);
+    let mut mentions = of(&inner, false);
     let forms = |it: &Mention| {
         [None, it.caption.clone().map(|name| (name, it.year, it.forum.clone()))]
             .map(|named| (it.citation.clone(), named))
     };
-    let mut known: HashSet<_> = mentions.iter().flat_map(forms).collect();
+    let mut known: HashSet<_> = mentions.iter().chain(&of(&outer, false)).flat_map(forms).collect();
     // A real page has far more words than seams, so only a text that was made to be slow loses any.
-    for &(end, start) in seams.iter().take(LEAST_SEAMS + words.len() / 4) {
+    for &(end, start) in
+        seams.iter().filter(|it| within.contains(&words[it.0].range.start)).take(LEAST_SEAMS + words.len() / 4)
+    {
         for guess in of(&across(text, words, end, start), true) {
             let before = known.len();
             known.extend(forms(&guess));

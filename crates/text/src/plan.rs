@@ -34,8 +34,12 @@ pub struct SearchPlan {
     pub(crate) doubts_phrase: bool,
     /// The lists that are kept under a cited document's name, and the first part in which they are about its present case.
     pub(crate) outdated_lists: Option<([Term; 2], usize)>,
-    /// Some shelf cannot tell what cites that case by its parties.
+    /// Some shelf cannot tell for sure what cites that case by its parties.
     pub(crate) misses_citers: bool,
+    /// The words that may stand for those parties.
+    pub(crate) parties: Vec<String>,
+    /// What follows from the citations that the reader gave for it.
+    pub(crate) given: Vec<Need>,
     /// Each need that is met, and for each shelf the pages that meet it.
     pub(crate) needs: Vec<(Need, Vec<Vec<u32>>)>,
 }
@@ -58,7 +62,7 @@ impl SearchPlan {
         let mut all_pages = black_box(kinds.take(MOST_NEEDS).map(pages_of).collect_vec()).into_iter();
 
         let (not_understood, mut unread) = (question.not_understood.clone(), Vec::new());
-        let (blocks, left_out, is_partial, outdated_lists, misses_citers, needs) = Default::default();
+        let (blocks, left_out, is_partial, outdated_lists, misses_citers, parties, given, needs) = Default::default();
         let mut plan = Self {
             shelves,
             blocks,
@@ -68,6 +72,8 @@ impl SearchPlan {
             doubts_phrase,
             outdated_lists,
             misses_citers,
+            parties,
+            given,
             needs,
         };
         for need in &wanted {
@@ -100,7 +106,7 @@ impl SearchPlan {
     }
 
     /// Adds the blocks of all of these shelves' pages, or of none.
-    fn make_room(&mut self, pages: impl Iterator<Item = (usize, u32)>, room: usize) -> bool {
+    pub(crate) fn make_room(&mut self, pages: impl Iterator<Item = (usize, u32)>, room: usize) -> bool {
         let before = self.blocks.len();
         for address in pages.map(|(shelf, page)| self.shelves[shelf].address(page)) {
             if !self.blocks.contains(&address) {

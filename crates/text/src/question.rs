@@ -61,6 +61,8 @@ pub(crate) enum Kind {
     Bare(Term),
     /// Its documents cite a page as a table's, so that being in that citation's list makes them only near misses.
     Table(Term),
+    /// The page of pairs that tells with which parties documents give this citation.
+    Parties(Term),
     /// Documents without it are near misses.
     Pair(u32),
     /// The same in an index of the former format. `None` stands for a part of a phrase of which that knows nothing.
@@ -77,7 +79,7 @@ impl Kind {
             | Self::Perhaps(it)
             | Self::Bare(it)
             | Self::Table(it) => Some(it),
-            Self::Pair(_) | Self::FormerPair(_) => None,
+            Self::Parties(_) | Self::Pair(_) | Self::FormerPair(_) => None,
         }
     }
 

@@ -76,7 +76,7 @@ struct Tally {
 }
 
 /// The opened pages of one shelf, by their numbers.
-type Pages = BTreeMap<u32, Vec<u8>>;
+pub(crate) type Pages = BTreeMap<u32, Vec<u8>>;
 
 impl Found {
     /// The cited case itself, then matches, then by score.
@@ -130,7 +130,11 @@ impl SearchPlan {
             let rest = pieces.last().map_or(0.0, |last| f64::from(last.heading.score_of_rest) / 256.0);
             required += u8::from(is_required);
             rests += weight * rest;
-            let add = move |tally: &mut Tally, score| tally.add(need, score, weight * (score - rest), is_required);
+            let has_other_parties = self.has_other_parties(need.kind, at, pages);
+            let add = move |tally: &mut Tally, number, score| match has_other_parties(number) {
+                true => tally.doubt = Some(Doubt::Namesake),
+                false => tally.add(need, score, weight * (score - rest), is_required),
+            };
             readers.extend(pieces.iter().map(|piece| (piece.postings().peekable(), add)));
         }
 
@@ -158,7 +162,7 @@ impl SearchPlan {
                 while let Some((number, score)) = postings.next_if(|&(number, _)| number - first < WINDOW) {
                     let place = (number - first) as usize;
                     touched[place / 64] |= 1 << (place % 64);
-                    add(&mut tallies[place], score);
+                    add(&mut tallies[place], number, score);
                 }
             }
             for (word, mut bits) in touched.into_iter().enumerate() {

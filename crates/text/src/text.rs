@@ -1,6 +1,7 @@
 //! What the index keeps of one document.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -22,6 +23,14 @@ const LEAST_WORDS_A_PAGE: usize = 30;
 /// for one word to each of its bytes, and a different one to every four. The smallest have room for this many.
 const LEAST_ROOM_FOR_WORDS: usize = 500_000;
 const LEAST_ROOM_FOR_STEMS: usize = 50_000;
+/// No file has room for more different words, runs and citations. That bounds the memory which it takes.
+const MOST_STEMS: usize = 2_000_000;
+const MOST_PAIRS: usize = 50_000_000;
+const MOST_MENTIONS: usize = 500_000;
+/// Reading takes over a hundred bytes for each of a text's, so it goes piece by piece. Each is read with a margin on both
+/// sides, which is several pages long, for the phrases and citations that cross its ends.
+const PIECE_BYTES: usize = 1 << 20;
+const MARGIN_BYTES: usize = 32 << 10;
 /// So many ways on from one word are tried. Only a text that was made for it has more.
 const MOST_STEPS: usize = 400;
 
@@ -93,8 +102,14 @@ impl Text {
 
     fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
-        let mut terms = Terms { most_words, most_stems, ..Terms::default() };
-        let (words, volume, mentions) = terms.add(text);
+        let (most_stems, most_pairs) = (most_stems.min(MOST_STEMS), MOST_PAIRS.min((Run::MOST_WORDS - 1) * most_words));
+        let mut terms = Terms { words_left: most_words, most_stems, most_pairs, ..Terms::default() };
+        for start in (0..text.len()).step_by(PIECE_BYTES) {
+            let ends = [start.saturating_sub(MARGIN_BYTES), start + PIECE_BYTES + MARGIN_BYTES];
+            let [from, to] = ends.map(|end| text.floor_char_boundary(end));
+            terms.add(&text[from..to], start - from..start - from + PIECE_BYTES);
+        }
+        let Terms { words, volume, mentions, .. } = terms;
         let counts = terms.counts.into_iter().sorted_unstable();
         let stems: Bytes =
             counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
@@ -127,9 +142,15 @@ impl Text {
 /// The stems and pairs of a document's readings.
 #[derive(Default)]
 struct Terms {
-    most_words: usize,
+    words_left: usize,
     most_stems: usize,
+    most_pairs: usize,
     is_cut: bool,
+    /// Those of the likeliest reading.
+    words: usize,
+    volume: Option<Volume>,
+    mentions: Vec<Mention>,
+    stems: HashMap<String, Rc<str>>,
     counts: HashMap<Term, u64>,
     pairs: HashSet<u32>,
 }
@@ -143,44 +164,48 @@ struct Stemmed {
 }
 
 impl Terms {
-    /// Returns how many words the text has, its own volume, and what it cites.
-    fn add(&mut self, text: &str) -> (usize, Option<Volume>, Vec<Mention>) {
+    /// Adds what begins `within` these bytes of a text.
+    fn add(&mut self, text: &str, within: Range<usize>) {
         let mut words = words::split(text);
-        let text = &text[..words.get(self.most_words).map_or(text.len(), |word| word.range.start)];
-        self.is_cut |= words.len() > self.most_words;
-        words.truncate(self.most_words);
+        let [first, end] = [within.start, within.end].map(|at| words.partition_point(|word| word.range.start < at));
+        let own = first..end.min(first + self.words_left);
+        self.words_left -= own.len();
+        let text = if own.end < end { &text[..words.split_off(own.end)[0].range.start] } else { text };
+        self.is_cut |= own.end < end;
         let readings = Readings::new(&words);
 
-        let mut stems = HashMap::<String, Rc<str>>::default();
         let mut stem = |word: &str| {
-            if !stems.contains_key(word) && stems.len() < self.most_stems {
-                stems.insert(word.into(), words::stem(word).into());
+            if !self.stems.contains_key(word) && self.stems.len() < self.most_stems {
+                self.stems.insert(word.into(), words::stem(word).into());
             }
-            self.is_cut |= !stems.contains_key(word);
-            stems.get(word).cloned()
+            self.is_cut |= !self.stems.contains_key(word);
+            self.stems.get(word).cloned()
         };
         // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
-        let mut length = 0;
-        for (_, reading) in readings.likeliest() {
+        for (_, reading) in readings.likeliest().filter(|(at, _)| own.contains(at)) {
             stem(&reading.text).into_iter().for_each(|stem| *self.counts.entry(Term::stem(&stem)).or_default() += 1);
-            length += 1;
+            self.words += 1;
         }
         let mut stemmed = |Reading { text, last }| {
             Some(Stemmed { stem: stem(&text)?, word: Run::of(&text), after: readings.after(last) })
         };
-        let at = |at| if readings.may_begin(at) { readings.at(at) } else { Vec::new() };
+        let at = |at| if at >= first && readings.may_begin(at) { readings.at(at) } else { Vec::new() };
         let graph =
             (0..words.len()).map(|place| at(place).into_iter().filter_map(&mut stemmed).collect_vec()).collect_vec();
-        for first in graph.iter().flatten() {
+        for first in graph[own.clone()].iter().flatten() {
             self.counts.entry(Term::stem(&first.stem)).or_default();
             self.add_runs(&graph, first);
         }
-        for at in statutes::sections(&words, |at| readings.after(at)).into_iter().filter(|&at| !graph[at].is_empty()) {
+        let sections = statutes::sections(&words, |at| readings.after(at));
+        for at in sections.into_iter().filter(|at| own.contains(at) && !graph[*at].is_empty()) {
             *self.counts.entry(Term::section(&words[at].text)).or_default() += 1;
             self.pairs.insert(Run::section(&words[at].text).hash());
         }
-        let (volume, mentions) = mentions::read(text, &words, readings.seams());
-        (length, volume, mentions)
+        let (volume, mentions) = mentions::read(text, &within, &words, readings.seams());
+        self.volume = self.volume.take().or(volume);
+        self.mentions.extend(mentions);
+        self.is_cut |= self.mentions.len() > MOST_MENTIONS;
+        self.mentions.truncate(MOST_MENTIONS);
     }
 
     /// Those that begin with `first`, the shortest first.
@@ -189,7 +214,7 @@ impl Terms {
         while let Some((run, last, length)) = paths.pop_front() {
             for next in last.after.iter().flat_map(|&at| &graph[at]) {
                 steps += 1;
-                if steps > MOST_STEPS || self.pairs.len() >= (Run::MOST_WORDS - 1) * self.most_words {
+                if steps > MOST_STEPS || self.pairs.len() >= self.most_pairs {
                     return self.is_cut |= steps <= MOST_STEPS;
                 }
                 self.pairs.insert(run.and(next.word).hash());
@@ -217,6 +242,20 @@ mod tests {
                 assert!(text.stems().any(|(term, _)| term == Term::stem("estoppel")), "the last word is not indexed");
                 assert!(!text.extent().lacks_text);
             }
+        }
+    }
+
+    #[test]
+    fn a_text_comes_to_the_same_wherever_a_piece_ends() {
+        let passage = "Peña ob-\ntained § 1983. See Orr v. Lunt, 12\n\x0c2\nF.3d 4, 5 U.S. 6 (1990).";
+        let whole = Text::new(&format!("{}{passage}", " ".repeat(9)));
+        assert!(whole.mentions.len() > 1);
+        let all = |text: &Text| {
+            let mentions = text.mentions.iter().map(crate::header::encode).sorted().collect_vec();
+            (text.extent.words, text.stems.clone(), text.pairs.clone(), mentions)
+        };
+        for before in 0..=passage.len() {
+            assert_eq!(all(&Text::new(&(" ".repeat(PIECE_BYTES - before) + passage))), all(&whole), "at {before}");
         }
     }
 

@@ -112,26 +112,44 @@ fn citers_are_those_of_the_case_that_has_the_name_now_whichever_part_they_are_in
     }
 }
 
-/// What cites a case that is newer than the part which has a brief with these words.
-fn citers_of_a_newer_case(brief: &str) -> Vec<String> {
-    let mut index = index_of([document(EVERYBODY, 1, "brief", brief)]);
-    let mut ruling = document(EVERYBODY, 2, "ruling", "Affirmed.");
-    let citations = vec!["900 F.2d 250".into()];
-    ruling.case = Case { title: Some("Vale v. Orr".into()), year: Some(1990), citations, ..ruling.case };
-    add(&mut index, Scratch::MEMORY, [ruling], &[]);
-    answer(&index, &SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, "ruling", &[], 24)).0
+/// For a brief with these words, whether it is listed among the citers of a case that its shelf does not know, and whether
+/// as a match. It is the same for a newer case and for a collection's.
+fn cites_a_stranger(brief: &str) -> Option<bool> {
+    let [newer, of_a_collection] = [EVERYBODY, 7].map(|collection| {
+        let others = (0..300).map(|at| document(EVERYBODY, 2 + at, &at.to_string(), &format!("a{at} b{at} c{at}")));
+        let mut index = index_of(others.chain([document(EVERYBODY, 1, "brief", brief)]));
+        let mut ruling = document(collection, 999, "ruling", "Affirmed.");
+        let (citations, court) = (vec!["900 U.S. 250".into()], Some("Supreme Court of the United States".into()));
+        ruling.case = Case { title: Some("Ann Vale v. Orr".into()), year: Some(1990), citations, court, ..ruling.case };
+        add(&mut index, Scratch::MEMORY, [ruling], &[]);
+        let plan = SearchPlan::citing(index.shelves(collection, &ALL_KEYS).unwrap(), collection, "ruling", &[], 16);
+        assert!(plan.blocks.len() <= 16);
+        index.rank(&plan).unwrap().found.pop().map(|found| found.doubt.is_none())
+    });
+    assert_eq!(newer, of_a_collection);
+    newer
 }
 
 #[test]
-#[should_panic = "it is missed"]
+fn a_shelf_that_does_not_know_a_case_lists_what_cites_it_by_its_parties_alone() {
+    assert!(cites_a_stranger("See Vale v. Orr, 12 S. Ct. 5 (1990).").is_some());
+    assert_eq!(cites_a_stranger("See Vale v. Orr, 12 S. Ct. 5 (1991)."), None);
+    assert_eq!(cites_a_stranger("See Kemp v. Orr, 12 S. Ct. 5 (1990)."), None);
+    assert_ne!(cites_a_stranger("See Vale v. Orr, 12 F.2d 5 (9th Cir. 1990)."), Some(true));
+}
+
+#[test]
+#[should_panic = "it is no match"]
 fn known_bug_1108_an_older_part_cites_a_case_by_its_parties_alone() {
-    assert_eq!(citers_of_a_newer_case("See Vale v. Orr, 12 U.S. 5 (1990)."), ["brief"], "it is missed");
+    assert_eq!(cites_a_stranger("See Vale v. Orr, 12 S. Ct. 5 (1990)."), Some(true), "it is no match");
 }
 
 #[test]
-#[should_panic = "it is taken for a citer"]
-fn known_bug_1109_an_older_part_cites_other_parties_on_a_cases_page() {
-    assert!(citers_of_a_newer_case("See Kemp v. Lusk, 900 F.2d 250 (1990).").is_empty(), "it is taken for a citer");
+fn a_shelf_that_does_not_know_a_case_doubts_what_cites_its_page_with_other_parties() {
+    assert_eq!(cites_a_stranger("See Kemp v. Lusk, 900 U.S. 250 (1990)."), Some(false));
+    for named in ["Vale v. Orr,", "Orr v. Lusk,", "", "Kemp v. Lusk, 900 U.S. 250 (1990); Vale v. Orr,"] {
+        assert_eq!(cites_a_stranger(&format!("See {named} 900 U.S. 250 (1990).")), Some(true), "{named}");
+    }
 }
 
 #[test]

@@ -189,9 +189,13 @@ impl NetworkHalf {
         let index = self.half.run(self.half.apart.text_index()).await?;
         let switched = if index.exists() { index.switched } else { 0 };
         let plain = json!({ "switched": switched, "generations": index.generations });
-        let searchable =
-            Uint8Array::from(&encode(&(&*index, self.client().steps().documents(), &*self.client().keyring()))[..]);
+        let searchable = Uint8Array::from(&encode(&(&*index, &*self.client().keyring()))[..]);
         Ok(js_sys::Array::of2(&with_field(&plain, "header", Uint8Array::from(&index.header[..])), &searchable).into())
+    }
+
+    /// For `Search::page`. It sends nothing.
+    pub fn tally(&self) -> Vec<u8> {
+        encode(&self.client().steps().tally())
     }
 
     pub async fn refresh(&self) -> Outcome<f64> {

@@ -53,7 +53,7 @@ impl Search {
     /// `searchable` is the network half's. `directories` are those of another thread, if that has fetched them.
     #[wasm_bindgen(constructor)]
     pub fn begin(searchable: &[u8], directories: Option<Vec<u8>>, subject: JsValue, request: JsValue) -> Outcome<Self> {
-        let (index, documents, keyring): (TextIndex, _, Keyring) = decode(searchable).map_err(Problem::input)?;
+        let (index, keyring): (TextIndex, Keyring) = decode(searchable).map_err(Problem::input)?;
         let kept = directories.map_or(Ok(DIRECTORIES.with(Clone::clone)), |bytes| decode(&bytes));
         let Asked { text, names, citing, in_collection, collection, citations } = from_js(&subject)?;
         let collection = collection.map(|title| keyring.find(&title).unwrap_or(CollectionId::NONE)).unwrap_or_default();
@@ -65,7 +65,7 @@ impl Search {
         };
         let query = SearchRequest { text: names.unwrap_or(text), ..from_js(&request)? };
         let subject = Subject { about, citations, collection, query };
-        Ok(Self(TextSearch::new(index.into(), documents, keyring.into(), kept.map_err(Problem::input)?, subject)?))
+        Ok(Self(TextSearch::new(index.into(), keyring.into(), kept.map_err(Problem::input)?, subject)?))
     }
 
     pub fn directories() -> Vec<u8> {
@@ -93,14 +93,16 @@ impl Search {
         to_js(&Vec::from_iter(names.iter().map(|name| (name.as_str(), name.collection().is_titled()))))
     }
 
-    /// The `page` that the local API would give, each document's score, and its place among the records.
-    pub fn page(self, snapshot: f64, hints: Vec<Array>) -> Outcome<JsValue> {
+    /// The `page` that the local API would give, each document's score, and its place among the records. It also
+    /// tells when the last of the names was `written`, which is the cited document's if there is one.
+    pub fn page(self, snapshot: f64, tally: &[u8], hints: Vec<Array>) -> Outcome<JsValue> {
         let hint = |(name, parts): (_, Array)| {
             Hint::posted(name, &[0, 1].map(|at| Uint8Array::new(&parts.get(at)).to_vec())).map_err(Problem::input)
         };
         let hints = self.0.names().into_iter().zip(hints).map(hint).collect::<Result<Vec<_>, _>>()?;
-        let (page, places) = self.0.page(snapshot as u64, &hints)?;
-        Ok(with_field(&json!({ "places": places }), "ranked", with_scores(&page)))
+        let (page, places) = self.0.page(snapshot as u64, decode(tally).map_err(Problem::input)?, &hints)?;
+        let written = hints.last().map(Hint::redescribed_at);
+        Ok(with_field(&json!({ "places": places, "written": written }), "ranked", with_scores(&page)))
     }
 
     /// The same from a listing, for a new search with the subject of one that has fetched these blocks. The `filter` is

@@ -1,6 +1,6 @@
-"""A writer stores a table of 64 MB as text, a quarter of the longest document. The indexer needs about 160 bytes for
-each of its bytes, at every start. This script ends it at the 8 GB that docs/importing.md allows, as the kernel
-would. So the machine must have 9 GB free. The control stores a table of 1 MB."""
+"""A writer stores a table of 64 MB as text, a quarter of the longest document. Read all at once, it takes about 160
+bytes for each of its bytes. This script ends the indexer at 1 GB, as the kernel would.
+The control stores a table of 1 MB."""
 
 import os
 import random
@@ -11,7 +11,7 @@ from harness.local import Up
 from harness.programs import spawn
 from harness.scene import CONTROL, conclude, no_scene, text_of
 
-BYTES, ALLOWED = (1 if CONTROL else 64) * 10**6, 8 * 10**9
+BYTES, ALLOWED = (1 if CONTROL else 64) * 10**6, 10**9
 library = Up()
 draw = random.Random(1).randrange
 rows = [
@@ -41,10 +41,10 @@ code, page = indexer.wait(), search(library.reader, "--text", "marmalade")
 print(f"index: exit {code}, at most {peak / 1e9:.1f} GB;", text_of("indexer.log").strip()[-200:])
 print("search:", names(page), "indexed:", page["indexed"])
 expected = (
-    f"Expected one document of {BYTES // 10**6} MB to be indexed or cut short within 8 GB, and another to be found"
+    f"Expected one document of {BYTES // 10**6} MB to be indexed or cut short within 1 GB, and another to be found"
 )
 if peak >= ALLOWED:
-    conclude(True, f"{expected}; got an indexer that passed 8 GB before it had stored anything.")
+    conclude(True, f"{expected}; got an indexer that passed 1 GB before it had stored anything.")
 if names(page) != ["new.txt"]:
     no_scene(f"`index` ended with {code}")
 conclude(False, f"{expected}; got that, in {peak / 1e9:.1f} GB.")

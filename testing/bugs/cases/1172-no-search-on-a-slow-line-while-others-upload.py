@@ -1,6 +1,5 @@
-"""A large library's index is switched every 3 s while anybody uploads, and a search survives only one switch. So on
-a line of 2 Mbit/s most searches fail, by name too, though all servers are up. The control has the same line and no
-uploads."""
+"""A large library's index is switched every 3 s while anybody uploads, and on a line of 2 Mbit/s a search
+must outlast several switches. The control has the same line and no uploads."""
 
 import threading
 import time

@@ -1,5 +1,5 @@
 """As in the case of bug 1072, a placeholder takes a deleted document's name in a large library that no indexer follows.
-No search lists it, but `unsearched` counts it only for the words that the deleted one had. In the control `index` runs
+No search lists it, and `unsearched` must not tell which words the deleted one had. In the control `index` runs
 after the deletion."""
 
 from harness.clients import search, store

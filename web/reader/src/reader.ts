@@ -341,11 +341,13 @@ export class Reader {
       padded.map(([name]) => name),
       padded.map(([, isInCollection]) => (isInCollection ? subject.collection : null)),
     );
+    const tally = await this.#network.tally();
     return withinPause(RANKING_MS, () => {
       if (failure) throw failure;
       const hints = located.slice(0, names.length).map((hint) => [...hint.parts]);
-      const { ranked, places } = inModule(() => search.page(switched, hints));
-      return { subject, switched, found: { ...ranked, hints: places.map((at: number) => located[at]) } };
+      const { ranked, places, written } = inModule(() => search.page(switched, tally, hints));
+      const found = { ...ranked, hints: places.map((at: number) => located[at]) };
+      return { subject, switched, found: "citing" in subject ? { ...found, citedWritten: written } : found };
     });
   }
 

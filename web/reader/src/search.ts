@@ -34,6 +34,8 @@ interface Ranked {
   lacksCited: boolean;
   scores: number[];
   hints?: Hint[];
+  /** In a large library, the last snapshot that gave the cited document's name other bytes or details. */
+  citedWritten?: number;
 }
 
 /** A search and the page that is wanted, as for the local API of docs/search.md. */

@@ -105,7 +105,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   };
 
   onClick("cited-by", async () => {
-    const { name, collection, details = {} } = openings.choice!;
+    const { name, collection, snapshot, details = {} } = openings.choice!;
     const title = `What cites ${describe(name, details).title}`;
     // A document opens where it cites this one, and Back returns to the list.
     const cites = { name, details };
@@ -119,7 +119,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
       const list = (): void => show(title, detail + gapsOf(found), found.hits, more, onChoice);
       list();
     };
-    await fetchAndList(() => library.citedBy({ name, collection, details }));
+    await fetchAndList(() => library.citedBy({ name, collection, details }, snapshot));
   });
 }
 

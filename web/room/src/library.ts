@@ -77,6 +77,9 @@ export interface Overview {
   command?: { hasStopped: boolean; objection?: string };
 }
 
+const changedSinceOpening = () =>
+  new ReaderError("input", "this document has changed since you opened it; open it again");
+
 export class Library {
   readonly search = async (query: Query) => (await this.#catalog).search(query);
   readonly searchOwn = async (query: Query) => (await this.#catalog).searchOwn(query);
@@ -241,14 +244,15 @@ export class Library {
     return this.#attempt(search());
   }
 
-  /** One private search of a large library, for one page of results. */
-  async searchLarge(subject: Subject, query: Omit<Query, "text">): Promise<TextPage | ReaderError> {
+  /** One private search of a large library, for one page of results. A cited document must be the one that was `seen` then. */
+  async searchLarge(subject: Subject, query: Omit<Query, "text">, seen = Infinity): Promise<TextPage | ReaderError> {
     const { objection } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
     const delivery = await this.#attempt(this.#reader.fetchText(subject, requestOf(query)));
     if (delivery instanceof ReaderError) return delivery;
     if (!delivery.found) return new ReaderError("unavailable", "this large library has not been indexed yet");
-    const { page, hints } = delivery.found;
+    const { page, hints, lacksCited, citedWritten = 0 } = delivery.found;
+    if (lacksCited || citedWritten > seen) return changedSinceOpening();
     const found = textPageOf(page, Listing.empty);
     return {
       ...found,
@@ -295,18 +299,17 @@ export class Library {
   }
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
-  async citedBy({
-    name,
-    collection,
-    details,
-  }: Pick<Hit, "name" | "collection" | "details">): Promise<Found | ReaderError> {
+  async citedBy(
+    { name, collection, details }: Pick<Hit, "name" | "collection" | "details">,
+    seen?: number,
+  ): Promise<Found | ReaderError> {
     const subject = { citing: name, citations: details.citations, inCollection: Boolean(collection) };
-    const found = await this.#found(subject, collection ?? this.collection);
+    const found = await this.#found(subject, collection ?? this.collection, seen);
     if (found instanceof ReaderError || this.isLarge || !details.title) return found;
     // The index goes by the name, which may have gone to another case since this one was opened.
     const now = (await this.listed({ name, collection }).catch(() => undefined))?.details ?? details;
     const isSame = now.title === details.title || details.citations?.some((it) => now.citations?.includes(it));
-    return isSame ? found : new ReaderError("input", "this document has changed since you opened it; open it again");
+    return isSame ? found : changedSinceOpening();
   }
 
   /** In a large library, the cases of this name or citation. It takes one search. */
@@ -324,16 +327,17 @@ export class Library {
   async #found(
     subject: Subject,
     meant = this.collection,
+    seen?: number,
     after?: string,
     earlier: Hit[] = [],
   ): Promise<Found | ReaderError> {
     if (meant !== this.collection)
       return new ReaderError("input", `choose the collection ${meant ?? "Everybody’s"} first`);
     if (this.isLarge) {
-      const page = await this.searchLarge(subject, { after, limit: Infinity });
+      const page = await this.searchLarge(subject, { after, limit: Infinity }, seen);
       if (page instanceof ReaderError) return page;
       const hits = [...earlier, ...page.documents];
-      return { ...page, hits, more: page.next ? () => this.#found(subject, meant, page.next, hits) : undefined };
+      return { ...page, hits, more: page.next ? () => this.#found(subject, meant, seen, page.next, hits) : undefined };
     }
     const delivery = await this.searchText(subject);
     if (delivery instanceof ReaderError) return delivery;

@@ -324,7 +324,7 @@ impl<P: ReadersPart> Mirror<P> {
             self.state.keep_names::<P>(names).await;
         }
         if let Some((part, clean_at)) = self.to_keep() {
-            self.keep(clean_at, move || part.to_bytes().into()).await;
+            self.keep(clean_at, move || part.to_stored().into()).await;
         }
     }
 

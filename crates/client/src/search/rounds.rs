@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, Tally, TextIndex};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::runtime::Instant;
-use lanternfold_text::{Address, Directory, Found, Header, Keys, Question, SearchPlan, Unreadable};
+use lanternfold_text::{Address, Case, Directory, Found, Header, Keys, Question, SearchPlan, Unreadable};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ pub struct Subject {
 pub struct Round {
     /// The blocks are of the index that was switched to at this snapshot.
     pub switched: u64,
-    /// The next index still has them all if this is the last generation that it lists.
+    /// That of its last part. A later index that lists this one still has them all.
     pub last: Option<GenerationId>,
     /// How many are fetched.
     pub blocks: usize,
@@ -87,8 +87,6 @@ pub struct TextSearch {
     kept: Directories,
     subject: Subject,
     shortlisting: Duration,
-    /// By how many documents a large library has grown since its index was made.
-    growth: usize,
     /// What the last step asked for.
     asked: Option<Wants>,
     plan: Option<SearchPlan>,
@@ -147,15 +145,14 @@ impl Round {
 
     /// Whether a snapshot with this index has its blocks.
     pub(crate) fn fits(self, index: &TextIndex) -> bool {
-        self.switched == index.switched || index.generations.last().is_some_and(|last| Some(last.id) == self.last)
+        self.switched == index.switched || self.last.is_some_and(|last| index.uses(last))
     }
 }
 
 impl TextSearch {
-    /// A large library has so many `documents` now. It fails for nothing that depends on the subject.
+    /// It fails for nothing that depends on the subject.
     pub fn new(
         index: Arc<TextIndex>,
-        documents: Option<u64>,
         keyring: Arc<Keyring>,
         kept: Directories,
         subject: Subject,
@@ -167,22 +164,8 @@ impl TextSearch {
             }
         }
         let shortlisting = if header.has_records { time_to_shortlist() } else { Duration::ZERO };
-        let growth = documents.zip(header.documents).map_or(0, |(now, then)| now.saturating_sub(then) as usize);
         let (asked, plan, shortlist, records, failure) = Default::default();
-        Ok(Self {
-            index,
-            header,
-            keyring,
-            kept,
-            subject,
-            shortlisting,
-            growth,
-            asked,
-            plan,
-            shortlist,
-            records,
-            failure,
-        })
+        Ok(Self { index, header, keyring, kept, subject, shortlisting, asked, plan, shortlist, records, failure })
     }
 
     /// Whether it ends with [records](Self::take_records). Otherwise it ends with [a listing](Self::rank).
@@ -305,9 +288,14 @@ impl TextSearch {
         self.records.iter().map(|(_, name, _)| name).chain(self.cited()).cloned().collect()
     }
 
-    /// The results, given for each of those names its hint at `snapshot`.
+    /// The results, given for each of those names its hint at `snapshot`, and the library's `tally` once those had come.
     /// It also says for each result which of the names it has.
-    pub fn page(mut self, snapshot: u64, hints: &[Hint]) -> Result<(TextPage, Vec<usize>), Error> {
+    pub fn page(
+        mut self,
+        snapshot: u64,
+        tally: Option<Tally>,
+        hints: &[Hint],
+    ) -> Result<(TextPage, Vec<usize>), Error> {
         self.check()?;
         let (all, mut each, cited) = (self.names(), hints.iter(), self.cited().cloned());
         self.records.retain_mut(|(_, name, record)| {
@@ -325,8 +313,12 @@ impl TextSearch {
             (page.found, page.cut_short) = (0, true);
         }
         let is_cited_gone = of_cited.is_some_and(|hint| !hint.exists());
-        let changed = self.records.iter().filter(|(.., record)| record.is_outdated && !self.is_by_name()).count();
-        Ok((self.text_page(Page { snapshot, ..page }, changed + self.growth, is_cited_gone), places))
+        // No record counts here, or the count would tell which words a deleted document had.
+        let indexed = tally_of(&self.header);
+        let writes = tally.and_then(|now| now.writes_after(indexed));
+        page.cut_short |= writes.is_none();
+        let unsearched = writes.or(tally.map(|now| now.writes)).unwrap_or(0) as usize;
+        Ok((self.text_page(Page { snapshot, ..page }, unsearched, is_cited_gone), places))
     }
 
     /// Fails if any step has. Call it only when no round is left.
@@ -349,9 +341,11 @@ impl TextSearch {
             cited.is_none_or(|it| (it.collection(), it.as_str()) != (collection, listed.name)) && is_wanted(listed)
         };
         let listed = cited.and_then(|name| listed_in(listings, name));
-        let is_newer = listed.is_some_and(|it| it.serial > plan.last_serial(it.collection.0));
-        let ranking =
-            is_newer.then(|| plan.without_cited()).as_ref().unwrap_or(plan).rank(blocks, &IndexKeys(&self.keyring))?;
+        let keys = IndexKeys(&self.keyring);
+        let ranking = match listed {
+            Some(it) => plan.rank_citers((it.collection.0, it.serial, &case_of(it)), blocks, &keys)?,
+            None => plan.rank(blocks, &keys)?,
+        };
         let (page, unsearched) = page_of(plan, ranking, listings, is_wanted, &self.subject.query);
         Ok(self.text_page(page, unsearched, cited.is_some() && listed.is_none()))
     }
@@ -371,6 +365,24 @@ impl TextSearch {
     fn is_by_name(&self) -> bool {
         matches!(self.subject.about, About::Names)
     }
+}
+
+/// What the index takes from a document's details.
+pub fn case_of(Listed { name, details, .. }: Listed) -> Case {
+    Case {
+        name: name.into(),
+        title: details.title().map(Into::into),
+        court: details.court().map(Into::into),
+        year: details.date().map(|date| date.year()),
+        day: details.date().and_then(|date| date.month_and_day()),
+        docket: details.docket().map(Into::into),
+        citations: details.citations().map(Into::into).collect(),
+    }
+}
+
+/// That of the snapshot which a large library's index was made from.
+pub fn tally_of(header: &Header) -> Tally {
+    header.tally.map_or(Tally::beginning_at(header.snapshot), |(since, writes)| Tally { since, writes })
 }
 
 /// A relay sees when the round of records leaves, so on a slow device the pause before it must be long enough from the

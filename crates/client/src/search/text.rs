@@ -31,7 +31,7 @@ pub struct TextPage {
     /// `is:scan` lists them.
     pub without_text: u32,
     /// So many documents were not searched, since they were written after the index was last updated or the indexer has
-    /// yet to read them. Of the former, a large library counts by how many it has grown, and the changed ones of this page.
+    /// yet to read them. Of the former, a large library counts each put and correction, in any collection.
     pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,

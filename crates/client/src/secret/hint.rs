@@ -30,8 +30,13 @@ impl Hint {
 
     /// Whether the name had been given other bytes or details since that snapshot of a large library.
     pub fn is_redescribed_since(&self, snapshot: u64) -> bool {
+        self.redescribed_at() > snapshot
+    }
+
+    /// The last snapshot that had done so, or 0.
+    pub fn redescribed_at(&self) -> u64 {
         let (now, [own, _]) = self.located;
-        own.is_redescribed_since(snapshot, now.number)
+        own.redescribed_at(now.number)
     }
 
     /// The one for `name` that another worker has posted.

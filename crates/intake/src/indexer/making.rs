@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
-use lanternfold_client::search::{Hit, IndexKeys, Record};
+use lanternfold_client::search::{Hit, IndexKeys, Record, case_of};
 use lanternfold_client::{Catalog, Client, Listed, Name};
-use lanternfold_protocol::catalog::{Generation, GenerationId, WriteId};
+use lanternfold_protocol::catalog::{Generation, GenerationId, Tally, WriteId};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Builder, Built, Case, Contents, Document, Layout, Part, Scratch, Source, Text};
+use lanternfold_text::{Builder, Built, Contents, Document, Layout, Part, Scratch, Source, Text};
 
 use super::cache::Cache;
 use super::{Error, Settings, reading};
@@ -66,8 +66,8 @@ pub struct Stored {
     pub snapshot: u64,
     /// See [`lanternfold_text::Header::contents`].
     pub hash: [u8; 8],
-    /// See [`lanternfold_text::Header::documents`].
-    pub documents: Option<u64>,
+    /// See [`lanternfold_text::Header::tally`].
+    pub tally: Option<Tally>,
     pub part: Part,
     pub generation: Generation,
     pub contents: Contents,
@@ -200,16 +200,8 @@ impl Maker {
 
     /// `read` has its content and its extent, if it has been read.
     fn add(&self, draft: &mut Draft, name: &Name, listed: Listed, read: Document) -> Result<(), Error> {
-        let (Listed { details, serial, .. }, Order { catalog, earlier, .. }) = (listed, &mut draft.order);
-        let case = Case {
-            name: listed.name.into(),
-            title: details.title().map(Into::into),
-            court: details.court().map(Into::into),
-            year: details.date().map(|date| date.year()),
-            day: details.date().and_then(|date| date.month_and_day()),
-            docket: details.docket().map(Into::into),
-            citations: details.citations().map(Into::into).collect(),
-        };
+        let (Listed { serial, .. }, Order { catalog, earlier, .. }) = (listed, &mut draft.order);
+        let case = case_of(listed);
         let listing = catalog.listing_of(name.collection());
         let record = catalog.is_large().then(|| Record::bytes_of(listed, listing, read.fingerprints));
         let words = read.extent.as_ref().map(|extent| extent.words);
@@ -245,9 +237,9 @@ impl Maker {
             let some = some.collect::<io::Result<_>>().map_err(|error| self.failure(error))?;
             self.client.admin().store_blocks(id, WriteId::random(), first, some).await?;
         }
-        let documents = catalog.is_large().then(|| (catalog.names() - catalog.blocks().count()) as u64);
+        let tally = catalog.tally();
         let generation = Generation { id, blocks: count };
-        Ok(Stored { snapshot: catalog.snapshot(), hash, documents, part, generation, contents })
+        Ok(Stored { snapshot: catalog.snapshot(), hash, tally, part, generation, contents })
     }
 
     pub fn failure(&self, error: io::Error) -> Error {

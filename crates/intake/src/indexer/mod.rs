@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use lanternfold_client::search::IndexKeys;
+use lanternfold_client::search::{IndexKeys, tally_of};
 use lanternfold_client::{Catalog, Client, Listed, Name};
 use lanternfold_protocol::catalog::{Generation, GenerationId, TextIndex, WriteId};
 use lanternfold_protocol::keyring::CollectionId;
@@ -61,6 +61,11 @@ pub struct Indexer {
     changed_since: u64,
     /// The last index that this process published.
     own: Option<Own>,
+    /// For how long a large library keeps a part that has been replaced, while there is room. A search takes several rounds,
+    /// and a follower switches more often than one on a slow line ends.
+    lingering: Duration,
+    /// The last [order](TextIndex::order_to_rebuild) for which it has emptied its cache.
+    obeyed: Option<GenerationId>,
 }
 
 /// How an [`Indexer`] works.
@@ -126,7 +131,9 @@ struct Own {
     /// The main part, and perhaps a middle one.
     base: Vec<Stored>,
     recent: Option<Stored>,
-    /// What will replace the one and the other.
+    /// The parts that searches under way may need, and when each was replaced. Later ones come first.
+    previous: Vec<(Generation, Instant)>,
+    /// What will replace the main part and the middle one.
     jobs: [Option<Job>; 2],
     /// Since when the base has held the words of a removed document.
     outdated_since: Option<Instant>,
@@ -145,12 +152,13 @@ impl Indexer {
     pub fn new(client: Client, cache: &Path, settings: Settings) -> Result<Self, Error> {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
         let maker = Arc::new(Maker { client, settings, cache, doubts_cache: false.into() });
-        let (catalog, epochs, done, known, changed, changed_since, own) = Default::default();
-        Ok(Self { maker, catalog, epochs, done, known, changed, changed_since, own })
+        let (catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed) = Default::default();
+        Ok(Self { maker, catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed })
     }
 
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.
     pub async fn follow(&mut self) -> ! {
+        self.lingering = SWITCHING / 2;
         let mut failures = 0;
         loop {
             let (began, mut pause) = (tokio::time::Instant::now(), LOOKING);
@@ -169,24 +177,42 @@ impl Indexer {
                     pause = SWITCHING.min(self.between_switches() * if is_published { 1 } else { failures });
                 }
             }
-            tokio::time::sleep_until(began + pause).await;
+            self.rest_until(began + pause).await;
         }
+    }
+
+    /// It ends early if the library turns large, since nobody can search that by name until it has an index with records.
+    async fn rest_until(&self, end: tokio::time::Instant) {
+        let (client, was_small) = (&self.maker.client, self.catalog.as_ref().is_some_and(|it| !it.is_large()));
+        while was_small && tokio::time::Instant::now() + LOOKING < end {
+            tokio::time::sleep(LOOKING).await;
+            if client.refresh().await.is_ok() && client.is_large() {
+                return;
+            }
+        }
+        tokio::time::sleep_until(end).await;
     }
 
     /// Updates once, though another indexer may be following the library. It returns `None` if that one did the work.
     ///
     /// A follower can switch to a recent part sooner than anyone can make a whole index. Once it has been
     /// [overtaken](lanternfold_client::Admin::overtake_indexers), here or by the caller, it makes a whole one too.
-    pub async fn reach(&mut self, goal: Goal, mut overtaken: Option<u64>) -> Result<Option<Report>, Error> {
+    /// For [`Goal::Rebuilt`] it is told to empty its cache first, so that its index is as good as this one's.
+    pub async fn reach(&mut self, mut goal: Goal, mut overtaken: Option<u64>) -> Result<Option<Report>, Error> {
         let client = self.maker.client.clone();
         for _ in 1..MOST_TRIES {
             match self.update(goal).await {
                 Err(Error::Library(lanternfold_client::Error::Superseded)) => {
                     let index = client.steps().text_index().await?;
-                    if goal != Goal::Rebuilt && overtaken.is_some_and(|since| index.is_made_since(since)) {
+                    if overtaken.is_some_and(|since| index.is_made_since(since)) {
                         return Ok(None);
                     }
-                    if overtaken.is_none() {
+                    if goal == Goal::Rebuilt {
+                        let index = client.admin().order_rebuilding().await?;
+                        // All that this one's cache has is fresh by now.
+                        (goal, overtaken, self.obeyed) =
+                            (Goal::Resealed, Some(index.switched), index.order_to_rebuild());
+                    } else if overtaken.is_none() {
                         overtaken = Some(client.admin().overtake_indexers().await?);
                     }
                 }
@@ -203,17 +229,16 @@ impl Indexer {
 
     /// Brings the index up to the newest snapshot. It returns `None` if it is following, and nothing has changed.
     pub async fn update(&mut self, goal: Goal) -> Result<Option<Report>, Error> {
-        if goal == Goal::Rebuilt {
-            self.known.clear();
-            self.maker
-                .cache
-                .keep_only(Vec::new(), std::time::SystemTime::now())
-                .map_err(|it| self.maker.failure(it))?;
-        }
         if self.maker.settings.pdfs.has_gained_tesseract().await {
             (self.done, self.known, self.own) = Default::default();
         }
         let catalog = self.newest_catalog().await?;
+        let order = catalog.text_index().order_to_rebuild();
+        if goal == Goal::Rebuilt || order.is_some() && order != self.obeyed {
+            self.known.clear();
+            self.maker.cache.keep_only(Vec::new(), SystemTime::now()).map_err(|it| self.maker.failure(it))?;
+            (self.done, self.obeyed) = (None, order);
+        }
         // Only who built a part knows what is in it, and since when it has been due for purging.
         if self.own.take_if(|own| own.switched != catalog.text_index().switched).is_some() {
             self.done = None;
@@ -230,8 +255,9 @@ impl Indexer {
             let base = self.finished_base(catalog.snapshot())?;
             self.start_jobs(&catalog, base.is_none() && is_large);
             let own = self.own.as_ref().expect("it keeps its base");
-            let newest = own.parts().last().expect("it has a main part").snapshot;
-            if base.is_some() || self.changed.values().any(|&at| at > newest) {
+            let newest = own.parts().last().expect("it has a main part");
+            let is_behind = newest.tally != catalog.tally() || self.changed.values().any(|&at| at > newest.snapshot);
+            if base.is_some() || is_behind {
                 (blocks, unread) = self.make_recent(&catalog, base.unwrap_or_else(|| own.base.clone())).await?;
             } else if self.done == Some(catalog.snapshot()) {
                 return self.drop_previous(&catalog).await.map(|()| None);
@@ -278,6 +304,8 @@ impl Indexer {
             if earlier.is_large() != catalog.is_large() {
                 (self.done, self.own) = (None, None);
             }
+            // Searches count even a write that a later one has undone, until the header has the new tally.
+            self.done.take_if(|_| earlier.tally() != catalog.tally());
         }
         if earlier.is_none() || self.changed.len() > MOST_REMEMBERED {
             (self.changed, self.changed_since) = (BTreeMap::new(), catalog.snapshot());
@@ -337,6 +365,8 @@ impl Indexer {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
             !header.is_former
                 && header.contents == draft.builder.hash(&[])
+                && catalog.tally().is_none_or(|tally| tally == tally_of(&header))
+                && current.order_to_rebuild().is_none()
                 && is_exact
                 && matches!(goal, Goal::Following | Goal::Exact)
         };
@@ -393,16 +423,17 @@ impl Indexer {
         }
     }
 
-    /// Lets the index before this one go, once no search can be under way in it.
+    /// Lets the indexes before this one go, once no search can be under way in them.
     async fn drop_previous(&mut self, catalog: &Catalog) -> Result<(), Error> {
         let Some(own) = &self.own else { return Ok(()) };
-        if catalog.text_index().generations.len() > own.parts().count() + own.jobs.iter().flatten().count() {
+        let has_more = catalog.text_index().generations.len() > own.parts().count() + own.jobs.iter().flatten().count();
+        if has_more && own.previous.iter().all(|(_, since)| since.elapsed() >= self.lingering) {
             self.switch(catalog, own.base.clone(), own.recent.clone(), false).await?;
         }
         Ok(())
     }
 
-    /// A search of a large library takes several rounds, and so `keeps_previous` has the index before stay a while.
+    /// A search of a large library takes several rounds, and so `keeps_previous` has the indexes before stay a while.
     async fn switch(
         &mut self,
         catalog: &Catalog,
@@ -410,26 +441,31 @@ impl Indexer {
         recent: Option<Stored>,
         keeps_previous: bool,
     ) -> Result<(), Error> {
-        let (client, mut new) =
-            (&self.maker.client, Own { switched: 0, base, recent, jobs: [None, None], outdated_since: None });
+        let client = &self.maker.client;
+        let mut new = Own { switched: 0, base, recent, previous: Vec::new(), jobs: [None, None], outdated_since: None };
         self.known = new.parts().map(|part| part.contents.clone()).collect();
-        let &Stored { snapshot, hash: contents, documents, .. } = new.parts().last().expect("it has a main part");
+        let &Stored { snapshot, hash: contents, tally, .. } = new.parts().last().expect("it has a main part");
         let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
         let parts = new.parts().map(|stored| stored.part.clone()).collect();
-        let header = Header { snapshot, contents, has_records, has_outdated, parts, documents, is_former: false };
+        let tally = tally.map(|tally| (tally.since, tally.writes));
+        let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, is_former: false };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
         // A generation that is listed, with no blocks as yet, stays open for storing.
         let jobs =
             self.own.iter().flat_map(|own| own.jobs.iter().flatten()).map(|job| Generation { id: job.id, blocks: 0 });
-        let previous = self.own.iter().filter(|_| keeps_previous && has_records).flat_map(Own::parts);
-        let generations = new.parts().map(|it| it.generation).chain(jobs).chain(previous.map(|it| it.generation));
-        let switch = client.admin().switch_text_index(
-            WriteId::random(),
-            catalog.text_index(),
-            header.into(),
-            generations.collect(),
-        );
+        let mut generations = Vec::from_iter(new.parts().map(|it| it.generation).chain(jobs));
+        if let Some(old) = self.own.as_ref().filter(|_| keeps_previous && has_records) {
+            // In this order no part goes before one that follows it, so a reader need only look for its last.
+            let now = Instant::now();
+            let replaced = old.parts().map(|it| (it.generation, now));
+            let earlier = old.previous.iter().copied().filter(|(_, since)| now - *since < self.lingering);
+            let previous = replaced.filter(|(it, _)| !generations.contains(it)).chain(earlier);
+            new.previous = previous.take(TextIndex::MOST_GENERATIONS - generations.len()).collect();
+            generations.extend(new.previous.iter().map(|(generation, _)| generation));
+        }
+        let switch =
+            client.admin().switch_text_index(WriteId::random(), catalog.text_index(), header.into(), generations);
         new.switched = switch.await?.switched;
 
         if let Some(old) = self.own.take() {

@@ -1,8 +1,9 @@
 //! Searching a large library, of which a device holds no listing.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use lanternfold_client::search::SearchRequest;
 use lanternfold_client::{About, Details, Fields, Name};
@@ -109,14 +110,35 @@ async fn documents_that_no_indexer_has_seen_count_as_unsearched() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it is not counted"]
-async fn known_bug_1116_a_replacement_that_no_indexer_has_seen_counts_as_unsearched() {
-    let small = Small::empty(Some(0)).await;
-    small.put("ruling".into(), "void").await;
-    small.indexer("cache", PURGING).update(Goal::Following).await.unwrap();
-    small.put("ruling".into(), "quashed").await;
-    let query = SearchRequest { text: "quashed".into(), ..SearchRequest::default() };
-    assert_eq!(small.writer.search_text(About::Words, query).await.unwrap().unsearched, 1, "it is not counted");
+async fn a_replacement_counts_as_unsearched_whatever_the_words_and_no_deletion_offsets_it() {
+    // The index of the first is made whole at each change, and the second gets a recent part.
+    for small in [Small::empty(Some(0)).await, Small::start_with(Some(0)).await] {
+        let mut indexer = small.indexer("cache", PURGING);
+        let unsearched = async |expected| {
+            for text in ["void", "quashed"] {
+                let query = SearchRequest { text: text.into(), ..SearchRequest::default() };
+                let found = small.writer.search_text(About::Words, query).await.unwrap();
+                assert_eq!((found.unsearched, found.page.cut_short), (expected, false), "{text}");
+            }
+        };
+        let delete = async |name| small.writer.delete(Name::new(name).unwrap()).await.unwrap();
+        small.put("ruling".into(), "void").await;
+        small.put("brief".into(), "void").await;
+        indexer.update(Goal::Following).await.unwrap();
+        small.put("ruling".into(), "quashed").await;
+        unsearched(1).await;
+        delete("brief").await;
+        small.put("order".into(), "quashed").await;
+        unsearched(2).await;
+        indexer.update(Goal::Following).await.unwrap();
+        unsearched(0).await;
+
+        // The indexer sees no name change.
+        small.put("draft".into(), "quashed").await;
+        delete("draft").await;
+        indexer.update(Goal::Following).await.unwrap();
+        unsearched(0).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -157,10 +179,25 @@ async fn a_result_has_the_details_that_its_document_has_now_or_none() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn all_is_made_anew_beside_a_follower_that_wins_every_race() {
+    reach_beside_a_follower(Goal::Exact).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_wins_the_race_against_a_rebuilding_has_read_all_documents_again() {
+    assert_eq!(reach_beside_a_follower(Goal::Rebuilt).await, 0);
+}
+
+/// Returns how many files of the follower's cache have outlasted that.
+async fn reach_beside_a_follower(goal: Goal) -> usize {
     let small = Arc::new(Small::start_with(Some(0)).await);
     let mut follower = small.indexer("cache", PURGING);
     follower.update(Goal::Following).await.unwrap();
     let deleted = small.writer.delete(Name::new("case 2").unwrap()).await.unwrap().snapshot;
+
+    let cached = || std::fs::read_dir(small.user.path("cache")).unwrap().map(|file| file.unwrap().path());
+    assert!(
+        cached().map(|path| File::open(path).unwrap().set_modified(UNIX_EPOCH)).filter(Result::is_ok).count() >= 50
+    );
 
     // Each time that the other has begun to read, the follower has a write to switch for.
     let (shared, follower) = (small.clone(), tokio::sync::Mutex::new(follower));
@@ -174,7 +211,8 @@ async fn all_is_made_anew_beside_a_follower_that_wins_every_race() {
         }
         false
     });
-    assert!(other.reach(Goal::Exact, None).await.unwrap().is_none());
+    assert!(other.reach(goal, None).await.unwrap().is_none());
     assert!(small.writer.steps().text_index().await.unwrap().is_made_since(deleted));
     assert_eq!(small.found("note").await.len(), 2);
+    cached().filter(|path| path.metadata().unwrap().modified().unwrap() == UNIX_EPOCH).count()
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanternfold_client::search::SearchRequest;
-use lanternfold_client::{About, Client, Listed, Name, Options, Profile};
+use lanternfold_client::{About, Client, Details, Fields, Listed, Name, Options, Profile};
 use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_scheme::Settings as Shape;
@@ -126,7 +126,7 @@ fn a_scanned_page_is_listed_if_two_courts_have_stamped_it_or_it_is_painted_as_a_
 pub struct Small {
     library: Library,
     pub writer: Client,
-    user: User,
+    pub user: User,
 }
 
 impl Small {
@@ -371,4 +371,28 @@ fn a_search_of_the_text_covers_everybodys_and_the_chosen_collection_with_a_listi
         assert_eq!(run("reader-A", "search --text eviction --collection A").lines(), ["open", "of-a"]);
         run("reader-B", "search --text eviction --collection A").fails(6, &["member"]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn citers_are_those_of_the_corrected_details_before_the_indexer_has_seen_them() {
+    let (small, name) = (Small::empty(None).await, Name::new("ruling").unwrap());
+    let mut indexer = small.indexer("cache", PURGING);
+    let call = async |title: &str, citation: &str| {
+        let fields = Fields { title: Some(title.into()), citations: vec![citation.into()], ..Fields::default() };
+        small.writer.describe(name.clone(), Details::new(&fields).unwrap()).await.unwrap();
+    };
+    let citers = async || {
+        let page = small.writer.search_text(About::Citing(name.clone()), SearchRequest::default()).await.unwrap().page;
+        (Vec::from_iter(page.documents.into_iter().map(|hit| hit.name)), page.cut_short)
+    };
+    small.put("ruling".into(), "Affirmed.").await;
+    small.put("of roe".into(), "See Roe v. Alder, 12 F.3d 4 (1990).").await;
+    small.put("of poe".into(), "See Poe v. Birch, 56 F.3d 7 (1995).").await;
+    call("Roe v. Alder", "12 F.3d 4").await;
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(citers().await, (vec!["of roe".into()], false));
+    call("Poe v. Birch", "56 F.3d 7").await;
+    assert_eq!(citers().await, (vec!["of poe".into()], true));
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(citers().await, (vec!["of poe".into()], false));
 }

@@ -5,7 +5,7 @@
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::directory::Updates;
+use crate::catalog::directory::{Tally, Updates};
 use crate::catalog::wide::RowChanges;
 use crate::catalog::{CheckpointId, Commit, MAX_STRIPES};
 use crate::trust::encoding::at_most;
@@ -72,10 +72,45 @@ impl Commit {
         self.brief.is_some()
     }
 
+    pub(crate) fn tally(&self) -> Option<Tally> {
+        self.brief.as_ref()?.updates.tally()
+    }
+
+    /// The same with its own writes added to its `parent`'s tally, if it has a brief.
+    pub(crate) fn tallied(mut self, parent: &Self) -> Self {
+        let Tally { since, writes } = parent.tally().unwrap_or(Tally::beginning_at(parent.number));
+        let own = self.moves.iter().filter(|moved| moved.is_redescribed).count() as u32;
+        if let Some(brief) = &mut self.brief {
+            brief.updates.end_with(Tally { since, writes: writes.wrapping_add(own) });
+        }
+        self
+    }
+
     /// Whether the index after it becomes an [outset](Brief::outset), which the next commit names. The smaller the index,
     /// the more often that is.
     pub fn makes_an_outset(&self) -> bool {
         let period = (self.documents / 4096).clamp(8, Self::OUTSET_PERIOD).next_power_of_two();
         self.is_large() && self.number.is_multiple_of(period)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::{Index, Manifest, Move, Part, ReadersPart};
+
+    #[test]
+    fn a_tally_outlasts_a_devices_merging_and_not_a_commit_that_kept_none() {
+        let (mut index, mut parent) = (Index::default(), Commit::default());
+        let [first, second, _, fourth] = [true, true, false, true].map(|keeps_a_tally| {
+            let moves =
+                [true, false].map(|is_redescribed| Move { key: 1, from: None, to: None, is_redescribed }).into();
+            let (number, brief) = (parent.number + 1, Some(Brief::default()));
+            let commit = Commit { number, parent: index.id().manifest, moves, brief, ..Commit::default() };
+            parent = if keeps_a_tally { commit.tallied(&parent) } else { commit };
+            index.apply(&Manifest::parse_for_the_index(None, Manifest::new(parent.clone()).front()).unwrap()).unwrap();
+            Index::parse(&[index.to_stored().into()]).unwrap().tally().unwrap()
+        });
+        assert_eq!((second.writes_after(first), fourth.writes_after(second)), (Some(1), None));
     }
 }

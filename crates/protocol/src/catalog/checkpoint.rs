@@ -72,8 +72,13 @@ pub trait ReadersPart: Part {
         false
     }
 
-    /// The form in which a device stores it.
+    /// What [`Part::parse`] reads.
     fn to_bytes(&self) -> Vec<u8>;
+
+    /// The same with whatever else it has learned from manifests. A device stores that in their place.
+    fn to_stored(&self) -> Vec<u8> {
+        self.to_bytes()
+    }
 
     /// Whether so much has piled up in it that a checkpoint should take its place.
     fn is_overgrown(&self) -> bool {

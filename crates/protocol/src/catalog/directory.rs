@@ -21,7 +21,7 @@ use self::bucket::{Bucket, Fact};
 pub use self::coded::CodedDirectory;
 pub use self::guide::{DirectoryChanges, Guide, Whereabouts};
 use self::updates::Update;
-pub use self::updates::Updates;
+pub use self::updates::{Tally, Updates};
 use crate::catalog::wide::RowChanges;
 use crate::catalog::{
     Brief, CheckpointId, Commit, Fork, Manifest, Move, Part, RowId, Section, SnapshotId, Stripe, WideRow,

@@ -16,7 +16,7 @@ use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
     Catalog, CheckpointId, Commit, Fork, GenerationId, Guide, Location, Manifest, Move, Name, NameKey, Part,
-    ReadersPart, Section, SnapshotId, Stripe, TextIndex, Updates, Whereabouts, WideIndex,
+    ReadersPart, Section, SnapshotId, Stripe, Tally, TextIndex, Updates, Whereabouts, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -35,8 +35,8 @@ pub struct Index {
     text_index: Arc<TextIndex>,
     wide: WideIndex,
     guide: Guide,
-    /// As the last commit that was applied here counts them, those of blocks too.
-    names: Option<u64>,
+    /// That of the last commit that was applied. No checkpoint has one.
+    tally: Option<Tally>,
     /// Oldest first.
     steps: VecDeque<Arc<Step>>,
     empty: OnceLock<Digest>,
@@ -92,9 +92,9 @@ impl Index {
         self.guide.is_large()
     }
 
-    /// How many documents a large library has in all its collections. A checkpoint alone does not tell.
-    pub fn documents(&self) -> Option<u64> {
-        self.names.filter(|_| self.is_large())?.checked_sub(self.keys.len() as u64)
+    /// That of its newest snapshot, if the library is large.
+    pub fn tally(&self) -> Option<Tally> {
+        self.is_large().then(|| self.tally.unwrap_or(Tally::beginning_at(self.id.number)))
     }
 
     /// For look-ups at the snapshot `pinned`. `None` as for [`Self::find`].
@@ -237,10 +237,12 @@ impl Part for Index {
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
         let stripes = take(bytes, count)?.iter().zip(take(bytes, count)?).map(bound).collect();
         let words = take(bytes, words)?;
-        let (text_index, wide, guide, runs): (_, _, Guide, KeyRuns) = decode(bytes)?;
+        let ((text_index, wide, guide, runs), rest): ((_, _, Guide, KeyRuns), _) =
+            postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+        let tally = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
         let blocks = runs.iter().filter(|&(slot, _)| may_exist(slot, count));
         let keys = if guide.is_large() { blocks.collect() } else { Keys::from_words(words) };
-        Ok(Self { id, keys, stripes, text_index, wide, guide, ..Self::default() })
+        Ok(Self { id, keys, stripes, text_index, wide, guide, tally, ..Self::default() })
     }
 
     fn start(newest: &Manifest) -> (CheckpointId, u64) {
@@ -289,7 +291,7 @@ impl Part for Index {
             slots.push((slot, NONE, key));
         }
         self.stripes.truncate(count);
-        (self.id, self.names) = (manifest.id(), Some(manifest.documents));
+        (self.id, self.tally) = (manifest.id(), manifest.tally());
         self.wide.apply(manifest, manifest.number.saturating_sub(STEPS_KEPT as u64));
         if let Some(new) = &manifest.text_index {
             self.text_index = new.clone().into();
@@ -319,6 +321,10 @@ impl ReadersPart for Index {
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(words.into_flattened());
         encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide, runs))
+    }
+
+    fn to_stored(&self) -> Vec<u8> {
+        self.tally.iter().fold(self.to_bytes(), encode_after)
     }
 }
 

@@ -75,6 +75,11 @@ impl TextIndex {
         self.exists() && self.generations.iter().all(|generation| generation.id.begun >= snapshot)
     }
 
+    /// The last [order](Generation::order_to_rebuild) that no indexer has carried out yet.
+    pub fn order_to_rebuild(&self) -> Option<GenerationId> {
+        self.generations.last().filter(|last| **last == Generation::order_to_rebuild(last.id.begun)).map(|it| it.id)
+    }
+
     /// Whether readers never will search this generation, so that its blocks are only waiting to be erased.
     pub fn has_overtaken(&self, id: GenerationId) -> bool {
         id.begun < self.switched && !self.uses(id)
@@ -85,6 +90,13 @@ impl TextIndex {
         let number = number.unwrap_or(BlockNumber { generation: usize::MAX, block: 0 });
         let generation = self.generations.get(number.generation).filter(|generation| number.block < generation.blocks);
         generation.map_or(GenerationId { begun: u64::MAX, nonce: 0 }, |generation| generation.id).block(number.block)
+    }
+}
+
+impl Generation {
+    /// One without blocks that tells every indexer to read all documents again, whatever its cache has.
+    pub fn order_to_rebuild(begun: u64) -> Self {
+        Self { id: GenerationId { begun, nonce: 0 }, blocks: 0 }
     }
 }
 

@@ -14,7 +14,7 @@ use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
     Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, History, Index, Listed, Listing, Manifest,
     Move, Name, NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe,
-    Summary, Table, TextIndex, WideRow, WideRows, WriteId,
+    Summary, Table, Tally, TextIndex, WideRow, WideRows, WriteId,
 };
 use crate::keyring::{CollectionId, Keyring, NoKey, Unopened};
 
@@ -150,7 +150,12 @@ impl Catalog {
     pub fn complete(&self, parent: &Commit, commit: Commit) -> Commit {
         let last = parent.brief.as_ref().map(|brief| brief.outset).unwrap_or_default();
         let outset = if parent.makes_an_outset() { Checkpoint::of_index(&self.public.index).id() } else { last };
-        self.directory().complete(commit, self.stripes(), outset)
+        self.directory().complete(commit, self.stripes(), outset).tallied(parent)
+    }
+
+    /// That of its snapshot, if the library is large.
+    pub fn tally(&self) -> Option<Tally> {
+        self.public.index.tally()
     }
 
     /// Every stripe by its number, with `None` for one that is empty.

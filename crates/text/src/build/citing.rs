@@ -13,10 +13,10 @@ use crate::citations::Citation;
 use crate::citers::{Stranger, Strangers};
 use crate::hashes::Term;
 use crate::header::{EVERYBODY, encode};
-use crate::mentions::Caption;
 
 /// Every device downloads a shelf's strangers. Beyond so many, only those are told whose names meant other cases before.
 const MOST_STRANGERS: usize = 4096;
+const MOST_TITLE_BYTES: usize = 300;
 
 /// The cases that one collection's documents may cite: its own, and everybody's.
 pub struct Authorities<'a> {
@@ -94,7 +94,7 @@ pub fn strangers(
     collection: u16,
     documents: impl Iterator<Item = io::Result<(u64, Document)>>,
 ) -> io::Result<Strangers> {
-    let mut strangers = Strangers { cases: Vec::new(), is_whole: true };
+    let mut strangers = Strangers { cases: Vec::new(), is_whole: true, titles: Vec::new() };
     if earlier.is_empty() && collection == EVERYBODY {
         return Ok(strangers);
     }
@@ -102,11 +102,12 @@ pub fn strangers(
         let case = document?.1.case;
         let before = Contents::newest(earlier, collection, &case.name)?;
         let is_other = before.map(|(_, (_, print, _), counts)| !counts || print != case.print());
-        let is_named = case.year.is_some() && !Caption::all_of(case.title.as_deref().unwrap_or_default()).is_empty();
-        let is_new = is_other.is_none() && (is_named || !case.citations.is_empty());
+        let (is_named, is_new) = (case.is_named(), is_other.is_none() && case.can_be_cited());
         if is_other == Some(true) || is_new && strangers.cases.len() < MOST_STRANGERS {
             let term = Term::citing(collection, &case.name).0;
             strangers.cases.push(Stranger { term, is_named, citations: case.citations });
+            let title = case.title.filter(|title| title.len() <= MOST_TITLE_BYTES);
+            strangers.titles.push((title.unwrap_or_default(), case.year));
         } else {
             strangers.is_whole &= !is_new;
         }

@@ -48,6 +48,9 @@ pub struct Filters {
     runs: Runs,
 }
 
+/// A document's number, its text, and a few more pairs, each after the one in whose page it goes.
+type Paired<'a> = (u64, &'a Text, Vec<(u32, u32)>);
+
 impl Lists {
     pub fn new(scratch: &Scratch) -> Self {
         let shards = (0..SHARDS).map(|_| HashMap::default()).collect();
@@ -196,9 +199,9 @@ impl Filters {
         Self { present, bytes, starts: Vec::new(), pairs: 0, pairs_a_run, runs: scratch.runs() }
     }
 
-    pub fn add(&mut self, batch: &[(u64, &Text)]) -> io::Result<()> {
+    pub fn add(&mut self, batch: &[Paired]) -> io::Result<()> {
         let mut from = 0;
-        for (at, &(number, text)) in batch.iter().enumerate() {
+        for (at, &(number, text, _)) in batch.iter().enumerate() {
             if self.pairs / self.pairs_a_run > self.starts.len() as u64 {
                 self.insert(&batch[std::mem::replace(&mut from, at)..at]);
                 self.end_run()?;
@@ -211,18 +214,23 @@ impl Filters {
     }
 
     /// A document's pairs ascend, so each thread finds its own share of them quickly.
-    fn insert(&mut self, batch: &[(u64, &Text)]) {
+    fn insert(&mut self, batch: &[Paired]) {
         let count = self.present.len();
         let each = count.div_ceil(SHARDS);
         self.present.par_chunks_mut(each).enumerate().for_each(|(shard, filters)| {
             let page_of = |pair| pairs::page(pair, count as u32) as usize;
-            for &(number, text) in batch {
+            for &(number, text, _) in batch {
                 for pair in text.pairs_from(|pair| page_of(pair) < shard * each) {
                     let Some(filter) = filters.get_mut(page_of(pair) - shard * each) else { break };
                     pairs::insert(filter, pair, number);
                 }
             }
         });
+        for (number, _, more) in batch {
+            for &(beside, pair) in more {
+                pairs::insert(&mut self.present[pairs::page(beside, count as u32) as usize], pair, *number);
+            }
+        }
     }
 
     fn end_run(&mut self) -> io::Result<()> {

@@ -118,10 +118,13 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         }
         let load = |(number, document): &(u64, Document)| {
             let (labels, score) = if has_records { source.labels(document) } else { Default::default() };
+            // With records, a look-up tells whether the details have changed.
+            let case = Some(&document.case).filter(|case| !has_records && case.can_be_cited());
+            let print = case.map(|case| (Term::citing(document.collection, &case.name).described(case.print()), GIVEN));
             io::Result::Ok(Loaded {
                 known: Known::new(document.collection, *number, &document.case, document.extent.as_ref()),
                 text: document.extent.as_ref().map(|_| source.text(document)).transpose()?,
-                labels: labels.iter().map(|key| (Term::label(key), score)).collect(),
+                labels: labels.iter().map(|key| (Term::label(key), score)).chain(print).collect(),
             })
         };
         let batch = batch.par_iter().map(load).collect::<io::Result<Vec<_>>>()?;
@@ -138,7 +141,8 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         self.authorities.vote(votes.into_iter().flatten())?;
         self.lists
             .add(&batch.iter().zip(&entries).map(|(it, entries)| (it.known.number, &entries[..])).collect_vec())?;
-        self.filters.add(&batch.iter().filter_map(|it| Some((it.known.number, it.text.as_ref()?))).collect_vec())
+        let texts = batch.par_iter().filter_map(|it| Some((&it.known, it.text.as_ref()?)));
+        self.filters.add(&texts.map(|(known, text)| (known.number, text, parties(known, text))).collect::<Vec<_>>())
     }
 
     fn add_record(&mut self, document: &Document) -> io::Result<()> {
@@ -172,6 +176,20 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
     }
 }
 
+/// The pairs by which a reader judges as [`Cases::reported_at`] does, for a case that the shelf does not know.
+fn parties(citing: &Known, text: &Text) -> Vec<(u32, u32)> {
+    let (own, mut pairs) = (citing.captions(), Vec::new());
+    let cited = text.mentions.iter().filter_map(|mention| {
+        let caption = mention.caption.as_ref().filter(|caption| !own.contains(caption));
+        Some((Term::citation(&mention.citation.as_ref()?.key()?), caption))
+    });
+    for (citation, captions) in cited.into_group_map().into_iter().filter(|(_, all)| !all.contains(&None)) {
+        let words = captions.into_iter().flatten().flat_map(|caption| caption.words()).chain([""]);
+        pairs.extend(words.map(|word| (citation.with_party(""), citation.with_party(word))));
+    }
+    pairs
+}
+
 impl Scorer {
     /// When a reader chooses its blocks, it knows a case's citations only from everybody's listing, if it has that.
     fn resolves_citations(self, citing: &Known) -> bool {
@@ -193,6 +211,10 @@ impl Scorer {
                     let is_shared = mention.is_in_table || reported.iter().any(|it| !it.perhaps.is_empty());
                     cited.extend(is_shared.then(|| Term::table(&key)));
                 }
+                cited.extend(Key::named_by(mention, known).filter_map(|key| match key {
+                    Key::Named(caption, year) => Some(Term::naming(caption.words(), year)),
+                    Key::Cited(_) => None,
+                }));
                 let named = cases.meant_by(mention, known);
                 let vote = mention
                     .citation

@@ -111,10 +111,10 @@ impl Whereabouts {
         Self { slot, row: berth >> 8, seat: lower & 0xff, redescribed, is_forged: false }
     }
 
-    /// Whether a large library has changed the name's bytes or details after `snapshot`, if it was looked up at `now`.
-    pub fn is_redescribed_since(&self, snapshot: u64, now: u64) -> bool {
+    /// The last snapshot at which a large library changed the name's bytes or details, or 0, if it was looked up at `now`.
+    pub fn redescribed_at(&self, now: u64) -> u64 {
         let age = Fact::redescribed(now.wrapping_sub(self.redescribed.into())).value();
-        u64::from(age) < now.saturating_sub(snapshot)
+        now.saturating_sub(age.into())
     }
 
     pub(super) fn to_facts(self) -> [Fact; 4] {

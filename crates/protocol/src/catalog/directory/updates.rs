@@ -22,6 +22,17 @@ pub struct Updates {
     omitted: Omitted,
 }
 
+/// A running total of a large library's puts and corrections. By it a search tells how far its index is behind.
+///
+/// It is stored as an update of an even key. No name has one, so a release that keeps no tally passes over it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The last snapshot that had none.
+    pub since: u64,
+    /// How many there have been after that. It wraps round.
+    pub writes: u32,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Update {
     #[serde(with = "postcard::fixint::le")]
@@ -39,7 +50,28 @@ enum Omitted {
     Everything,
 }
 
+impl Tally {
+    /// What stands for that of a snapshot which has none.
+    pub fn beginning_at(snapshot: u64) -> Self {
+        Self { since: snapshot, writes: 0 }
+    }
+
+    /// How many writes came after an `earlier` one, unless some commit between the two kept no tally.
+    pub fn writes_after(self, earlier: Self) -> Option<u32> {
+        (self.since == earlier.since).then(|| self.writes.wrapping_sub(earlier.writes))
+    }
+}
+
 impl Updates {
+    pub(crate) fn tally(&self) -> Option<Tally> {
+        let Update { key, fact } = *self.listed.last().filter(|last| last.key.is_multiple_of(2))?;
+        Some(Tally { since: key / 2, writes: fact?.0 })
+    }
+
+    pub(crate) fn end_with(&mut self, Tally { since, writes }: Tally) {
+        self.listed.push(Update { key: since << 1, fact: Some(Fact(writes)) });
+    }
+
     /// Of one commit, which makes these changes.
     pub(super) fn new(listed: Vec<Update>) -> Self {
         if listed.len() <= MOST_LISTED { Self { listed, omitted: Omitted::Nothing } } else { Self::default() }
