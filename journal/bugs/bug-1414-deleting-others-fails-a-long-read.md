@@ -14,4 +14,4 @@ Each deletion ends its row's lease after 8 s. Every read that covers the row the
 - *Servers leave the row out.* Its own reader alone then gets ranges that fail their check.
 - *The reader keeps its ranges for the next snapshot.* A stub has one digest for all its ranges, so the reader of the deleted document cannot check those that it kept. Damage to one would fail every read but that one.
 
-**Tests.** The case, and `a_slow_long_read_outlasts_a_run_of_deletions`, which also requires the same calls for every name.
+**Tests.** The case, and `a_slow_long_read_outlasts_a_run_of_deletions`. `a_long_read_just_after_a_purge` requires that beginning again makes the same calls for every name.
