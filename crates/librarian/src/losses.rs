@@ -9,13 +9,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
     Doubt, Past, Salvaged, Sought, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume,
     read_volume,
 };
 use lanternfold_protocol::catalog::{
-    Catalog, GenerationId, Item, Lodger, Name, Person, Seats, Shelf, TextIndex, Volume,
+    Catalog, GenerationId, Item, Limits, Lodger, Name, Opened, Person, Seats, Shelf, TextIndex, Volume,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
@@ -197,9 +198,8 @@ impl Losses {
         self.rows.into_iter().for_each(|row| row.add_to(&mut plan.wide));
         // A PDF comes before its text.
         for (name, salvaged) in self.names {
-            let must_go = plan.is_stranded(&name) || rowless.contains(&name);
-            let current = salvaged.as_ref().filter(|salvaged| salvaged.is_current && !must_go);
-            if current.is_some_and(|current| plan.refill(&current.version)) {
+            let current = salvaged.as_ref().filter(|salvaged| salvaged.is_current && !plan.is_stranded(&name));
+            if current.is_some_and(|current| put_back(plan, members, keyring, current, rowless.contains(&name))) {
                 continue;
             }
             plan.displace(&name, deeds.next_entry());
@@ -231,6 +231,23 @@ impl Losses {
         deeds.remains = self.volumes;
         !(plan.rows.is_empty() && deeds.remains.is_empty() && deeds.entries.is_empty() && plan.wide.is_empty())
     }
+}
+
+/// Puts a document back under the newest keys, since a leaver may have those that it was found under. Returns whether it could.
+fn put_back(plan: &mut SeatingPlan, members: &Members, keyring: &Keyring, found: &Salvaged, needs_a_row: bool) -> bool {
+    let Salvaged { version, stored, .. } = found;
+    let row = stored.as_deref().filter(|_| needs_a_row).and_then(|stored| {
+        let opened = Opened::new(keyring, Limits::of(&members.roster), &version.name, &version.seat).ok()?;
+        Some((opened.lodger()?, Bytes::copy_from_slice(stored)))
+    });
+    if needs_a_row && row.is_none() || !plan.refill(version) {
+        return false;
+    }
+    match row {
+        Some((lodger, stored)) => plan.wide.rehouse(lodger, stored),
+        None => plan.reseal(keyring, version.clone()),
+    }
+    true
 }
 
 fn can_be_rebuilt() -> Refusal {

@@ -135,6 +135,12 @@ impl<'a> WidePlan<'a> {
         }
     }
 
+    /// Gives a new row to a name whose own is [lost](Self::lose).
+    pub fn rehouse(&mut self, lodger: Lodger, stored: Bytes) {
+        self.arrivals.insert(lodger, Supply::Enclosed(stored));
+        self.standings.insert(lodger, Standing::Live);
+    }
+
     /// Has a salvaged document stay as long as the version of this entry does. It is `stored` anew unless a row has it.
     pub fn keep(&mut self, lodger: Lodger, stored: Option<Bytes>, entry: u64) {
         if let Some(stored) = stored.filter(|_| !self.has(lodger)) {

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Coded, Item, Lodger, Name, Part, Piece, SealedCatalog, Seats, SnapshotId, Stripe, Version,
+    Coded, Item, Limits, Lodger, Name, Opened, Packed, Part, Piece, RecordSealer, Sealed, SealedCatalog, Seats,
+    SnapshotId, Stripe, Version,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
@@ -105,12 +106,22 @@ impl Past {
             for place in self.trail.places.get(&name).map_or(&[][..], Vec::as_slice) {
                 let Some(seat) = self.seat(members, place, &mut read).await? else { continue };
                 let mut stored = None;
-                if let Some(lodger) = place.lodger.filter(|&lodger| !vouches(lodger)) {
+                if let Some(lodger) =
+                    place.lodger.filter(|&lodger| !vouches(lodger) || self.trail.twin(place).is_some())
+                {
                     if tried.insert(lodger) {
                         stored = self.long_documents(members, &[lodger]).await?.remove(&lodger);
                     }
                     if stored.is_none() {
                         continue;
+                    }
+                }
+                if let Some((twin, stored)) = self.trail.twin(place).and_then(|twin| Some((twin, stored.clone()?))) {
+                    let (keyring, limits, version) =
+                        (self.trail.keyring.clone(), Limits::of(&members.roster), place.version.clone());
+                    if let Some(same) = offload(move || sealed_afresh(&keyring, limits, version, &twin, stored)).await {
+                        salvaged.insert(name, same);
+                        break;
                     }
                 }
                 let (is_current, mut version) =
@@ -179,6 +190,21 @@ impl Doubt {
     fn judge<T: Default>(self, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
         if self == Self::Fails { outcome } else { Ok(outcome.unwrap_or_default()) }
     }
+}
+
+/// The present document, from the `stored` bytes of its [twin](Trail::twin). `None` if the twin's record belies them.
+fn sealed_afresh(
+    keyring: &Keyring,
+    limits: Limits,
+    version: Version,
+    twin: &Opened,
+    stored: Vec<u8>,
+) -> Option<Salvaged> {
+    let packed = Packed::new(limits, twin.unpack(stored).ok()?.into()).ok()?;
+    let Sealed { seat, long, .. } = RecordSealer::new(keyring, &version.name).ok()?.seal(limits, b"", packed);
+    let is_same = Opened::new(keyring, limits, &version.name, &seat).ok()?.is_same_as(twin);
+    let (_, stored) = long.filter(|_| is_same)?;
+    Some(Salvaged { version: Version { seat, ..version }, is_current: true, stored: Some(stored.into()) })
 }
 
 /// `None` if the stripe is lost, or was coded so wrongly that nothing can be read of it.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Archive, Catalog, Coded, History, Lodger, Manifest, Name, NameKey, NameTag, RowId, Shelf, Stripe, Version, WideRow,
+    Archive, Catalog, Coded, History, Limits, Lodger, Manifest, Name, NameKey, NameTag, Opened, RowId, Shelf, Stripe,
+    Version, WideRow,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
@@ -17,9 +18,11 @@ use super::stretches::Stretch;
 
 pub struct Trail {
     scheme: Scheme,
-    keyring: Arc<Keyring>,
+    pub keyring: Arc<Keyring>,
     /// The names that are sought, with their [serials](serial) in the newest snapshot.
     serials: BTreeMap<Name, Option<u64>>,
+    /// What that snapshot has for those that are long.
+    lodgers: BTreeMap<Name, Lodger>,
     /// The newest entry of the log under which that snapshot keeps a version of each name.
     last_kept: BTreeMap<NameTag, u64>,
     /// And the oldest.
@@ -93,6 +96,7 @@ impl Trail {
             keyring,
             places: names.iter().map(|name| (name.clone(), Vec::from_iter(long(name)))).collect(),
             serials: names.iter().map(|name| (name.clone(), serial(newest, name))).collect(),
+            lodgers: names.iter().filter_map(|name| Some((name.clone(), long(name)?.lodger?))).collect(),
             last_kept,
             first_kept: archive.versions().rev().map(|kept| (kept.tag, kept.entry)).collect(),
             ever_purged: archive.purge_marks().collect(),
@@ -109,6 +113,14 @@ impl Trail {
     /// Whether the name has had those bytes ever since.
     pub fn is_current(&self, place: &Place) -> bool {
         self.serials.get(&place.version.name) == Some(&Some(place.serial))
+    }
+
+    /// Its record, if that calls it the name's present long document under another key, as before that was sealed afresh.
+    pub fn twin(&self, place: &Place) -> Option<Opened> {
+        let (name, limits) = (&place.version.name, Limits { slot_bytes: self.scheme.slot_bytes });
+        let (then, now) = place.lodger.zip(self.lodgers.get(name).copied()).filter(|(then, now)| then != now)?;
+        let [then, now] = [then, now].map(|lodger| Opened::new(&self.keyring, limits, name, &lodger.seat()).ok());
+        then.filter(|then| now.is_some_and(|now| then.is_same_as(&now)))
     }
 
     /// Takes in the stretch before the last.
@@ -157,7 +169,9 @@ impl Trail {
         purge(&mut places, &self.purged);
         self.note_purges(manifests);
         self.has_a_gap |= ends_in_a_gap;
-        places.retain(|place| !self.has_a_gap || self.is_current(place) || self.was_only_replaced(place));
+        places.retain(|place| {
+            !self.has_a_gap || self.is_current(place) || self.twin(place).is_some() || self.was_only_replaced(place)
+        });
         for place in places.into_iter().rev() {
             self.places.entry(place.version.name.clone()).or_default().push(place);
         }
