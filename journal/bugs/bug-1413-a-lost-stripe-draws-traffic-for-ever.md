@@ -6,7 +6,8 @@
 
 **Fix.** A server remembers which shares gave none, and asks those first. It fetches from the others only once one of them has a piece.
 
-**What failed.** Fetching from all whenever those shares took over 3.5 s to refuse. On crowded cores the library then still carried 3 to 9 MB a second.
+**What is left** is 3 to 9 MB a second, which we first put down to slow refusals. It is the relay's probes, each of which draws every sum of the 23 whole servers.
+So the case can exceed its 5 MB by chance, and cannot fail a run. A trial in which a blocked relay without readers sent no probes left 0.8.
 
 **Not chosen.** A back-off alone. One round of tries is 100 MB, so the pauses would have to last a minute, and the outage would outlast the disks' return by as long.
 
