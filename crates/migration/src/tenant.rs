@@ -65,6 +65,10 @@ pub fn migrate(
     create_folder(&new.join("published"))?;
     let cell = cells::drop_from_tenant(&new, &in_force)?;
     let new_tenant = Tenant::open(&new)?.unlock(passphrase)?;
+    // Not by the clock, since a repeated migration must come to the same files.
+    if let Ok(filed) = fs::metadata(tenant.join("published")).and_then(|folder| folder.modified()) {
+        new_tenant.date_roster(filed)?;
+    }
 
     let earlier = roster::convert(in_force, cell, version, old.snapshot())?;
     let export = exporting::export(library, &old, &earlier, &exported, progress)?;

@@ -1,6 +1,7 @@
 //! What the tenant's folder remembers from one command to the next, beside its rosters.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use lanternfold_node::settings::{read_toml, write_toml};
@@ -32,6 +33,11 @@ pub(super) struct Notes {
 }
 
 impl Tenant {
+    /// Dates the first roster of a folder that takes over from another.
+    pub fn date_roster(&self, filed: SystemTime) -> Result<()> {
+        self.note(|notes| notes.filed_unix_seconds = filed.duration_since(UNIX_EPOCH).ok().map(|age| age.as_secs()))
+    }
+
     /// Damage must not hold up a revocation, and without notes every command is only more careful.
     pub(super) fn notes(&self) -> Notes {
         read_toml(&self.dir.join(FILE)).unwrap_or_default()
