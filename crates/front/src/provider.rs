@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lanternfold_net::transport::http_client;
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE};
 use lanternfold_protocol::trust::{Credential, PublicKey, SignedIn, Signers, Web, unix_seconds};
 use lanternfold_protocol::warrant::SignIns;
@@ -163,7 +164,7 @@ pub fn read_authorities(file: Option<&Path>) -> Result<Option<Vec<reqwest::Certi
 
 /// Trusts these `authorities`, or else the system's.
 pub async fn fetch_keys(issuer: &str, authorities: Option<Vec<reqwest::Certificate>>, test: bool) -> Result<Published> {
-    let mut http = reqwest::Client::builder().timeout(FETCH_LIMIT).redirect(Policy::none());
+    let mut http = http_client().timeout(FETCH_LIMIT).redirect(Policy::none());
     if let Some(authorities) = authorities {
         http = http.tls_certs_only(authorities);
     }

@@ -191,7 +191,7 @@ impl Librarian {
         let members = self.membership.members();
         let reaches_servers = self.reaches_servers(&members);
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
-        status.trouble = status.trouble.or_else(|| self.membership.trouble());
+        status.trouble = status.trouble.or_else(|| self.membership.trouble()).or_else(|| self.register.trouble());
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
         if status.state == State::Ready
             && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LIMIT / 2)

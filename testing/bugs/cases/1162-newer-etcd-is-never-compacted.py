@@ -6,10 +6,10 @@ import http.client
 import http.server
 import json
 import threading
-import time
 
-from harness.rehearsal import Rehearsal, start_etcd
-from harness.scene import CONTROL, PORT, no_scene, text_of, verdict, write
+from harness.programs import must
+from harness.rehearsal import Rehearsal, etcdctl, start_etcd
+from harness.scene import CONTROL, PORT, text_of, verdict, wait_for, write
 
 
 class Proxy(http.server.BaseHTTPRequestHandler):
@@ -36,13 +36,22 @@ threading.Thread(
 start_etcd(options=["--quota-backend-bytes", 300000])
 library = Rehearsal(servers=10, librarian_options=["--etcd", f"http://127.0.0.1:{PORT + 97}"])
 
-expected, deadline = "1,000 uploads are stored, or doctor warns of etcd first", time.time() + 160
+
+def warns():
+    return "etcd" in library.admin("doctor").out + library.do("doctor", "librarian").out
+
+
+def ends_once_compacted():
+    must(etcdctl("compact", "200"))
+    return wait_for(lambda: not warns(), 60)
+
+
+expected = "1,000 uploads are stored, or doctor warns of etcd first, and only until that is compacted"
 for number in range(1, 1001):
-    time.time() < deadline or no_scene(f"only {number} uploads were made in time")
     done = library.writer("put", write("ruling.txt", f"version {number}"))
     if done.code:
         print(*[line for line in text_of("librarian.log").splitlines() if "compact" in line][:1])
         verdict(False, expected, f"no warning, and upload {number} gave {done}")
-    if number == 300 and "etcd" in library.admin("doctor").out + library.do("doctor", "librarian").out:
-        verdict(True, expected, "a warning")
+    if number == 300 and warns():
+        verdict(not CONTROL and ends_once_compacted(), expected, "a warning")
 verdict(True, expected, "all were stored")

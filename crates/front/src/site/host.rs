@@ -16,6 +16,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
+use lanternfold_net::transport::http_client;
 use lanternfold_protocol::timing::WRITER_CALL_LIMIT;
 use lanternfold_protocol::trust::PublicKey;
 use reqwest::{Certificate, Client, RequestBuilder, redirect};
@@ -34,7 +35,7 @@ struct Host {
 
 /// Serves each front below `/nodes/KEY`. The fronts' certificates may be signed by `authorities`.
 pub fn router(fronts: BTreeMap<PublicKey, String>, authorities: Vec<Certificate>) -> Result<Router> {
-    let http = Client::builder().http1_only().no_proxy().redirect(redirect::Policy::none()).timeout(WRITER_CALL_LIMIT);
+    let http = http_client().http1_only().no_proxy().redirect(redirect::Policy::none()).timeout(WRITER_CALL_LIMIT);
     let host = Host { fronts, http: http.tls_certs_only(authorities).build()? };
     let routes = Router::new().route("/nodes/{node}/v1/{*path}", get(pass_on).post(pass_on));
     Ok(routes.layer(DefaultBodyLimit::max(REQUEST_BYTES)).with_state(Arc::new(host)))

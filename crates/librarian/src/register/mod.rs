@@ -20,6 +20,11 @@ pub trait Register: Send + Sync {
     /// Over a network even `false` says only that the register has moved on, perhaps by way of `to`.
     /// A damaged value that this replaces is kept beside it, with `.damaged` added to the name.
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError>;
+
+    /// What its operator must mend before it stops working.
+    fn trouble(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Why the register could not be read or swapped.

@@ -36,6 +36,21 @@ pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     Ok(addresses)
 }
 
+/// Begins an HTTP client that finds its hosts in this way. Its own look-ups would end with each call that ran out of time.
+#[cfg(feature = "http")]
+pub fn http_client() -> reqwest::ClientBuilder {
+    use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+
+    struct Hosts;
+    impl Resolve for Hosts {
+        fn resolve(&self, name: Name) -> Resolving {
+            let address = format!("{}:0", name.as_str());
+            Box::pin(async move { Ok(Box::new(addresses_of(&address).await?.into_iter()) as Addrs) })
+        }
+    }
+    reqwest::Client::builder().dns_resolver(Hosts)
+}
+
 impl Host {
     async fn addresses(
         &self,

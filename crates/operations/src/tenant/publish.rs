@@ -17,7 +17,7 @@ use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Credential, EpochCause, Node, PublicKey, Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::departures::Departures;
 use super::succession::departed;
@@ -203,7 +203,7 @@ pub(super) async fn ask_strangers<'a, T>(
         replies.lock().expect("nothing panics under it").insert(peer.node.key, reply);
         Ok(())
     };
-    _ = timeout(NODE_PATIENCE, ask(network, strangers, note)).await;
+    _ = network.clock().within(NODE_PATIENCE, ask(network, strangers, note)).await;
     replies.into_inner().expect("nothing panics under it")
 }
 
@@ -325,7 +325,7 @@ pub(super) async fn ask<'a, T>(
         let peer = Peer::new(node.clone(), network.clone());
         let began = Instant::now();
         for _ in 0..3 {
-            match timeout(NODE_PATIENCE, call(&peer)).await.ok()? {
+            match peer.clock().within(NODE_PATIENCE, call(&peer)).await? {
                 // One that hangs up may be restarting. One that kept us waiting would only do so again.
                 Err(Refusal::Unreachable | Refusal::Broken) if began.elapsed() < CONNECT_LIMIT => {
                     sleep(Duration::from_millis(200)).await

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use lanternfold_net::transport::http_client;
 use parking_lot::Mutex;
 use reqwest::{Certificate, Client, Identity, StatusCode, Url};
 use serde_json::{Value, json};
@@ -38,7 +39,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(settings: &EtcdSettings) -> Result<Self, EtcdSettingsError> {
         let authorities = settings.ca.as_deref().map(|path| read(path, Certificate::from_pem_bundle));
-        let mut http = Client::builder().no_proxy().tls_certs_only(authorities.transpose()?.unwrap_or_default());
+        let mut http = http_client().no_proxy().tls_certs_only(authorities.transpose()?.unwrap_or_default());
         if let Some(path) = &settings.identity {
             http = http.identity(read(path, Identity::from_pem)?);
         }
@@ -62,6 +63,12 @@ impl Gateway {
         let token = self.post(member, "auth/authenticate", login, None).await?["token"].as_str().map(str::to_owned);
         self.token.lock().clone_from(&token);
         self.post(member, method, request, token).await
+    }
+
+    /// Has the next call log in anew. A token names a place in etcd's log, and a new or restored cluster does not
+    /// refuse it, but waits for that place without a reply.
+    pub fn log_out(&self) {
+        *self.token.lock() = None;
     }
 
     async fn post(&self, member: &Url, method: &str, request: &Value, token: Option<String>) -> Reply {
