@@ -283,7 +283,7 @@ impl NetworkHalf {
         let put = writer.put_with(name_of(name)?, document.into(), details, write.heading, earlier, text);
         let stored = self.half.run(put).await?;
         let receipt = self.written(stored.receipt);
-        if stored.lacks_text.is_some() {
+        if stored.lacks_text.is_some() && !write.only_if_same {
             _ = Reflect::set(&receipt, &"lacksText".into(), &told(stored.lacks_text));
         }
         Ok(receipt)

@@ -46,8 +46,8 @@ export interface Found {
 }
 
 const REFRESH_SECONDS = 300;
-/** The first pages of an ordinary document are drawn well within this time, in which nothing is sent. */
-const QUIET_MS = 1000;
+/** The first pages of an ordinary document are drawn well within this time, in which nothing is sent. A file that lies still so long has been saved. */
+export const QUIET_MS = 1000;
 const COMMAND_POLL_MS = 1000;
 /** For what needs only this computer: starting workers, opening the browser's storage, and asking the command. */
 const LOCAL_PATIENCE_MS = 15_000;

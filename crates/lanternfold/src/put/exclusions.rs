@@ -8,8 +8,9 @@ use lanternfold_client::Name;
 use regex::{Captures, Regex};
 
 /// One pattern, as it was typed and [in one case](folded). It matches letter by letter, in either case.
+/// Brackets and braces also stand for themselves, as in a folder `Doe [sealed]`.
 #[derive(Clone)]
-pub struct Pattern(Regex, Option<Regex>);
+pub struct Pattern(Vec<Regex>, Vec<Regex>);
 
 impl Pattern {
     pub fn new(text: &str) -> Result<Self> {
@@ -18,8 +19,10 @@ impl Pattern {
             true => text.trim_start_matches("./").trim_start_matches('/'),
             false => &format!("**/{text}"),
         };
+        let readings = [rooted, &Regex::new(r"[\[\]{}]")?.replace_all(rooted, "[$0]")];
+        let typed = [by_letters(rooted)?].into_iter().chain(by_letters(readings[1]).ok()).collect();
         // Folding may turn a range around, and a range needs none.
-        Ok(Self(by_letters(rooted)?, by_letters(&folded(rooted)).ok()))
+        Ok(Self(typed, readings.iter().filter_map(|reading| by_letters(&folded(reading)).ok()).collect()))
     }
 }
 
@@ -35,7 +38,7 @@ pub fn is_excluded(patterns: &[Pattern], path: &Path) -> bool {
     };
     let in_one_case = folded(&path);
     patterns.iter().any(|Pattern(typed, folded)| {
-        matches(typed, &path) || folded.as_ref().is_some_and(|folded| matches(folded, &in_one_case))
+        typed.iter().any(|typed| matches(typed, &path)) || folded.iter().any(|folded| matches(folded, &in_one_case))
     })
 }
 
@@ -72,6 +75,8 @@ mod tests {
             ("[а-я]ело", "ДЕЛО", "zело"),
             ("*.{bäk,tmp}", "c/d.BÄK", "c/d.bak"),
             ("./2019/**/草?.eml", "2019/a/b/草案.eml", "old/2019/草案.eml"),
+            ("Doe [sealed]", "a/DOE [Sealed]/b.txt", "Doe [open]"),
+            ("{old}/[2019] *.pdf", "{old}/[2019] Roe.pdf", "{old}/[2019] Roe.txt"),
             ("straße", "STRASSE", "strase"),
             ("yıldız-inci", "YILDIZ-İNCİ", "yıldız"),
             (r"a\\xe9", r"a\xe9", "aé"),

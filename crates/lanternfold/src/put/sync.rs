@@ -164,13 +164,22 @@ impl Sync {
         let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * gone.len()).count() < 2 * gone.len();
         let is_most =
             is_most_of_all || gone.len() > kept.len().max(FEW) || present.files.is_empty() && !gone.is_empty();
-        if is_most && !self.delete_most {
-            let why = format!(
+        // `Acme Inc.` may have been meant as a folder, and also begins `Acme Inc. v. Doe/`.
+        let is_open_ended = !prefix.is_empty() && !prefix.ends_with(['/', '-', '_', ':']);
+        let doubt = if let Some(first) = gone.first().filter(|_| is_open_ended) {
+            Some(format!(
+                "this would delete {:?}, which may only happen to begin with {prefix:?}. End a folder's prefix in /, or if you mean it, add --delete-most",
+                first.name
+            ))
+        } else {
+            is_most.then(|| format!(
                 "this would delete {} of {} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
                 gone.len(),
                 gone.len() + kept.len(),
                 self.folder.display()
-            );
+            ))
+        };
+        if let Some(why) = doubt.filter(|_| !self.delete_most) {
             require!(self.dry_run, "nothing was changed: {why}");
             eprintln!("lanternfold: {why}");
         }

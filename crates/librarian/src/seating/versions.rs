@@ -42,7 +42,8 @@ impl SeatingPlan<'_> {
             EarlierDetails::Keep => may_guess_again,
             _ => false,
         };
-        (has_other_details || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
+        let would_lose_text = old.text.is_some() && put.text.is_none() && put.earlier != EarlierDetails::Clear;
+        (has_other_details || would_lose_text || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
     }
 
     /// Seals the [standing](Self::standing) version of a name under the newest generation. It keeps its seat and its serial.
@@ -105,20 +106,27 @@ impl Put {
         self.earlier == EarlierDetails::Repeat
     }
 
+    /// Whether its writer wants only to learn that the document is there, and to give it what it lacks.
+    fn is_a_question(&self) -> bool {
+        self.must_be_a_repeat() && !self.is_reseal
+    }
+
     /// Whether there is nothing to do, given that its [rival](SeatingPlan::rival_of) has the same bytes.
     pub fn leaves(&self, rival: &Self) -> bool {
         let adds_text = self.text.is_some() && rival.text.is_none();
         // Of a rival that came in chunks, that is only its writer's word.
         let is_known = !self.long().is_some_and(|long| matches!(long.supply, Supply::Shelved(_)));
         // A PDF's text goes with its PDF, as an upload must not.
-        self.is_one_of_many
-            && !rival.document.entry.is_text
+        if rival.document.entry.is_text {
+            return self.is_a_question();
+        }
+        (self.is_one_of_many || self.is_a_question())
             && is_known
             && !adds_text
             && self.details_as_repeat(&rival.details) == rival.details
     }
 
-    /// The put that keeps the details of its [rival](SeatingPlan::rival_of), if the two have the same bytes.
+    /// The put that keeps the details and the text of its [rival](SeatingPlan::rival_of), if the two have the same bytes.
     pub fn as_repeat_of(&self, rival: Version, scheme: &Scheme, keyring: &Keyring) -> Option<Self> {
         let (own, limits) = (self.to_version(|new| new.document.clone()), Limits { slot_bytes: scheme.slot_bytes });
         let are_same = |name: &Name, seats: [&Bytes; 2]| {
@@ -133,7 +141,13 @@ impl Put {
         let is_same = are_same(self.name(), [&own.seat, &rival.seat])
             && (self.earlier != EarlierDetails::Clear || has_same_text());
         let details = self.details_as_repeat(&rival.details);
-        is_same.then(|| Self { details, earlier: EarlierDetails::Clear, ..self.clone() })
+        // This writer may have been unable to read the text that another could.
+        let keeps_text = self.is_a_question() || self.text.is_none() && self.earlier != EarlierDetails::Clear;
+        is_same.then(|| {
+            let kept = (keeps_text && rival.text.is_some()).then(|| Self::of_version(scheme, keyring, rival)?.text);
+            let text = kept.flatten().or_else(|| self.text.clone());
+            Self { details, text, earlier: EarlierDetails::Clear, ..self.clone() }
+        })
     }
 
     /// What the name is known by afterwards, if it had the same bytes with the `earlier` details. The same bytes would only

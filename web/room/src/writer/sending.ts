@@ -1,8 +1,8 @@
 /** Makes one change, and says what became of it. Nothing here looks at which collection is chosen. */
 
 import { type Caution, type Details, ReaderError, type Receipt, vet } from "@lanternfold/reader";
-import { number, size } from "../dom.ts";
-import type { Library } from "../library.ts";
+import { number, size, sleep } from "../dom.ts";
+import { type Library, QUIET_MS } from "../library.ts";
 import type { Place, Version } from "../search/index.ts";
 import type { Viewer } from "../viewer/index.ts";
 import { areSame, givenIn } from "./details.ts";
@@ -57,6 +57,16 @@ export async function send(library: Library, viewer: Promise<Viewer>, change: Ch
   return outcome;
 }
 
+/** Chromium refuses a file that has changed since it was chosen. Firefox gives whatever has been saved of it so far. */
+async function readAtRest(file: File): Promise<Uint8Array<ArrayBuffer>> {
+  const read = async () => new Uint8Array(await file.arrayBuffer());
+  const [chosen, age, first] = [file.size, Date.now() - file.lastModified, await read()];
+  const bytes = Math.abs(age) < QUIET_MS ? await sleep(QUIET_MS).then(read) : first;
+  if (first.length === chosen && bytes.length === chosen && (bytes === first || bytes.every((it, at) => it === first[at])))
+    return bytes;
+  throw new ReaderError("input", "it has changed since it was chosen; add it again once it is saved");
+}
+
 async function store(library: Library, viewer: Viewer, file: File, change: Change): Promise<Outcome> {
   const { name, over, details, keepDetails, isInsisted } = change;
   if (file.size > library.about.documentBytes) return failed(tooLarge(file.size, library.about.documentBytes));
@@ -67,7 +77,7 @@ async function store(library: Library, viewer: Viewer, file: File, change: Chang
   const mayBeSame = ({ bytes, outdated }: Version) => outdated || bytes === file.size;
   if (holder && !mayBeSame(holder)) return { is: "taken", by: holder };
 
-  const bytes = new Uint8Array(await file.arrayBuffer());
+  const bytes = await readAtRest(file);
   let pdf = await viewer.inspect(bytes, HEADING_PAGES);
   // Apart from the first pages, since a later one that is too hard to read does not make the file useless.
   if (pdf?.pages.length === HEADING_PAGES)
