@@ -152,10 +152,10 @@ paths:
         parameter that is not listed here and one that is not UTF-8 each give 400.
       parameters:
         - { $ref: "#/components/parameters/IfMatch" }
-        - { name: title, in: query, schema: { type: string, maxLength: 400 } }
+        - { name: title, in: query, description: At most 400 bytes of UTF-8, schema: { type: string, maxLength: 400 } }
         - { name: citations, in: query, schema: { type: string }, description: "Up to 6, with semicolons between them" }
-        - { name: docket, in: query, schema: { type: string, maxLength: 64 } }
-        - { name: court, in: query, schema: { type: string, maxLength: 128 } }
+        - { name: docket, in: query, description: At most 64 bytes of UTF-8, schema: { type: string, maxLength: 64 } }
+        - { name: court, in: query, description: At most 128 bytes of UTF-8, schema: { type: string, maxLength: 128 } }
         - { name: date, in: query, schema: { type: string }, description: "`2012-03-21`, or a year alone" }
         - { name: custom, in: query, schema: { type: string }, description: "Up to 4 fields of your own, as `Matter: 24-117; Client: Ortiz`" }
         - name: clear_details
