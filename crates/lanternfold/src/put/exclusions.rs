@@ -19,7 +19,9 @@ impl Pattern {
             true => text.trim_start_matches("./").trim_start_matches('/'),
             false => &format!("**/{text}"),
         };
-        let readings = [rooted, &Regex::new(r"[\[\]{}]")?.replace_all(rooted, "[$0]")];
+        let as_itself =
+            |found: &Captures| if found[0].len() == 1 { format!("[{}]", &found[0]) } else { found[0].into() };
+        let readings = [rooted, &Regex::new(r"\\.|[\[\]{}]")?.replace_all(rooted, as_itself)];
         let typed = [by_letters(rooted)?].into_iter().chain(by_letters(readings[1]).ok()).collect();
         // Folding may turn a range around, and a range needs none.
         Ok(Self(typed, readings.iter().filter_map(|reading| by_letters(&folded(reading)).ok()).collect()))
@@ -77,6 +79,7 @@ mod tests {
             ("./2019/**/草?.eml", "2019/a/b/草案.eml", "old/2019/草案.eml"),
             ("Doe [sealed]", "a/DOE [Sealed]/b.txt", "Doe [open]"),
             ("{old}/[2019] *.pdf", "{old}/[2019] Roe.pdf", "{old}/[2019] Roe.txt"),
+            (r"*\[sealed\]*", "Doe [sealed].txt", "Exhibit [A].txt"),
             ("straße", "STRASSE", "strase"),
             ("yıldız-inci", "YILDIZ-İNCİ", "yıldız"),
             (r"a\\xe9", r"a\xe9", "aé"),

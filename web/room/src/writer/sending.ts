@@ -62,7 +62,11 @@ async function readAtRest(file: File): Promise<Uint8Array<ArrayBuffer>> {
   const read = async () => new Uint8Array(await file.arrayBuffer());
   const [chosen, age, first] = [file.size, Date.now() - file.lastModified, await read()];
   const bytes = Math.abs(age) < QUIET_MS ? await sleep(QUIET_MS).then(read) : first;
-  if (first.length === chosen && bytes.length === chosen && (bytes === first || bytes.every((it, at) => it === first[at])))
+  if (
+    first.length === chosen &&
+    bytes.length === chosen &&
+    (bytes === first || bytes.every((it, at) => it === first[at]))
+  )
     return bytes;
   throw new ReaderError("input", "it has changed since it was chosen; add it again once it is saved");
 }
