@@ -1,6 +1,6 @@
 # Bug 1183: unchanged files were stored again, which fills the archive
 
-**Partly fixed.** Found by a review of the clients, made within the project, and by [breaking collections](../measurements/breaking-collections-and-look-ups.md#what-broke).
+**Fixed.** Found by a review of the clients, made within the project, and by [breaking collections](../measurements/breaking-collections-and-look-ups.md#what-broke).
 
 | When | Cause | State |
 | --- | --- | --- |
@@ -11,9 +11,9 @@
 For the last, the librarian has only the first writer's word for what the stored chunks hold. To believe that would let a stolen writer's key plant a forgery that no `sync` ever mends, and a test of the simulation forbids it.
 So a device that does not know such a document, and has a file of its length, retrieves its stub. It encrypts the file under the stub's key, and compares the digest, which readers verify too.
 
-**What is left.** `import` keeps no ledger and does not compare, so it stores such a file again.
+`import` keeps no ledger, and compares each such file (`import/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written.
 
 **Tests.** `the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off`, `busy-library-makes-sync-store-again.py` and `keep-details-rewrites-unchanged-files.py`.
 Also `two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone` and `1183-two-devices-sync-a-large-file-for-ever.py`.
 
-**Cost.** A writer opens each of its commits' names once, and makes one retrieval for each such file that is new to it.
+**Cost.** A writer opens each of its commits' names once, and makes one retrieval for each such file that is new to it. `import` makes one for every such file.

@@ -1,5 +1,6 @@
 //! Filling a library with any number of documents. Unlike `put` it lists nothing beforehand, and a repeat stores nothing twice.
 
+mod held;
 mod notes;
 mod source;
 
@@ -23,6 +24,7 @@ use lanternfold_protocol::trust::{Credential, Digest};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
+use self::held::Comparer;
 use self::notes::{Done, Notes};
 use self::source::{Document, Found};
 use crate::exit::{self, Code};
@@ -51,7 +53,7 @@ pub struct Import {
     /// Likewise its text. Its details are in `title`, `citations`, `docket`, `court` and `date`, or else are guessed
     #[arg(long, value_delimiter = ',', default_value = Layout::TEXTS, value_name = "FIELD,...")]
     text_field: Vec<String>,
-    /// How a CSV writes a double quote within a value [default: as its rows show]
+    /// How a CSV writes a double quote within a value, or `none` if it quotes no value [default: as its rows show]
     #[arg(long, value_parser = quotings())]
     quoting: Option<Quoting>,
     #[arg(skip)]
@@ -59,8 +61,12 @@ pub struct Import {
 }
 
 fn quotings() -> impl TypedValueParser<Value = Quoting> {
-    let words = PossibleValuesParser::new(["doubled", "backslash"]);
-    words.map(|word| if word == "doubled" { Quoting::Doubled } else { Quoting::Backslash })
+    let words = PossibleValuesParser::new(["doubled", "backslash", "none"]);
+    words.map(|word| match &*word {
+        "doubled" => Quoting::Doubled,
+        "backslash" => Quoting::Backslash,
+        _ => Quoting::None,
+    })
 }
 
 /// What sends the documents.
@@ -69,6 +75,14 @@ struct Sender {
     pdfs: Sandbox,
     window: Window,
     prospects: Prospects,
+    comparer: Comparer,
+}
+
+/// A document that the library has.
+struct Sent {
+    snapshot: u64,
+    last_serial: u64,
+    cautions: Vec<Caution>,
 }
 
 /// What has become of them so far.
@@ -90,6 +104,7 @@ impl Import {
             pdfs: Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE)),
             window: Window::new(retrievals_per_second),
             prospects: Prospects::default(),
+            comparer: Comparer::default(),
         };
         let job =
             encode(&(profile.library, absolute(&self.source)?.to_string_lossy(), &self.prefix, &session.collection));
@@ -149,15 +164,15 @@ impl Import {
         let send_all = async {
             let mut outcomes = std::pin::pin!(found.map(send).buffer_unordered(sender.window.writes));
             while let Some(outcome) = outcomes.next().await {
-                let Some((document, (stored, cautions))) = outcome? else { continue };
+                let Some((document, Sent { snapshot, last_serial, cautions })) = outcome? else { continue };
                 for caution in cautions {
                     progress.suspend(|| eprintln!("lanternfold: {}: {caution}", document.place));
                 }
                 if document.may_be_cut_short {
                     progress.suspend(|| eprintln!("lanternfold: {}: {UNENDED}", document.title()));
                 }
-                document.note.map_or(Ok(()), |note| notes.add(note, stored.last_serial))?;
-                Stored::note(&receipts, stored.snapshot);
+                document.note.map_or(Ok(()), |note| notes.add(note, last_serial))?;
+                Stored::note(&receipts, snapshot);
                 let mut tally = tally.borrow_mut();
                 (tally.stored, tally.bytes) = (tally.stored + 1, tally.bytes + document.bytes);
                 fresh.extend(document.into_fresh_file());
@@ -188,16 +203,20 @@ impl Import {
 }
 
 impl Sender {
-    async fn send(&self, document: &mut Document) -> Result<(lanternfold_client::Stored, Vec<Caution>)> {
-        let Self { client, pdfs, window, prospects } = self;
+    async fn send(&self, document: &mut Document) -> Result<Sent> {
+        let Self { client, pdfs, window, prospects, comparer } = self;
         let _room = window.room_for(document.bytes, client.limits()).await?;
         let bytes = document.read(client.limits()).await?;
         let Document { name, details, .. } = &*document;
         let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
+        if let Some(snapshot) = comparer.snapshot_with(client, prospects, document, &bytes).await {
+            return Ok(Sent { snapshot, last_serial: 0, cautions: Vec::from_iter(caution) });
+        }
         let (earlier, text) = (EarlierDetails::LeaveIfSame, || pdfs.text(bytes.clone()));
         let put = || client.put_with(name.clone(), bytes.clone(), details.clone(), heading.clone(), earlier, text());
         let stored = prospects.in_turn(put).await?;
-        Ok((stored, caution.into_iter().chain(stored.lacks_text).collect()))
+        let cautions = caution.into_iter().chain(stored.lacks_text).collect();
+        Ok(Sent { snapshot: stored.snapshot, last_serial: stored.last_serial, cautions })
     }
 }
 

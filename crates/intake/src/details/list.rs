@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use lanternfold_client::Name;
 use lanternfold_protocol::trust::Digest;
 
+use super::dates::DateOrders;
 use super::row::{self, EntryError, Row, resolved};
 use super::table::{self, Entry, Place};
 
@@ -90,13 +91,14 @@ impl List {
         if list.export.is_none() {
             list.unread_columns = row::unread_columns(&entries);
         }
-        let habits = row::date_habits(&entries);
+        let mut orders = DateOrders::default();
+        places.iter().zip(&entries).for_each(|(place, entry)| _ = orders.note(place.table, entry));
         let spellings = BTreeSet::from_iter(
             entries.iter().filter(|_| list.export.is_some()).filter_map(|it| it.get("name")?.as_str()),
         );
         for (at, entry) in entries.iter().enumerate() {
             let wrong = |why| ListError::Entry(places[at], why);
-            let mut row = Row::read(entry, path, habits).map_err(wrong)?;
+            let mut row = Row::read(entry, path, orders.habits(places[at].table, entry)).map_err(wrong)?;
             // That is how somebody says that it is a text.
             let moved = list.in_other(&row).map(|hash| format!("other-texts/{hash}"));
             row.file = moved.filter(|moved| path.with_file_name(moved).is_file()).or(row.file);

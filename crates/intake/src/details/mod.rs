@@ -1,6 +1,7 @@
 //! Where a document's details come from when it is uploaded: a writer's [`List`], and otherwise its heading, which the
 //! librarian reads.
 
+pub(crate) mod dates;
 mod list;
 pub(crate) mod row;
 pub(crate) mod table;

@@ -62,6 +62,11 @@ pub enum EntryError {
     ExtraCell(String),
     #[error("a double quote opens a value and is never closed; within a value, write a double quote twice")]
     OpenQuote,
+    #[error(
+        "a value begins with a double quote and goes on after the next; put double quotes around all of it, and write \
+         those within it twice"
+    )]
+    StrayQuote,
     #[error("{0:?} has a backslash as an escape; put double quotes around the value, and write those within it twice")]
     Backslash(String),
     #[error("`{}` has an object in it whose meaning is not known; give it as plain text", .0.escape_debug())]
@@ -174,14 +179,10 @@ fn text_in(cells: &[(Column, &Value)], wanted: Column) -> Option<String> {
 
 /// Those that mean something and are not empty. Of two that mean the same, the preferred heading comes first.
 fn cells(entry: &Entry) -> Vec<(Column, &Value)> {
-    let known = entry.iter().filter_map(|(heading, value)| Some((Column::headed(heading)?, value)));
-    let mut cells: Vec<_> = known.filter(|(_, value)| text_of(value).is_some_and(|text| !text.is_empty())).collect();
-    cells.sort_by_key(|&((_, rank), _)| rank);
-    cells.into_iter().map(|((column, _), value)| (column, value)).collect()
-}
-
-pub(super) fn date_habits(entries: &[Entry]) -> DateHabits {
-    DateHabits::shown_by(entries.iter().flat_map(dates))
+    let known = entry.iter().filter_map(|(heading, value)| Some((Column::headed(heading)?, heading, value)));
+    let mut cells: Vec<_> = known.filter(|(.., value)| text_of(value).is_some_and(|text| !text.is_empty())).collect();
+    cells.sort_by_key(|&((_, rank), heading, _)| (rank, heading.len()));
+    cells.into_iter().map(|((column, _), _, value)| (column, value)).collect()
 }
 
 /// As they were written.

@@ -1,5 +1,6 @@
 //! Cuts a list of details into entries, whether it is JSON or a table as people and spreadsheets save one.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::LazyLock;
@@ -8,6 +9,7 @@ use regex::Regex;
 use serde_json::{Map, Value};
 
 use super::{EntryError, ListError};
+use crate::records::has_a_stray_quote;
 
 pub const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A title, notes and empty rows may stand above the heading.
@@ -27,6 +29,8 @@ pub struct Place {
     entry: usize,
     /// In a table.
     line: Option<u64>,
+    /// It differs for each of several tables that were joined.
+    pub(super) table: usize,
 }
 
 /// What a column means.
@@ -94,24 +98,55 @@ pub fn entries(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
         Some('{') => serde_json::Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?,
         Some(_) => return of_table(text),
     };
-    Ok((1..).map(|entry| Place { entry, line: None }).zip(entries).collect())
+    Ok((1..).map(|entry| Place { entry, line: None, table: 0 }).zip(entries).collect())
 }
 
-/// The heading is the row that has the most known columns, by whichever separator gives that.
+/// Lists may have been joined, even if their separators differ.
 fn of_table(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
-    let lines = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
-    let candidates = SEPARATORS.into_iter().flat_map(|separator| {
-        let starts =
-            lines.split_inclusive('\n').scan(0, |at, line| Some((std::mem::replace(at, *at + line.len()), line)));
-        starts.take(HEADING_WITHIN_ROWS).filter_map(move |(at, line)| {
-            let row = rows(line, separator).next()?.1;
-            let known: Vec<_> = row.iter().filter_map(|cell| Column::headed(cell)).collect();
-            known.iter().any(|(column, _)| column.tells_the_document()).then_some((known.len(), at, separator))
-        })
+    let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
+    let lines = Vec::from_iter(text.split_inclusive('\n'));
+    let (mut entries, mut next) = (Vec::new(), Some(first_heading(&lines).ok_or(ListError::NoHeading)?));
+    while let Some((start, separator)) = next {
+        let mut others = (start + 1..lines.len()).filter(|&at| !lines[at].contains(separator as char));
+        next = others.find_map(|at| Some((at, heading_in(lines[at]).filter(|&(known, _)| known > 1)?.1)));
+        let table = lines[start..next.map_or(lines.len(), |(end, _)| end)].concat() + END;
+        add_entries(table, separator, start as u64, &mut entries)?;
+    }
+    Ok(entries)
+}
+
+/// How many known columns a line has, by the separator that gives the most, if one of them tells the document.
+fn heading_in(line: &str) -> Option<(usize, u8)> {
+    let readings = SEPARATORS.into_iter().filter_map(|separator| {
+        let known = Vec::from_iter(rows(line, separator).next()?.1.iter().filter_map(|cell| Column::headed(cell)));
+        known.iter().any(|(column, _)| column.tells_the_document()).then_some((known.len(), separator))
     });
-    let best = candidates.min_by_key(|&(known, at, _)| (std::cmp::Reverse(known), at));
-    let (_, start, separator) = best.ok_or(ListError::NoHeading)?;
-    let (lines_above, mut table) = (lines[..start].lines().count() as u64, [&lines[start..], END].concat());
+    readings.min_by_key(|&(known, _)| Reverse(known))
+}
+
+/// The line that has the most known columns and its separator, unless one further up heads rows of its own.
+fn first_heading(lines: &[&str]) -> Option<(usize, u8)> {
+    let headings = Vec::from_iter(lines.iter().take(HEADING_WITHIN_ROWS).map(|line| heading_in(line)));
+    let most = headings.iter().flatten().map(|&(known, _)| known).max()?;
+    // A note such as `Name,Jo,Date,2024` has a figure.
+    let heads_rows = |at: usize| {
+        let below = (at + 1..headings.len()).find(|&below| lines[below].contains(char::is_alphanumeric));
+        let has_a_figure =
+            lines[at].split(SEPARATORS.map(char::from)).any(|it| it.trim().starts_with(char::is_numeric));
+        below.is_some_and(|below| headings[below].is_none()) && !has_a_figure
+    };
+    headings.iter().enumerate().find_map(|(at, heading)| {
+        heading.filter(|&(known, _)| known == most || known > 1 && heads_rows(at)).map(|(_, separator)| (at, separator))
+    })
+}
+
+/// Of lists with one separator, from the first one's heading on.
+fn add_entries(
+    mut table: String,
+    separator: u8,
+    lines_above: u64,
+    entries: &mut Vec<(Place, Entry)>,
+) -> Result<(), ListError> {
     let spaced = format!("{} ", separator as char);
     if table.lines().next().is_some_and(|heading| heading.contains(&spaced)) {
         // A quote counts only at the very start of a cell.
@@ -121,25 +156,28 @@ fn of_table(text: &str) -> Result<Vec<(Place, Entry)>, ListError> {
 
     let is_blank =
         |cells: &[String]| cells == [END] || cells.iter().all(|cell| cell.chars().all(|c| "-=:".contains(c)));
-    let rows = Vec::from_iter(rows(&table, separator).filter(|(_, cells)| !is_blank(cells)));
-    let (mut entries, mut rest) = (Vec::new(), &rows[..]);
-    // Lists may have been joined.
-    while let [(_, headings), below @ ..] = rest {
+    let rows = Vec::from_iter(rows(&table, separator).filter(|(_, cells, _)| !is_blank(cells)));
+    let mut rest = &rows[..];
+    while let [(_, headings, _), below @ ..] = rest {
         let own;
         (own, rest) =
-            below.split_at(below.iter().take_while(|(_, cells)| !is_another_heading(cells, headings)).count());
+            below.split_at(below.iter().take_while(|(_, cells, _)| !is_another_heading(cells, headings)).count());
         // Some programs end every row with a separator. In one row alone, it comes of a separator within a value.
-        let fewest = own.iter().map(|(_, cells)| cells.len()).min().filter(|_| own.len() > 1);
+        let fewest = own.iter().map(|(_, cells, _)| cells.len()).min().filter(|_| own.len() > 1);
         let titled = &headings[..headings.iter().rposition(|heading| !heading.is_empty()).map_or(0, |last| last + 1)];
-        for (line, cells) in own {
-            let place = Place { entry: entries.len() + 1, line: Some(lines_above + line) };
+        let table = entries.len();
+        for (line, cells, written) in own {
+            let place = Place { entry: entries.len() + 1, line: Some(lines_above + line), table };
+            if has_a_stray_quote(written.as_bytes(), separator) {
+                return Err(ListError::Entry(place, EntryError::StrayQuote));
+            }
             let fits = cells.len() <= headings.len().max(fewest.unwrap_or(0));
             let entry = entry(titled, cells.clone())
                 .and_then(|entry| fits.then_some(entry).ok_or(EntryError::ExtraCell(String::new())));
             entries.push((place, entry.map_err(|why| ListError::Entry(place, why))?));
         }
     }
-    Ok(entries)
+    Ok(())
 }
 
 /// Whether a row has a heading that tells the document, and either one where it should name a file or all of the `last`.
@@ -153,18 +191,20 @@ fn is_another_heading(cells: &[String], last: &[String]) -> bool {
             || last.iter().filter_map(column).all(|old| known.contains(&old)))
 }
 
-/// Each with the number of its line.
-fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>)> {
+/// Each with the number of its line, and as it was written.
+fn rows(table: &str, separator: u8) -> impl Iterator<Item = (u64, Vec<String>, &str)> {
     // Where quotes are doubled, none after a backslash is followed by more of the value.
     let goes_on = |after: &str| !after.starts_with([separator as char, '"', '\n']);
     let escape = table.split("\\\"").skip(1).any(goes_on).then_some(b'\\');
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(separator).escape(escape).has_headers(false).flexible(true);
-    reader.from_reader(table.as_bytes()).into_records().map(move |row| {
-        let row = row.expect("a text in memory, with rows of any length, is always read");
+    let mut records = reader.from_reader(table.as_bytes()).into_records();
+    std::iter::from_fn(move || {
+        let row = records.next()?.expect("a text in memory, with rows of any length, is always read");
         let at = row.position().expect("the reader notes it");
         let empty_lines = table[at.byte() as usize..].bytes().take_while(|&byte| byte == b'\n').count();
-        (at.line() + empty_lines as u64, row.iter().map(|cell| cell.trim().to_owned()).collect())
+        let written = &table[at.byte() as usize + empty_lines..records.reader().position().byte() as usize];
+        Some((at.line() + empty_lines as u64, row.iter().map(|cell| cell.trim().to_owned()).collect(), written))
     })
 }
 

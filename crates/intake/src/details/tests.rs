@@ -113,7 +113,7 @@ fn a_table_that_may_be_misread_is_refused_with_the_line_the_value_and_the_fix() 
 fn the_day_of_decision_beats_a_bare_date_and_a_column_that_loses_is_named() {
     let table = "name,Title,Case Name,Date,Date Decided,Year,Clerk\na,Roe v. Ash,Roe v. Ash,2024-01-20,2019-02-13,,Jo";
     let entries = Vec::from_iter(super::table::entries(table).unwrap().into_iter().map(|(_, entry)| entry));
-    let row = super::row::Row::read(&entries[0], "list".as_ref(), super::row::date_habits(&entries)).unwrap();
+    let row = super::row::Row::read(&entries[0], "list".as_ref(), Default::default()).unwrap();
     assert_eq!(row.fields.date.unwrap().to_string(), "2019-02-13");
     assert_eq!(super::row::unread_columns(&entries), ["Clerk", "Date"]);
 }
@@ -124,4 +124,30 @@ fn a_list_whose_encoding_is_not_known_is_refused_with_the_cause() {
     assert!(macintosh.starts_with("line 2: `JosŽ` looks garbled") && macintosh.contains("CSV UTF-8"), "{macintosh}");
     let unmarked = Vec::from_iter("name,title\na,Peña".encode_utf16().flat_map(u16::to_le_bytes));
     assert!(details_from(unmarked).unwrap_err().contains("UTF-16 with no byte order mark"));
+}
+
+#[test]
+fn each_of_several_joined_lists_is_read_whichever_has_more_columns() {
+    let own = "name,title\nsub/Ibáñez.txt,Ash v. Elm\n";
+    for other in ["name,title,court\nb,B,Utah\n", "name;title;court\nb;B;Utah\n", "title\tname\nB\tb\n"] {
+        for joined in
+            [[own, other].concat(), [other, own].concat(), ["Name,Jo,Date,2024\nDraft\n", other, own].concat()]
+        {
+            assert_eq!(details_from(&joined).map(|it| it.title), Ok(Some("Ash v. Elm".into())), "{joined}");
+        }
+    }
+}
+
+#[test]
+fn a_list_takes_no_order_of_day_and_month_from_another_list_or_spelling() {
+    for above in ["a,21/3/2012\nname,date", "a,21.3.2012"] {
+        let why = details_from(format!("name,date\n{above}\nsub/Ibáñez.txt,4/5/2012\n")).unwrap_err();
+        assert!(why.contains("may be 2012-04-05 or 2012-05-04"), "{why}");
+    }
+}
+
+#[test]
+fn a_title_that_begins_with_a_quoted_word_does_not_lose_its_quotes() {
+    let why = details_from("name\ttitle\nsub/Ibáñez.txt\t\"Kit\" Oak v. Elm\n").unwrap_err();
+    assert!(why.starts_with("line 2 (entry 1): a value begins with a double quote"), "{why}");
 }

@@ -14,6 +14,8 @@ pub enum Quoting {
     Doubled,
     /// After a backslash, and a backslash likewise, as CourtListener's bulk files do.
     Backslash,
+    /// As it is, since no value is quoted.
+    None,
 }
 
 #[derive(PartialEq)]
@@ -35,20 +37,23 @@ pub struct Cell {
 pub struct Tally {
     /// By how many rows doubled quotes lead.
     lead: i32,
+    pub given: Option<Quoting>,
 }
 
 impl Tally {
     /// From here on, rows are read in one way alone.
     const DECISIVE: i32 = 16;
 
-    pub fn given(quoting: Quoting) -> Self {
-        Self { lead: if quoting == Quoting::Doubled { Self::DECISIVE } else { -Self::DECISIVE } }
+    pub fn new(given: Option<Quoting>) -> Self {
+        Self { lead: 0, given }
     }
 
     /// The row at the start of `input`. A row that is sound only in the way that most are not is refused.
     pub fn read(&mut self, input: &[u8], is_all: bool, separator: u8) -> Result<Cells, Fault> {
         let read = |quoting| Cells::read(input, is_all, separator, quoting);
-        if self.lead.abs() >= Self::DECISIVE {
+        if let Some(given) = self.given {
+            return read(given);
+        } else if self.lead.abs() >= Self::DECISIVE {
             return read(if self.lead > 0 { Quoting::Doubled } else { Quoting::Backslash });
         }
         let (doubled, backslash) = (read(Quoting::Doubled), read(Quoting::Backslash));
@@ -69,7 +74,7 @@ impl Cells {
     pub fn read(input: &[u8], is_all: bool, separator: u8, quoting: Quoting) -> Result<Self, Fault> {
         let (mut values, mut rest) = (Vec::new(), input);
         loop {
-            if let Some(inside) = without_spaces(rest).strip_prefix(b"\"") {
+            if let Some(inside) = without_spaces(rest).strip_prefix(b"\"").filter(|_| quoting != Quoting::None) {
                 let (value, after) = quoted(inside, is_all, quoting)?;
                 values.push(Cell { bytes: value, is_quoted: true });
                 rest = without_spaces(after);
@@ -96,6 +101,12 @@ impl Cells {
     const MOST: usize = 1 << 14;
 }
 
+/// Whether some value of a whole row goes on after its closing quote, in either way of quoting.
+pub fn has_a_stray_quote(row: &[u8], separator: u8) -> bool {
+    let read = |quoting| Cells::read(row, true, separator, quoting);
+    matches!(read(Quoting::Doubled), Err(Fault::Wrong(RecordError::StrayQuote))) && read(Quoting::Backslash).is_err()
+}
+
 fn without_spaces(bytes: &[u8]) -> &[u8] {
     &bytes[bytes.iter().take_while(|&&byte| byte == b' ').count()..]
 }
@@ -105,7 +116,7 @@ fn quoted(mut rest: &[u8], is_all: bool, quoting: Quoting) -> Result<(Vec<u8>, &
     let (mut value, cut_off) = (Vec::new(), || if is_all { RecordError::CutOff.into() } else { Fault::Incomplete });
     loop {
         let at = match quoting {
-            Quoting::Doubled => memchr(b'"', rest),
+            Quoting::Doubled | Quoting::None => memchr(b'"', rest),
             Quoting::Backslash => memchr2(b'"', b'\\', rest),
         };
         let (plain, special) = rest.split_at(at.ok_or_else(cut_off)?);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 
+use super::bare::Signs;
 use super::cells::Tally;
 use super::input::Input;
 use super::joins::{self, Join};
@@ -17,12 +18,15 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 pub struct Entries<R> {
     input: Input<R>,
     /// JSON has none.
-    heading: Option<Heading>,
+    pub heading: Option<Heading>,
     pub tally: Tally,
     pub is_piped: bool,
     /// How many rows of the first table have had each number of cells.
     pub widths: BTreeMap<usize, usize>,
-    is_first_table: bool,
+    /// Of the table that is being read, from 0.
+    pub table: usize,
+    /// For each table.
+    pub signs: BTreeMap<usize, Signs>,
     /// Whether the last row lacked its line break.
     pub was_unended: bool,
     /// Whether it had quotes around every value.
@@ -47,7 +51,8 @@ impl<R: Read> Entries<R> {
             tally,
             is_piped: false,
             widths: BTreeMap::new(),
-            is_first_table: true,
+            table: 0,
+            signs: BTreeMap::new(),
             was_unended: false,
             was_all_quoted: None,
             above: Vec::new(),
@@ -106,7 +111,8 @@ impl<R: Read> Entries<R> {
         self.input.look_ahead(Heading::MOST_BYTES)?;
         if let Some((join, bytes)) = joins::find(layout, heading, &self.above, self.input.ahead()) {
             self.input.pass(bytes);
-            (self.is_first_table, self.above, self.code_page, self.doubt) = Default::default();
+            self.table += 1;
+            (self.above, self.code_page, self.doubt) = Default::default();
             match join {
                 Join::Heading(next) => self.heading = Some(next),
                 Join::Perhaps => self.doubt = Some(self.input.line),
@@ -119,13 +125,18 @@ impl<R: Read> Entries<R> {
         };
         self.was_unended = cells.bytes == self.input.ahead().len();
         self.was_all_quoted = Some(cells.values.iter().all(|cell| cell.is_quoted || cell.bytes.is_empty()));
-        *self.widths.entry(cells.values.len()).or_default() += usize::from(self.is_first_table);
+        *self.widths.entry(cells.values.len()).or_default() += usize::from(self.table == 0);
         if self.code_page.is_none() && cells.values.iter().any(|cell| str::from_utf8(&cell.bytes).is_err()) {
             self.input.look_ahead(WEIGHED_BYTES)?;
             self.code_page = code_page_of(self.input.ahead(), layout);
         }
         self.input.ahead()[..cells.bytes.min(Heading::MOST_BYTES)].clone_into(&mut self.above);
+        let (signs, row) = (self.signs.entry(self.table).or_default(), &self.input.ahead()[..cells.bytes]);
+        let may_mean_its_quotes = self.tally.given.is_none() && signs.is_in_doubt(heading, row, &cells);
         self.input.pass(cells.bytes);
+        if may_mean_its_quotes {
+            return Ok(Some(Ok(Err(RecordError::Quotes))));
+        }
         let is_broken_off = self.is_piped && self.was_unended;
         let entry = heading.entry(cells.values, self.code_page).transpose();
         let entry = entry.map(|entry| self.doubt.map_or(entry, |line| Err(RecordError::Join(line))));

@@ -32,6 +32,7 @@ pub struct Heading {
     pub cells: usize,
     /// As many as most of its rows have, if that is known. Some programs end each with a separator.
     pub usual_cells: Option<usize>,
+    pub has_quotes: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -103,6 +104,7 @@ impl Layout {
             columns,
             cells: cells.len(),
             usual_cells: None,
+            has_quotes: cells.iter().any(|cell| cell.is_quoted),
         })
     }
 
@@ -120,10 +122,16 @@ impl Layout {
         &self,
         entry: Entry,
         habits: DateHabits,
+        is_of_a_table: bool,
         may_be_cut_short: bool,
     ) -> Result<Record, RecordError> {
         let first_of = |fields: &[String], none: fn(String) -> RecordError| {
-            let mut values = fields.iter().flat_map(|field| entry.iter().filter(|(key, _)| is_same(field, key)));
+            let mut values = fields.iter().flat_map(|field| {
+                // A database adds its own `_id` beside a table's `id`.
+                let mut alike = Vec::from_iter(entry.iter().filter(|(key, _)| is_same(field, key)));
+                alike.sort_by_key(|(key, _)| (!key.eq_ignore_ascii_case(field), key.len()));
+                alike
+            });
             let first = values.find_map(|(key, value)| match value {
                 Value::String(text) if !text.trim().is_empty() => Some(Ok(text.as_str())),
                 Value::Array(items) if !items.is_empty() && self.use_of(key) == Use::Text => {
@@ -134,9 +142,18 @@ impl Layout {
             });
             first.unwrap_or_else(|| Err(none(fields.join(", "))))
         };
+        let (name, text) = (first_of(&self.names, RecordError::Unnamed)?, first_of(&self.texts, RecordError::Empty)?);
+        let is_a_text = |text: &str| !text.trim().is_empty() && !table::stands_for_nothing(text);
+        if is_of_a_table
+            && !is_a_text(text)
+            && let Some((other, _)) =
+                entry.iter().find(|(key, value)| self.use_of(key) == Use::Text && value.as_str().is_some_and(is_a_text))
+        {
+            return Err(RecordError::TwoTexts(text.trim().into(), other.escape_debug().to_string()));
+        }
         Ok(Record {
-            name: first_of(&self.names, RecordError::Unnamed)?.trim().into(),
-            text: first_of(&self.texts, RecordError::Empty)?.into(),
+            name: name.trim().into(),
+            text: text.into(),
             details: Details::new(&row::fields(&entry, habits)?).map_err(EntryError::from)?,
             may_be_cut_short,
         })
@@ -194,9 +211,10 @@ impl Heading {
                 }
             }
         }
-        // `None` or `n/a` may be a note, but not while another column has the text.
+        // `None` or `n/a` may be a note, but not while a column of markup has the text.
         let is_nothing = |text: &Value| text.as_str().is_some_and(table::stands_for_nothing);
-        if !texts.values().all(is_nothing) {
+        let is_markup = |title: &str| ["html", "xml"].iter().any(|kind| title.to_lowercase().starts_with(kind));
+        if texts.iter().any(|(title, text)| is_markup(title) && !is_nothing(text)) {
             texts.retain(|_, text| !is_nothing(text));
         }
         texts.extend(table::entry(&titles, others)?);

@@ -1,6 +1,7 @@
 //! Many documents in one stream: JSON objects, or a table with a heading. Each has its name, its text and any details in
 //! fields. A record that cannot be read is reported, and the rest go on.
 
+mod bare;
 mod cells;
 mod entries;
 mod input;
@@ -15,20 +16,22 @@ use std::fmt;
 use std::io::{self, Read};
 
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
-use lanternfold_client::{DateHabits, Details};
+use lanternfold_client::Details;
 
 pub use self::cells::Quoting;
 use self::cells::Tally;
+pub(crate) use self::cells::has_a_stray_quote;
 use self::entries::Entries;
 use self::input::Input;
 pub use self::layout::Layout;
-use crate::details::{EntryError, row};
+use crate::details::EntryError;
+use crate::details::dates::DateOrders;
 
 /// The records of a stream. It holds a few MB of that at a time, or one record if that is longer.
 pub struct Records<R> {
     entries: Entries<DecodeReaderBytes<R, Vec<u8>>>,
     layout: Layout,
-    habits: DateHabits,
+    orders: DateOrders,
 }
 
 /// One document.
@@ -72,12 +75,25 @@ pub enum RecordError {
     Unnamed(String),
     #[error("it has no text in any of the fields {0}; --text-field chooses another")]
     Empty(String),
-    #[error("it has a double quote or a backslash that is not escaped as in the other rows, or lacks a closing quote")]
+    #[error(
+        "it has a double quote or a backslash that is not escaped as in the other rows, or lacks a closing quote; if no value of the table is quoted, add --quoting none"
+    )]
     StrayQuote,
     #[error(
         "its backslashes may be escapes or part of the text; say which with --quoting backslash or --quoting doubled"
     )]
     Quoting,
+    #[error(
+        "its double quotes may enclose a value or be part of it; say which with --quoting doubled or --quoting none"
+    )]
+    Quotes,
+    #[error("{0:?} may be its text or stand for none, and `{1}` has another; --text-field chooses one")]
+    TwoTexts(String, String),
+    #[error(
+        "the date {0:?} has its day and month in another order than those above it, so one such as 4/5/2012 may have been \
+         misread there; write them all as 2012-03-21, and import them again"
+    )]
+    DateOrder(String),
     #[error("the input ends in the middle of it")]
     CutOff,
     #[error("no line break ends it, so the pipe may have broken off; if it is whole, add one, or import the file")]
@@ -128,16 +144,16 @@ impl<R: Read> Records<R> {
             input.pass(end);
             heading
         });
-        let tally = quoting.map(Tally::given).unwrap_or_default();
-        let mut start = Entries::new(Input::new(input.ahead())?, heading.clone(), tally);
-        let mut dated = Vec::new();
+        let mut start = Entries::new(Input::new(input.ahead())?, heading.clone(), Tally::new(quoting));
+        let mut orders = DateOrders::default();
         while let Some((_, entry)) = start.next(&layout)? {
-            dated.extend(entry.iter().flat_map(row::dates).map(str::to_owned));
+            entry.iter().for_each(|entry| _ = orders.note(start.table, entry));
         }
-        let habits = DateHabits::shown_by(dated.iter().map(String::as_str));
-        let Entries { widths, tally, .. } = start;
+        let Entries { widths, tally, signs, .. } = start;
         let heading = heading.map(|heading| heading.over_rows_of(&widths));
-        Ok(Self { entries: Entries::new(input, heading, tally), layout, habits })
+        let mut entries = Entries::new(input, heading, tally);
+        entries.signs = signs;
+        Ok(Self { entries, layout, orders })
     }
 
     /// A spreadsheet may leave out a file's last line break. In a pipe, that is the only sign that its feeder has failed.
@@ -152,7 +168,13 @@ impl<R: Read> Iterator for Records<R> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let found = self.entries.next(&self.layout).transpose()?;
-        let record = |entry| self.layout.record(entry, self.habits, self.entries.was_unended);
+        let record = |entry| match self.orders.note(self.entries.table, &entry) {
+            Some(date) => Err(RecordError::DateOrder(date.into())),
+            None => {
+                let habits = self.orders.habits(self.entries.table, &entry);
+                self.layout.record(entry, habits, self.entries.heading.is_some(), self.entries.was_unended)
+            }
+        };
         Some(found.map(|(lines, entry)| (lines, entry.and_then(record))))
     }
 }

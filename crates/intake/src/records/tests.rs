@@ -16,6 +16,7 @@ fn read(input: impl AsRef<[u8]>) -> Vec<String> {
 
 fn table(texts: &[&str], quoting: Quoting) -> String {
     let escaped = |text: &str| match quoting {
+        Quoting::None => text.into(),
         Quoting::Doubled => text.replace('"', "\"\""),
         Quoting::Backslash => text.replace('\\', "\\\\").replace('"', "\\\""),
     };
@@ -226,4 +227,50 @@ fn short_cells_are_in_the_code_page_of_their_table() {
     let table = "name,text\nСуд,Дело\nb,Суд постановил вернуть залог арендатору в течение тридцати дней\n";
     let windows_1251 = table.chars().map(|c| if c.is_ascii() { c as u8 } else { (c as u32 - 0x350) as u8 });
     assert_eq!(read(Vec::from_iter(windows_1251)), read(table));
+}
+
+#[test]
+fn quotes_that_a_table_of_tabs_may_mean_are_not_taken_off_by_guess() {
+    for (rows, expected) in [
+        ("a\t\"Not guilty.\"\nb\tSo be it.", &["line 2", "b=So be it."][..]),
+        ("a\t\"We hold that\nb\tit is void.\"\nc\tx", &["lines 2 to 3", "c=x"]),
+        ("a\t\"No, never.\"\nb\tYes, once.", &["line 2", "b=Yes, once."]),
+        ("a\t\"No, never.\"\nb\tA 5\" nail.", &["line 2", "b=A 5\" nail."]),
+        ("a\t\"No, never.\"\nb\tYes.", &["a=No, never.", "b=Yes."]),
+        ("\"a\"\t\"No.\"", &["a=No."]),
+        ("a\t\"No.\"\nb\t\"A 5\"\" nail.\"", &["a=No.", "b=A 5\" nail."]),
+        ("a\t\"One.\n\tTwo.\"", &["a=One.\n\tTwo."]),
+    ] {
+        assert_eq!(read(format!("name\ttext\n{rows}\n")), expected, "{rows}");
+    }
+    assert_eq!(read("\"id\"\t\"text\"\n1\t\"No.\"\n"), ["1=No."]);
+    let text = |quoting| records(&b"id\ttext\n1\t\"No.\"\n"[..], Some(quoting)).unwrap().remove(0).1.unwrap().text;
+    assert_eq!([Quoting::None, Quoting::Doubled].map(text), ["\"No.\"", "No."]);
+}
+
+#[test]
+fn a_text_that_reads_none_gives_way_only_to_markup() {
+    let table = "id,text,content,html\n0,None,memo,\n1,None,,<p>Won.\n2,Won.,None,\n3,None,n/a,\n";
+    assert_eq!(read(table), ["line 2", "1=<p>Won.", "2=Won.", "3=None"]);
+    assert_eq!(read(r#"{"id":0,"text":"None","content":"memo"}"#), ["0=None"]);
+}
+
+#[test]
+fn a_field_of_the_very_name_goes_before_one_with_signs_around_it() {
+    let json = r#"{"_id":"65ab","id":7,"_text_":"won","text":"Won.","_title":"x","title":"A v. B"}"#;
+    for input in [json, "_id,id,_text_,text,_title,title\n65ab,7,won,Won.,x,A v. B\n"] {
+        let record = records(input.as_bytes(), None).unwrap().remove(0).1.unwrap();
+        assert_eq!((&*record.name, &*record.text, record.details.view().title()), ("7", "Won.", Some("A v. B")));
+    }
+}
+
+#[test]
+fn only_like_dates_of_its_own_table_tell_which_number_is_the_month() {
+    let table = |rows: &str| read(format!("id,text,date\n0,x,{rows}\n"));
+    assert_eq!(table("4/5/2012\n1,y,21/3/2012"), ["0=x", "1=y"]);
+    assert_eq!(table("4/5/2012\n1,y,21.3.2012"), ["line 2", "1=y"]);
+    assert_eq!(table("21/3/2012\nid,text,date\n1,y,4/5/2012"), ["0=x", "line 4"]);
+    assert_eq!(table("21/3/2012\nid,text,date\n1,y,4/5/2012\n2,z,3/21/2012"), ["0=x", "1=y", "2=z"]);
+    let far = table(&format!("21/3/2012\n1,{},\n2,y,3/21/2012\n3,z,4/5/2012", "x".repeat(9 << 20)));
+    assert_eq!(far[2..], ["line 4", "line 5"]);
 }
