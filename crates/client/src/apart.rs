@@ -121,7 +121,8 @@ impl Apart {
         let (sealed, keyring) = (SealedListing::clone(&*self.client.network.listing.view()?), self.keyring());
         keyring.sealer(scoped.scope()).ok()?;
         let older = std::mem::replace(&mut *self.posted_listing.lock(), sealed.clone());
-        Some((sealed.id().number, encode(&(&*keyring, scoped.scope(), Bytes::from(sealed.update_from(&older))))))
+        let (runs, names) = (Bytes::from(sealed.update_from(&older)), self.client.network.listing.names());
+        Some((sealed.id().number, encode(&(&*keyring, scoped.scope(), runs, names))))
     }
 
     /// Whether it has a listing, and a relay's news tells of a later snapshot. Where writes do not settle no news comes by

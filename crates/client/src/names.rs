@@ -8,12 +8,8 @@ use lanternfold_protocol::catalog::Listing;
 use lanternfold_protocol::keyring::CollectionId;
 
 use crate::search::{NameSearch, Page, SearchRequest};
+use crate::secret::listing::most_in_a_collection;
 use crate::{Client, Error, FixedDelay, Form};
-
-/// What a name with few details takes of a sealed list.
-const BYTES_OF_A_SHORT_ROW: usize = 16;
-/// Names that differ only by a number compress to less than a byte each.
-const MOST_ROWS_IN_A_BYTE: usize = 8;
 
 /// An index of the names that a client's searches cover.
 pub struct Names {
@@ -64,12 +60,6 @@ impl Client {
     /// How many everybody has, and about the most that another collection has. Neither takes a collection's key.
     fn most_names(&self, everybodys: &Listing) -> (usize, usize) {
         let (mirror, shared) = (&self.network.listing, everybodys.iter().count());
-        let bytes = mirror.view().map_or(0, |sealed| sealed.most_bytes_of_a_titled_collection());
-        (
-            shared,
-            mirror.names().map_or(bytes / BYTES_OF_A_SHORT_ROW, |all| {
-                (MOST_ROWS_IN_A_BYTE * bytes).min(all.saturating_sub(shared))
-            }),
-        )
+        (shared, mirror.view().map_or(0, |sealed| most_in_a_collection(&sealed, mirror.names(), shared)))
     }
 }

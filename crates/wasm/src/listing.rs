@@ -39,19 +39,34 @@ impl Listing {
         Self::default()
     }
 
-    /// One that does not open is empty and has a `problem`, and still takes the next update.
+    /// Everybody's documents after an update.
     pub fn updated(&self, update: &[u8]) -> Outcome<Self> {
         let mut posted = self.1.updated(update).map_err(|_| Problem::input("the update is not for this listing"))?;
-        let opened = posted.open();
-        let problem = opened.as_ref().err().copied();
-        Ok(Self(opened.unwrap_or_default().into(), posted, problem))
+        Ok(Self::of(posted.open_everybodys(), posted))
+    }
+
+    /// Those and the chosen collection's.
+    #[wasm_bindgen(js_name = withChosen)]
+    pub fn with_chosen(&self) -> Self {
+        let mut posted = self.1.clone();
+        Self::of(posted.open(), posted)
+    }
+
+    /// For a listing of everybody's documents: [`PostedListing::most_names`].
+    #[wasm_bindgen(js_name = mostNames)]
+    pub fn most_names(&self) -> Vec<usize> {
+        self.1.most_names(self.size()).into()
     }
 
     /// The documents of one collection alone, whichever is chosen.
     pub fn within(&self, title: Option<String>) -> Outcome<Self> {
-        let opened = self.1.within(title.as_deref()).map_err(Error::from)?;
+        Ok(Self::of(self.1.within(title.as_deref()).map_err(Error::from)?, Default::default()))
+    }
+
+    /// One that does not open is empty and has a `problem`, and still takes the next update.
+    fn of(opened: Result<lanternfold_client::Listing, Unopened>, posted: PostedListing) -> Self {
         let problem = opened.as_ref().err().copied();
-        Ok(Self(opened.unwrap_or_default().into(), Default::default(), problem))
+        Self(opened.unwrap_or_default().into(), posted, problem)
     }
 
     pub fn problem(&self) -> Option<String> {
@@ -124,6 +139,12 @@ impl Names {
 
     pub fn updated(&self, listing: &Listing) -> Self {
         Self(self.0.updated(listing.0.clone()))
+    }
+
+    /// For an index of everybody's documents: that of `both` those and a collection's.
+    #[wasm_bindgen(js_name = withACollection)]
+    pub fn with_a_collection(&self, both: &Listing) -> Self {
+        Self(self.0.with_a_collection(both.0.clone()))
     }
 
     /// `undefined` unless these are the `bytes` of some index.

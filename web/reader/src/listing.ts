@@ -3,10 +3,18 @@
 import type { Bytes } from "./bytes.ts";
 import { ReaderError } from "./error.ts";
 import { inModule, useModule, wasm } from "./module.ts";
+import { hiddenIfAny } from "./network/waiting.ts";
 import type { Caution, Listed } from "./types.ts";
 
 /** So many documents are taken out of WebAssembly at a time. */
 const AT_ONCE = 1000;
+/** Several times what it takes to open and index a name, and to pass over one. */
+const AN_OPENED_NAME_MS = 0.03;
+const A_PASSED_NAME_MS = 0.001;
+/** A listing counts as having a multiple of this many documents, so that no pause shows its exact length. */
+const DOCUMENTS_IN_A_STEP = 4096;
+
+export const inSteps = (documents: number) => Math.ceil(documents / DOCUMENTS_IN_A_STEP) * DOCUMENTS_IN_A_STEP;
 
 /** What leads from one listing to the next. It is fit for `postMessage(update, update.transfer)`. */
 export interface ListingUpdate {
@@ -38,10 +46,13 @@ export class Listing implements Iterable<Listed> {
   readonly snapshot: number;
   /** It rises when the tenant sets a part of the history aside, after which a number may be that of another snapshot. */
   readonly since: number;
+  /** @internal The collection of the update that it was made by. */
+  readonly chosen?: string | null;
   #held: wasm.Listing | (() => wasm.Listing);
   #size?: number;
 
-  private constructor(snapshot: number, since: number, held: unknown) {
+  private constructor(snapshot: number, since: number, held: unknown, chosen?: string | null) {
+    this.chosen = chosen;
     [this.snapshot, this.since, this.#held] = [snapshot, since, held as wasm.Listing];
   }
 
@@ -76,13 +87,34 @@ export class Listing implements Iterable<Listed> {
   }
 
   /**
-   * Opens the update, which takes longer for a larger collection. So let nothing that is sent wait for it. If it does not
-   * open, reading the result throws, and the result still takes the next update.
+   * Opens the update. The thread's next call to the library waits as long as the largest collection would need. If it does
+   * not open, reading the result throws, and the result still takes the next update.
    */
-  updated({ snapshot, since, bytes, module }: ListingUpdate): Listing {
+  updated(update: ListingUpdate): Listing {
+    const everybodys = this.everybodysAfter(update);
+    const both = hiddenIfAny(everybodys.openingMs(this), () => everybodys.withChosen());
+    everybodys.free();
+    return both;
+  }
+
+  /** @internal The part of that which takes every device as long. */
+  everybodysAfter({ snapshot, since, bytes, module, collection }: ListingUpdate): Listing {
     useModule(module);
     const held = inModule(() => this.#built().updated(bytes));
-    return new Listing(snapshot, since, held);
+    return new Listing(snapshot, since, held, collection);
+  }
+
+  /** @internal The rest. */
+  withChosen(): Listing {
+    const held = inModule(() => this.#built().withChosen());
+    return new Listing(this.snapshot, this.since, held, this.chosen);
+  }
+
+  /** @internal The pause in which any collection is opened and indexed beside these, or brought up from the `earlier`. */
+  openingMs(earlier = Listing.empty): number {
+    const [most, changed] = Array.from(this.#built().mostNames(), inSteps);
+    const opened = earlier.chosen === this.chosen ? changed : most;
+    return most && AN_OPENED_NAME_MS * opened + A_PASSED_NAME_MS * (most + inSteps(this.#built().size()));
   }
 
   /** @internal The documents of one collection alone, at the same snapshot. */

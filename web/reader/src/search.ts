@@ -2,9 +2,9 @@
 
 import type { Bytes } from "./bytes.ts";
 import { ReaderError } from "./error.ts";
-import { Listing, type ListingUpdate } from "./listing.ts";
+import { inSteps, Listing, type ListingUpdate } from "./listing.ts";
 import { inModule, wasm } from "./module.ts";
-import { hidden } from "./network/waiting.ts";
+import { endOfHiding, hidden, hiddenIfAny } from "./network/waiting.ts";
 import type { Details, Hint, Listed, Subject, TextResults } from "./types.ts";
 
 /** Nobody reads further. */
@@ -13,8 +13,6 @@ const MOST_RESULTS = 1000;
 const SEARCHING_MS = 50;
 const A_DOCUMENT_MS = 0.003;
 const A_RESULT_MS = 0.05;
-/** A listing counts as having a multiple of this many documents, so that no pause shows its exact length. */
-const DOCUMENTS_IN_A_STEP = 4096;
 
 type Filter = (listed: Listed) => boolean;
 
@@ -104,7 +102,7 @@ export function ranking(delivery: TextDelivery, listing: Listing, filter?: Filte
 }
 
 function allowance({ size }: Listing, limit = 50): number {
-  const documents = Math.ceil(size / DOCUMENTS_IN_A_STEP) * DOCUMENTS_IN_A_STEP;
+  const documents = inSteps(size);
   return SEARCHING_MS + A_DOCUMENT_MS * documents + A_RESULT_MS * (limit > 0 ? Math.min(limit, documents) : 0);
 }
 
@@ -182,7 +180,9 @@ export class Finder {
   /** The same, unless the last update did not open. */
   #latest = Listing.empty;
   #names?: wasm.Names;
-  #kept?: wasm.Names;
+  /** The index of everybody's documents, which `#names` is or builds on. */
+  #common?: wasm.Names;
+  #openingMs = 0;
   #within?: { collection: string | null; listing: Listing };
 
   get listing(): Listing {
@@ -199,43 +199,50 @@ export class Finder {
     return this.#names?.courts() ?? [];
   }
 
-  /** Its index, which a program may keep for its next start with the same `reader.wasm`. */
+  /** Its index of everybody's documents, which a program may keep for its next start with the same `reader.wasm`. */
   get data(): Uint8Array | undefined {
-    return this.#names?.bytes();
+    return this.#names && this.#common!.bytes();
   }
 
   /** Before the first update, takes `data` that was kept. That update then indexes only what has changed since. */
   restore(data: Uint8Array) {
-    if (!this.#names) this.#kept = inModule(() => wasm.Names.kept(data));
+    if (!this.#names) this.#common = inModule(() => wasm.Names.kept(data));
   }
 
   /**
    * Takes the next of a reader's updates, and returns whether it has indexed all of it anew. The listing that it had until
    * then can no longer be used. An index that is only updated still has what was deleted, hidden, so after a purge do it `anew`.
+   * It has the pause of `Listing.updated`.
    */
   update(update: ListingUpdate, anew = false): boolean {
-    const [listing, latest, names] = [this.#listing, this.#latest, this.#kept ?? this.#names];
-    this.#latest = latest.updated(update);
+    const [listing, latest, names, common] = [this.#listing, this.#latest, this.#names, this.#common];
+    const everybodys = (this.#latest = latest.everybodysAfter(update));
     if (latest !== listing) latest.free();
-    const { held } = this.#latest;
-    [this.#listing, this.#kept] = [this.#latest, undefined];
-    this.#names = (anew ? undefined : names?.updated(held)) ?? new wasm.Names(held);
-    const isAnew = !names?.isBasedOn(this.#names);
-    // A collector does not know how much memory hangs on these.
-    names?.free();
-    listing.free();
-    this.#within?.listing.free();
-    this.#within = undefined;
+    const next = (anew ? undefined : common?.updated(everybodys.held)) ?? new wasm.Names(everybodys.held);
+    const earlier = anew || latest !== listing ? Listing.empty : listing;
+    const isAnew = !common?.isBasedOn(next);
+    this.#openingMs = everybodys.openingMs();
+    hiddenIfAny(everybodys.openingMs(earlier), () => {
+      const { held } = (this.#latest = everybodys.withChosen());
+      if (update.collection === null) this.#names = next;
+      else this.#names = earlier.chosen === update.collection ? names!.updated(held) : next.withACollection(held);
+      [this.#listing, this.#common] = [this.#latest, next];
+      // A collector does not know how much memory hangs on these.
+      for (const old of new Set([names, common, listing, everybodys, this.#within?.listing])) old?.free();
+      this.#within = undefined;
+    });
     return isAnew;
   }
 
-  /**
-   * The documents of one collection alone, until the next call or update. One that is not chosen is opened for this, which
-   * takes longer the larger it is, so let no retrieval wait for that.
-   */
+  /** Resolves when this thread's pause is over. A worker whose answer another thread acts on should wait for it. */
+  async endOfPause(): Promise<void> {
+    await endOfHiding();
+  }
+
+  /** The documents of one collection alone, until the next call or update. It has the pause of a first update. */
   within(collection: string | null): Listing {
     if (this.#within?.collection !== collection) {
-      const listing = this.#listing.within(collection);
+      const listing = hiddenIfAny(this.#openingMs, () => this.#listing.within(collection));
       this.#within?.listing.free();
       this.#within = { collection, listing };
     }

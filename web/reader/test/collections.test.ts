@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Finder, Listing, loadProfile, openReader, type Role } from "../src/node/index.ts";
+import { Finder, Listing, type ListingUpdate, loadProfile, openReader, type Role } from "../src/node/index.ts";
 import { noise } from "./support/documents.ts";
 import { startWithProvider } from "./support/sign-in.ts";
 import { spoiling } from "./support/tap.ts";
@@ -51,6 +51,25 @@ test("an update that does not open is an error, and the next one mends the listi
   assert.throws(() => finder.update(update), /the list of names cannot be opened/);
   finder.update(await reader.updateListing());
   assert.ok(finder.get("ruling"));
+});
+
+test("the call after a list is opened waits as long as any collection would need, whichever is chosen", async () => {
+  const opens = [
+    (update: ListingUpdate) => new Finder().update(update),
+    (update: ListingUpdate) => Listing.empty.updated(update),
+  ];
+  await (await member()).put("a further matter", noise(10), { collection: "A" });
+  for (const collection of [null, "A"]) {
+    const reader = await member();
+    await reader.choose(collection);
+    const update = await reader.updateListing();
+    for (const open of opens) {
+      const began = performance.now();
+      open(update);
+      await reader.classes();
+      assert.ok(performance.now() - began > 4096 * 0.03);
+    }
+  }
 });
 
 /**

@@ -113,7 +113,6 @@ impl<P: ReadersPart> Mirror<P> {
     }
 
     /// How many the library has in all its collections, and its blocks.
-    #[cfg(not(target_family = "wasm"))]
     pub fn names(&self) -> Option<usize> {
         self.names.lock().map(|names| names as usize)
     }

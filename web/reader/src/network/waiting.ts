@@ -48,6 +48,9 @@ export function hidden<T>(allowance: number, work: () => T): T {
   }
 }
 
+/** The same, where an allowance of 0 means that there is nothing to hide. */
+export const hiddenIfAny = <T>(allowance: number, work: () => T) => (allowance > 0 ? hidden(allowance, work) : work());
+
 async function waitOutHiding() {
   while (now() < hiding!.end) await exactlyUntil(hiding!.end);
   hiding = undefined;

@@ -20,6 +20,8 @@ let made = 0;
 let lastPurge = 0;
 /** The collection that the finder has beside everybody's. */
 let chosen: Collection = null;
+/** A collection that has just been chosen is shown only after this, so that the person's next step does not tell its size. */
+let opening: Promise<void> | undefined;
 
 /** The caller waits for `restore` or `update` before it calls either again. */
 const catalog = {
@@ -36,7 +38,7 @@ const catalog = {
     keptAs = undefined;
     await removeKept();
   },
-  update(update: ListingUpdate) {
+  async update(update: ListingUpdate) {
     // A collection's names are not left on the device.
     if (update.collection !== null) keptAs = undefined;
     if (update.lastPurge > Math.max(lastPurge, made)) removeKept();
@@ -46,12 +48,18 @@ const catalog = {
       const keepUnlessPurged = () => keptAs && made >= lastPurge && keep(keptAs, { data: finder.data!, made });
       if (finder.documents >= FEWEST_DOCUMENTS_KEPT) setTimeout(keepUnlessPurged, AFTER_RESULTS_MS);
     }
+    if (chosen !== update.collection) opening = finder.endOfPause();
     chosen = update.collection;
+    await opening;
     return { snapshot: finder.listing.snapshot, documents: finder.documents, courts: finder.courts };
   },
-  search: (query: Query) => pageOf(finder.search(requestOf(query)), finder.listing, chosen),
+  async search(query: Query) {
+    await opening;
+    return pageOf(finder.search(requestOf(query)), finder.listing, chosen);
+  },
   /** In the chosen collection alone. `others` is how many of everybody's match too. */
-  searchOwn(query: Query) {
+  async searchOwn(query: Query) {
+    await opening;
     const own = finder.search(requestOf(query), chosen !== null);
     const others = chosen === null ? 0 : finder.search(requestOf(query)).total - own.total;
     return { ...pageOf(own, finder.listing, chosen), others };
