@@ -36,10 +36,23 @@ pub struct Prose {
 #[derive(Clone, Copy, Default)]
 pub struct Look {
     pub is_hidden: bool,
+    /// It cannot be worked out whether they are.
+    pub may_be_hidden: bool,
     pub is_struck: bool,
     /// A footnote's mark must not lengthen the number before it, though `9th` is one word.
     pub is_raised: bool,
     pub font: Option<SignFont>,
+}
+
+impl Look {
+    /// What opens the brackets that such letters stand in, if they do.
+    fn remark(self) -> Option<&'static str> {
+        match (self.is_struck, self.may_be_hidden) {
+            (true, _) => Some("[struck out: "),
+            (_, true) => Some("[perhaps hidden: "),
+            _ => None,
+        }
+    }
 }
 
 /// Of several gaps together, the widest counts.
@@ -172,7 +185,7 @@ impl Prose {
             self.gap(Gap::Paragraph);
             self.unread("some letters, in an unknown encoding");
         }
-        self.text += if self.last_look.is_struck { "]" } else { "" };
+        self.text += if self.last_look.remark().is_some() { "]" } else { "" };
         Extract { text: if self.text.is_empty() { self.text } else { self.text + "\n" }, is_partial: self.is_partial }
     }
 
@@ -214,27 +227,25 @@ impl Prose {
             return self.is_partial = true;
         }
         let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
-        self.is_partial |= letter == char::REPLACEMENT_CHARACTER;
+        self.is_partial |= letter == char::REPLACEMENT_CHARACTER || look.may_be_hidden;
         if look.is_raised != last.is_raised && self.is_parted(letter) {
             self.gap(Gap::Space);
         }
         let gap = std::mem::take(&mut self.gap);
         // What follows a slash tells `2 1/2` from `m²/s`.
         let goes_on = if look.is_raised { gap < Gap::Tab } else { gap == Gap::None && "/⁄".contains(letter) };
-        if !(last.is_raised && goes_on && look.is_struck == last.is_struck) {
+        if !(last.is_raised && goes_on && look.remark() == last.remark()) {
             self.settle_raised(gap == Gap::None && letter.is_numeric());
         }
         // Each paragraph says so for itself, since one may be quoted alone.
-        let is_still_struck = look.is_struck && last.is_struck && gap < Gap::Paragraph;
-        if last.is_struck && !is_still_struck {
+        let has_its_remark = look.remark() == last.remark() && gap < Gap::Paragraph;
+        if last.remark().is_some() && !has_its_remark {
             self.text += "]";
         }
         if !self.text.is_empty() {
             self.text += ["", " ", "\t", "\n", "\n\n"][gap as usize];
         }
-        if look.is_struck && !is_still_struck {
-            self.text += "[struck out: ";
-        }
+        self.text.extend(look.remark().filter(|_| !has_its_remark));
         self.is_tall_row |= self.is_in_row && gap >= Gap::Line;
         self.is_in_row = true;
         let at = self.text.len();

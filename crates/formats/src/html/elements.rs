@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use html5gum::StartTag;
 use simplecss::Declaration;
 
-use super::selectors::{Children, Passed};
-use super::sheets::{Sheets, declarations};
+use super::selectors::{Children, Family, Passed};
+use super::sheets::{Sheets, declarations, hides};
 use super::{BLOCKS, is_one_of};
 use crate::prose::Look;
 use crate::signs::SignFont;
@@ -34,6 +34,8 @@ pub struct Element {
     attributes: BTreeMap<String, String>,
     /// In small letters.
     style: BTreeMap<String, String>,
+    /// Whether it is hidden if the rules that perhaps apply to it do so.
+    may_be_hidden: bool,
     /// Neither it nor anything within it is laid out.
     pub is_gone: bool,
     pub look: Look,
@@ -51,8 +53,8 @@ pub struct Elements<'a> {
     sheets: &'a Sheets,
     /// Those that are within no other.
     outermost: Children,
-    /// How many children the page and each of its elements has, as far as this reading or an earlier one has come.
-    pub families: Vec<usize>,
+    /// What the page and each of its elements has in it, as far as this reading or an earlier one has come.
+    pub families: Vec<Family>,
     begun: usize,
     /// The outermost first.
     pub open: Vec<Element>,
@@ -91,6 +93,7 @@ impl Element {
             is_hidden: self.is_gone
                 || is_invisible.unwrap_or(outer.is_hidden)
                 || ink.is_some() && ink == self.style("background"),
+            may_be_hidden: outer.may_be_hidden || self.may_be_hidden && can_hide,
             is_struck: outer.is_struck || has_line.unwrap_or(is_one_of("del s strike", &self.name)),
             is_raised: outer.is_raised || self.name == "sup" || self.style("vertical-align") == Some("super"),
             font: self.style("font-family").or(self.get("face")).map_or(outer.font, SignFont::named),
@@ -99,7 +102,7 @@ impl Element {
 }
 
 impl<'a> Elements<'a> {
-    pub fn new(sheets: &'a Sheets, families: Vec<usize>) -> Self {
+    pub fn new(sheets: &'a Sheets, families: Vec<Family>) -> Self {
         Self { sheets, outermost: Children::of(families.first().copied()), families, begun: 0, open: Vec::new() }
     }
 
@@ -145,12 +148,29 @@ impl<'a> Elements<'a> {
         let element = Element { name: text(&tag.name), attributes, number, children, ..Element::default() };
         let mut siblings = std::mem::take(self.siblings());
         let passed = self.sheets.selectors.test(&element, &self.open, &mut siblings);
-        self.families.resize(self.families.len().max(number + 1), 0);
-        self.families[self.open.last().map_or(0, |parent| parent.number)] = siblings.count;
+        self.families.resize(self.families.len().max(number + 1), Family::default());
+        self.families[self.open.last().map_or(0, |parent| parent.number)].children = siblings.count as u32;
         *self.siblings() = siblings;
 
+        let (style, hiding) = (self.style(&element, &passed, true), self.style(&element, &passed, false));
+        let may_be_hidden = ["display", "visibility"].into_iter().any(|name| {
+            let is_closed = name == "display" && element.get("hidden").is_some();
+            hiding.get(name) != style.get(name) && hiding.get(name).map_or(is_closed, |value| hides(value))
+        });
+        self.reopen([Element { style, may_be_hidden, passed, ..element }].into_iter());
+    }
+
+    /// Notes that the innermost has letters or spaces of its own.
+    pub fn note_text(&mut self) {
+        if let Some(innermost) = self.open.last() {
+            self.families[innermost.number].has_text = true;
+        }
+    }
+
+    /// `is_shown` is as for [`Sheets::declarations`].
+    fn style(&self, element: &Element, passed: &Passed, is_shown: bool) -> BTreeMap<String, String> {
         let own = declarations(element.get("style").unwrap_or_default());
-        let mut all = Vec::from_iter(self.sheets.declarations(&passed).chain(own));
+        let mut all = Vec::from_iter(self.sheets.declarations(passed, is_shown).chain(own));
         all.sort_by_key(|declaration| declaration.important);
         let style = all.iter().map(|Declaration { name, value, .. }| {
             let name = name.to_ascii_lowercase();
@@ -162,8 +182,7 @@ impl<'a> Elements<'a> {
             };
             (short.into(), value.to_ascii_lowercase())
         });
-        let style = style.collect();
-        self.reopen([Element { style, passed, ..element }].into_iter());
+        style.collect()
     }
 
     fn siblings(&mut self) -> &mut Children {

@@ -8,7 +8,7 @@ use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 use mail_parser::decoders::base64::base64_decode;
 
 use self::elements::{Element, Elements};
-use self::selectors::Truth;
+use self::selectors::{Family, Truth};
 use self::sheets::Sheets;
 pub use self::sheets::declarations;
 use crate::prose::{Gap, Look, Prose};
@@ -102,14 +102,14 @@ fn sheets_of(page: &str) -> Sheets {
 
 pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
     let (sheets, mut families) = (sheets_of(page), Vec::new());
-    if sheets.selectors.counts_from_last() {
+    if sheets.selectors.looks_ahead() {
         families = read_with(Elements::new(&Sheets::default(), families), page, &mut Prose::default(), is_mail);
     }
     read_with(Elements::new(&sheets, families), page, prose, is_mail);
 }
 
 /// Returns [`Elements::families`].
-fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -> Vec<usize> {
+fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -> Vec<Family> {
     let mut reader = Reader { prose, elements, is_mail, number: None, options: Vec::new() };
     for token in tokens(page) {
         match token {
@@ -132,6 +132,7 @@ fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -
 
 impl Reader<'_> {
     fn text(&mut self, text: &str) {
+        self.elements.note_text();
         let within = self.elements.find("select iframe pre textarea", "").map(|at| &*self.elements.open[at].name);
         match (within, self.options.last_mut()) {
             (Some("select"), Some((entry, _))) => *entry += text,

@@ -43,10 +43,17 @@ pub struct Passed(BTreeMap<usize, Truth>);
 #[derive(Default)]
 pub struct Children {
     pub count: usize,
-    total: Option<usize>,
+    total: Option<Family>,
     by_name: BTreeMap<String, usize>,
     last: Passed,
     all: Passed,
+}
+
+/// What an element has in it in the end.
+#[derive(Clone, Copy, Default)]
+pub struct Family {
+    pub children: u32,
+    pub has_text: bool,
 }
 
 enum Test {
@@ -58,6 +65,8 @@ enum Test {
     Relative(char, usize),
     /// Its place is `a n + b` for some n.
     Place(Counting, i64, i64),
+    OnlyChild,
+    Empty,
     Any(Vec<Selector>),
     None(Vec<Selector>),
 }
@@ -80,8 +89,8 @@ impl Truth {
 }
 
 impl Children {
-    /// `total` is how many there will be, if that is known.
-    pub fn of(total: Option<usize>) -> Self {
+    /// `total` is what there will be, if that is known.
+    pub fn of(total: Option<Family>) -> Self {
         Self { total, ..Self::default() }
     }
 }
@@ -102,9 +111,12 @@ impl Selectors {
         self.list(&mut list, 0).filter(|_| list.is_empty()).unwrap_or_default()
     }
 
-    /// Whether any needs to know how many children an element has in the end.
-    pub fn counts_from_last(&self) -> bool {
-        self.0.iter().flatten().any(|test| matches!(test, Test::Place(Counting::FromLast, ..)))
+    /// Whether any needs to know what an element has in it in the end.
+    pub fn looks_ahead(&self) -> bool {
+        self.0
+            .iter()
+            .flatten()
+            .any(|test| matches!(test, Test::Place(Counting::FromLast, ..) | Test::OnlyChild | Test::Empty))
     }
 
     /// Tests an element within the `outer` ones, and adds it to its `siblings`.
@@ -200,11 +212,17 @@ impl Test {
             Self::Place(counting, a, b) => {
                 let place = match counting {
                     Counting::FromFirst => Some(siblings.count),
-                    Counting::FromLast => siblings.total.and_then(|total| (total + 1).checked_sub(siblings.count)),
+                    Counting::FromLast => {
+                        siblings.total.and_then(|total| (total.children as usize + 1).checked_sub(siblings.count))
+                    }
                     Counting::OfItsName => siblings.by_name.get(&element.name).copied(),
                 };
                 let is_reached = |gap: i64| gap == 0 || gap.signum() == a.signum() && gap % a == 0;
                 place.map_or(Truth::Perhaps, |place| Truth::of(is_reached(place as i64 - b)))
+            }
+            Self::OnlyChild => siblings.total.map_or(Truth::Perhaps, |total| Truth::of(total.children == 1)),
+            Self::Empty => {
+                element.children.total.map_or(Truth::Perhaps, |it| Truth::of(it.children == 0 && !it.has_text))
             }
             Self::Any(ref list) => any(list),
             Self::None(ref list) => any(list).opposite(),
@@ -233,6 +251,8 @@ fn state(name: &str, argument: &str) -> Test {
         "checked" | "disabled" | "required" | "open" => Test::Attribute(name.into(), None, String::new(), true),
         "first-child" => Test::Place(Counting::FromFirst, 0, 1),
         "last-child" => Test::Place(Counting::FromLast, 0, 1),
+        "only-child" => Test::OnlyChild,
+        "empty" => Test::Empty,
         "first-of-type" => Test::Place(Counting::OfItsName, 0, 1),
         "nth-child" => place(Counting::FromFirst),
         "nth-last-child" => place(Counting::FromLast),

@@ -1,5 +1,7 @@
 //! The rules of a page's style sheets that hold on a wide screen.
 
+use std::rc::Rc;
+
 use simplecss::{Declaration, DeclarationTokenizer};
 
 use super::is_one_of;
@@ -14,14 +16,35 @@ const OF_THE_SCREEN: &str =
     " all screen color hover hover:hover pointer:fine orientation:landscape prefers-color-scheme:light";
 const OF_OTHERS: &str =
     "print speech handheld hover:none pointer:coarse orientation:portrait prefers-color-scheme:dark";
-/// Whether a rule within one of these holds, or wins, is not worked out.
+/// Whether a rule within one of these holds is not worked out, nor whether one in a layer's layer wins.
 const UNWEIGHED: [&str; 3] = ["@layer", "@supports", "@container"];
+/// Each level of rules within rules can multiply the length of their selectors.
+const MOST_NESTED_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub struct Sheets {
     pub selectors: Selectors,
-    /// In the page's order, with whether their conditions hold, and only the declarations that matter here.
-    rules: Vec<(Vec<Selector>, Truth, String)>,
+    /// In the page's order.
+    rules: Vec<Rule>,
+    /// Their names, the weakest first.
+    layers: Vec<String>,
+}
+
+struct Rule {
+    selectors: Vec<Selector>,
+    holds: Truth,
+    /// A rule in no layer comes after all.
+    layer: usize,
+    /// Only those that matter here.
+    declarations: String,
+}
+
+/// What goes for all between two braces.
+#[derive(Clone)]
+struct Block {
+    selectors: Option<Rc<str>>,
+    holds: Truth,
+    layer: Option<usize>,
 }
 
 /// Those of a `style` attribute. One that cannot be read does not spoil the next.
@@ -35,43 +58,93 @@ impl Sheets {
         let mut pieces = sheet.split("/*");
         let first = pieces.next().into_iter();
         let sheet = String::from_iter(first.chain(pieces.filter_map(|piece| Some(piece.split_once("*/")?.1))));
-        let (sheet, mut open) = (sheet.replace("<!--", "").replace("-->", ""), Vec::<(Option<&str>, Truth)>::new());
+        let sheet = sheet.replace("<!--", "").replace("-->", "");
+        let mut open = vec![Block { selectors: None, holds: media, layer: None }];
         for piece in sheet.split_inclusive(['{', '}']) {
-            if let Some(head) = piece.strip_suffix('{') {
-                let head = head.rsplit(';').next().unwrap_or_default().trim();
-                let (selectors, outer) = open.last().copied().unwrap_or((None, Truth::Yes));
-                open.push(match head.strip_prefix("@media") {
-                    Some(queries) => (selectors, outer.min(holds_on_a_wide_screen(queries))),
-                    None if UNWEIGHED.iter().any(|it| head.starts_with(it)) => (selectors, outer.min(Truth::Perhaps)),
-                    None if head.starts_with('@') || selectors.is_some() => (None, Truth::No),
-                    None => (Some(head), outer),
-                });
-            } else if let Some((Some(selectors), holds @ (Truth::Perhaps | Truth::Yes))) = open.pop() {
-                let matters = |one: &&str| declarations(one).any(|it| is_one_of(PROPERTIES, it.name));
-                let kept = Vec::from_iter(piece.split([';', '}']).filter(matters)).join(";");
-                if !kept.is_empty() {
-                    self.rules.push((self.selectors.add(selectors), holds.min(media), kept));
-                }
+            let outer = open.last().expect("the sheet's own stays").clone();
+            if let Some(piece) = piece.strip_suffix('{') {
+                let (before, head) = piece.rsplit_once(';').unwrap_or(("", piece));
+                self.add_statements(before, &outer);
+                open.push(self.block(head.trim(), outer));
+            } else {
+                self.add_statements(piece, &outer);
+                open.truncate((open.len() - 1).max(1));
             }
         }
     }
 
-    /// Those for an element, the weakest first. Of a rule that perhaps applies, only what shows words counts, so that none is lost.
-    pub fn declarations(&self, passed: &Passed) -> impl Iterator<Item = Declaration<'_>> {
-        let applying = self.rules.iter().filter_map(|(selectors, holds, body)| {
-            let (truth, specificity) = selectors.iter().map(|&it| (passed.has(it), it.specificity)).max()?;
-            (truth > Truth::No).then_some((specificity, truth.min(*holds), body))
+    fn block(&mut self, head: &str, outer: Block) -> Block {
+        let within = |holds| Block { holds: outer.holds.min(holds), ..outer.clone() };
+        let layer = head.strip_prefix("@layer").filter(|name| outer.layer.is_none() && !name.contains('.'));
+        match (head.strip_prefix("@media"), layer, &outer.selectors) {
+            (Some(queries), ..) => within(holds_on_a_wide_screen(queries)),
+            (_, Some(name), _) => Block { layer: Some(self.layer(name.trim())), ..outer },
+            _ if UNWEIGHED.iter().any(|it| head.starts_with(it)) => within(Truth::Perhaps),
+            _ if head.starts_with('@') => within(Truth::No),
+            (.., None) => Block { selectors: Some(head.into()), ..outer },
+            (.., Some(parents)) if parents.len() * head.split([',', '&']).count() > MOST_NESTED_BYTES => {
+                within(Truth::No)
+            }
+            (.., Some(parents)) => Block { selectors: Some(nested(head, parents).into()), ..outer },
+        }
+    }
+
+    /// Its place among the layers. Each that has no name is a new one.
+    fn layer(&mut self, name: &str) -> usize {
+        self.layers.iter().position(|known| known == name && !name.is_empty()).unwrap_or_else(|| {
+            self.layers.push(name.into());
+            self.layers.len() - 1
+        })
+    }
+
+    /// Declarations, and the names of layers.
+    fn add_statements(&mut self, statements: &str, block: &Block) {
+        let statements = statements.split([';', '}']).filter(|_| block.holds > Truth::No);
+        let layers =
+            statements.clone().filter_map(|it| it.trim().strip_prefix("@layer")).filter(|_| block.layer.is_none());
+        layers.flat_map(|names| names.split(',')).for_each(|name| _ = self.layer(name.trim()));
+        let matters = |one: &&str| declarations(one).any(|it| is_one_of(PROPERTIES, it.name));
+        let kept = Vec::from_iter(statements.filter(matters)).join(";");
+        if let Some(selectors) = block.selectors.as_ref().filter(|_| !kept.is_empty()) {
+            let (selectors, layer) = (self.selectors.add(selectors), block.layer.unwrap_or(usize::MAX));
+            self.rules.push(Rule { selectors, holds: block.holds, layer, declarations: kept });
+        }
+    }
+
+    /// Those for an element, the weakest first. Of a rule that perhaps applies, only what shows words counts if they are to be
+    /// taken as shown, and otherwise only what hides them.
+    pub fn declarations(&self, passed: &Passed, is_shown: bool) -> impl Iterator<Item = Declaration<'_>> {
+        let applying = self.rules.iter().filter_map(|rule| {
+            let (truth, specificity) = rule.selectors.iter().map(|&it| (passed.has(it), it.specificity)).max()?;
+            let counts = move |it: &Declaration| {
+                truth.min(rule.holds) == Truth::Yes
+                    || is_one_of("display visibility", it.name) && hides(it.value) != is_shown
+            };
+            // Among important ones, the order of the layers is reversed.
+            let weight = move |is_important: bool| (if is_important { !rule.layer } else { rule.layer }, specificity);
+            (truth > Truth::No)
+                .then(|| declarations(&rule.declarations).filter(counts).map(move |it| (weight(it.important), it)))
         });
-        let mut applying = Vec::from_iter(applying);
-        applying.sort_by_key(|&(specificity, ..)| specificity);
-        applying
-            .into_iter()
-            .flat_map(|(_, truth, body)| declarations(body).filter(move |it| truth == Truth::Yes || shows(it)))
+        let mut applying = Vec::from_iter(applying.flatten());
+        applying.sort_by_key(|&(weight, _)| weight);
+        applying.into_iter().map(|(_, declaration)| declaration)
     }
 }
 
-fn shows(declaration: &Declaration) -> bool {
-    is_one_of("display visibility", declaration.name) && !is_one_of("none hidden collapse", declaration.value)
+/// For a value of `display` or `visibility`.
+pub fn hides(value: &str) -> bool {
+    is_one_of("none hidden collapse", value)
+}
+
+/// The selectors of a rule within a rule for `parents`.
+fn nested(list: &str, parents: &str) -> String {
+    let mut depth = 0;
+    let own = list.split(|sign| {
+        depth += i32::from("([".contains(sign)) - i32::from(")]".contains(sign));
+        sign == ',' && depth == 0
+    });
+    let own = own.map(|one| if one.contains('&') { one.into() } else { format!("& {one}") });
+    Vec::from_iter(own).join(",").replace('&', &format!(":is({parents})"))
 }
 
 /// For a list of media queries.

@@ -52,6 +52,7 @@ impl Styles {
         let is_blacked_out = get("color").is_some() && get("color") == get("background-color");
         Look {
             is_hidden: get("display").map_or(outer.is_hidden, |display| display == "none") || is_blacked_out,
+            may_be_hidden: false,
             is_struck: get("text-line-through-style").map_or(outer.is_struck, |line| line != "none"),
             is_raised: get("text-position").map_or(outer.is_raised, is_raised),
             font: font.map_or(outer.font, SignFont::named),

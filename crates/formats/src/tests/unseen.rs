@@ -119,7 +119,6 @@ fn selectors_and_queries_hide_and_show_what_a_browser_does() {
         ("p::before, p:after{display:none}", "one two three four"),
         ("p, 3x!{display:none}", "one two three four"),
         (r".\61 {display:none}", "two three four"),
-        ("p{display:none} div:has(h4) p{display:block}", "one two three four"),
         ("p{display:none} @media (width >= 768px){.a{display:block}}", "one three"),
         ("@media (400px < width <= 100em){p{display:none}}", "three"),
         ("@media (min-width:2000px), (max-width:40rem){p{display:none}}", "one two three four"),
@@ -127,8 +126,14 @@ fn selectors_and_queries_hide_and_show_what_a_browser_does() {
         ("@media not all and (min-width:640px){p{display:none}}", "one two three four"),
         ("@layer base{#d p{display:none}} p{display:block}", "one two three four"),
         ("p{display:none} .a{@media (width >= 48rem){display:block}}", "one three"),
-        ("p{display:none} @media (min-width:60ch){.a{display:block}}", "one three"),
-        ("@media not (min-resolution:1dppx){p{display:none}}", "one two three four"),
+        ("@layer base{p{display:none}}", "three"),
+        ("@layer b, a; @layer a{p{display:none}} @layer b{#d p{display:block}}", "three"),
+        ("@layer a{.a{display:block!important}} p.a, p{display:none!important}", "one three"),
+        ("div{color:red; .a, > h4{display:none}}", "two four"),
+        ("p{display:none; &.a{display:block} h4 + &{display:block}}", "one three four"),
+        ("p:empty, :empty + p{display:none}", "one two three four"),
+        ("p:not(:empty){display:none}", "three"),
+        ("p:only-child, div:only-child h4{display:none}", "one two four"),
         ("p{display:none} [name='x[]'], .a{display:block}", "one three"),
     ] {
         let text = crate::read(format!("<html><style>{sheet}</style><body>{body}").as_bytes()).unwrap().text;
@@ -137,8 +142,28 @@ fn selectors_and_queries_hide_and_show_what_a_browser_does() {
 }
 
 #[test]
+fn words_say_so_where_it_cannot_be_worked_out_whether_a_sheet_hides_them() {
+    let (doubted, plain) = ("Granted [perhaps hidden: in part] today\n", "Granted in part today\n");
+    for (sheet, text) in [
+        ("i:has(b){display:none}", doubted),
+        ("i:last-of-type{visibility:hidden}", doubted),
+        ("@supports (display:grid){i{display:none}}", doubted),
+        ("i{display:none} p:has(b) i{display:inline}", doubted),
+        ("i{display:none} @media (min-width:60ch){i{display:inline}}", doubted),
+        ("@media not (min-resolution:1dppx){i{display:none}}", doubted),
+        ("i:has(b){display:none} i{display:inline!important}", plain),
+        ("i:has(b){display:flex} u:has(b), body:has(b){display:none}", plain),
+    ] {
+        let read =
+            crate::read(format!("<style>{sheet}</style><body><p>Granted <i>in <b>part</b></i> today").as_bytes());
+        assert_eq!(read, Some(crate::Extract { text: text.into(), is_partial: text == doubted }), "{sheet}");
+    }
+}
+
+#[test]
 #[should_panic = "they are shown"]
-fn known_bug_1380_words_are_hidden_by_what_their_element_has() {
-    let page = "<html><style>p:has(b){display:none}</style><p>Granted<p><b>Denied</b></p>";
-    assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Granted\n", "they are shown");
+fn known_bug_1380_words_are_hidden_by_being_moved_off_the_screen() {
+    let page = "<html><p>Granted<p style='position:absolute;left:-999em'>Denied</p>";
+    let read = crate::read(page.as_bytes()).unwrap();
+    assert!(read.text == "Granted\n" || read.is_partial, "they are shown");
 }

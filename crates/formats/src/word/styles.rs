@@ -114,6 +114,7 @@ impl Styles {
         let all = inherited.fold(own, |all, (_, style)| all.or(style.traits));
         Look {
             is_hidden: all.hidden == Some(true) || all.is_blacked_out(),
+            may_be_hidden: false,
             is_struck: all.struck == Some(true) || all.struck_twice == Some(true),
             is_raised: all.raised == Some(true),
             font: all.font.flatten(),
