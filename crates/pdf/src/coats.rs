@@ -108,13 +108,13 @@ impl Coat {
 }
 
 impl Pixels {
-    /// `to_page` is from a square of side 1. `None` if the picture is damaged.
-    pub fn of(image: &Image<'_, '_>, to_page: Affine) -> Option<Self> {
+    /// `to_page` is from a square of side 1. `None` if the picture is damaged. A smaller `size` may be had sooner.
+    pub fn of(image: &Image<'_, '_>, to_page: Affine, size: Option<(u32, u32)>) -> Option<Self> {
         let (mut pixels, from_page) = (None, to_page.inverse());
         match image {
             Image::Raster(image) => image.with_rgba(
                 |colours, opacity| pixels = Some(Self { colours: Some(colours), ink: WHITE, opacity, from_page }),
-                None,
+                size,
             ),
             Image::Stencil(image) => image.with_stencil(
                 |mask, paint| {
@@ -125,6 +125,11 @@ impl Pixels {
             ),
         }
         pixels
+    }
+
+    /// How many have a colour of their own.
+    pub fn count(&self) -> u64 {
+        self.colours.as_ref().map_or(0, |image| u64::from(image.width()) * u64::from(image.height()))
     }
 
     /// Its colour, if it has one all over.

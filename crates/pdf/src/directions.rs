@@ -6,6 +6,7 @@ use unicode_normalization::char::is_combining_mark;
 
 use crate::glyphs::{Glyph, WORD_GAP};
 
+const ARABIC_MARK: char = '\u{61c}';
 const BRACKETS: [[&str; 2]; 4] = [["(", ")"], ["[", "]"], ["{", "}"], ["«", "»"]];
 
 pub fn runs_leftwards(text: &str) -> bool {
@@ -34,9 +35,11 @@ pub fn for_reading(line: Vec<Glyph>, is_page_leftwards: bool) -> Vec<Glyph> {
     let base = if part > if is_page_leftwards { 1.0 / 3.0 } else { 2.0 / 3.0 } { Level::rtl() } else { Level::ltr() };
     // The algorithm that orders letters for showing also undoes its own work.
     let sign = |glyph: &Glyph| glyph.text.chars().find(|&one| bidi_class(one) != BidiClass::B).unwrap_or(' ');
-    let signs = String::from_iter(seen.iter().map(sign));
+    // After Arabic, the parts of `2010-2012` are shown from the right, also at a line's end.
+    let is_arabic = base.is_rtl() && seen.iter().any(|glyph| bidi_class(sign(glyph)) == BidiClass::AL);
+    let signs = String::from_iter([if is_arabic { ARABIC_MARK } else { ' ' }].into_iter().chain(seen.iter().map(sign)));
     let by_byte = BidiInfo::new(&signs, Some(base)).levels;
-    let levels = Vec::from_iter(signs.char_indices().map(|(at, _)| by_byte[at]));
+    let levels = Vec::from_iter(signs.char_indices().skip(1).map(|(at, _)| by_byte[at]));
     let leftwards = seen.iter_mut().zip(&levels).filter(|(_, level)| level.is_rtl());
     mirror_brackets(leftwards.map(|(glyph, _)| &mut glyph.text).collect());
     let placed = BidiInfo::reorder_visual(&levels).into_iter().map(|at| {

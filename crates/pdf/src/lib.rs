@@ -90,7 +90,7 @@ impl<'pdf> Pages<'pdf> {
         let page = self.pdf.pages().get(page)?;
         let height = f64::from(page.render_dimensions().1);
         let mut printed = printed::of(page, &self.for_text, most_pixels);
-        let pixels_searched = most_pixels - printed.pixels_left;
+        let pixels_searched = most_pixels - printed.pixels_left + printed.pixels_overspent;
         let (pictured, has_unseen, mut undrawn) = (printed.pictured, printed.has_unseen(), printed.undrawn());
         let (fields, specks) = (std::mem::take(&mut printed.fields), std::mem::take(&mut printed.specks));
         let mut lines = lines::of(printed.legible().into_iter());

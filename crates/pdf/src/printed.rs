@@ -23,7 +23,7 @@ use crate::inspection::decode_text;
 use crate::scans::SCANNED_PART;
 use crate::scribbles::{self, Ink};
 use crate::shapes::{self, Shape, Specks};
-use crate::{directions, fields, notes};
+use crate::{MOST_PIXELS_A_PAGE, directions, fields, notes};
 
 /// Glyphs are measured in thousandths of their font's size.
 const GLYPH_UNITS: f64 = 1000.0;
@@ -40,6 +40,9 @@ const MOST_TILES: usize = 200;
 const MOST_PIXELS_A_TILE: u64 = 10_000;
 /// JPEG 2000 takes so many times as long to decode as other pictures.
 const JPEG_2000_COST: u64 = 10;
+/// So one with more pixels is decoded at a part of its width and height.
+const MOST_JPEG_2000_PIXELS: u64 = 2_000_000;
+const JPEG_2000_SHRINK: u32 = 4;
 
 #[derive(Default)]
 pub struct Printed {
@@ -60,6 +63,7 @@ pub struct Printed {
     rules: Vec<Rect>,
     /// How many more pixels may be decoded.
     pub pixels_left: u64,
+    pub pixels_overspent: u64,
     /// How many more tiles of patterns may be looked into.
     tiles_left: usize,
     stroke_tests: usize,
@@ -422,14 +426,22 @@ impl Device<'_> for Printed {
         self.pictured += part;
         let is_slow = matches!(&image, Image::Raster(it) if it.stream().filters().contains(&Filter::JpxDecode));
         let pixels = u64::from(image.width()) * u64::from(image.height());
-        let mut fill = Fill::Sheer;
-        if let Some(left) =
-            self.pixels_left.checked_sub(pixels.saturating_mul(if is_slow { JPEG_2000_COST } else { 1 }))
+        let shrink = if is_slow && pixels > MOST_JPEG_2000_PIXELS { JPEG_2000_SHRINK } else { 1 };
+        let cost = |pixels: u64| pixels.saturating_mul(if is_slow { JPEG_2000_COST } else { 1 });
+        let size = (image.width() / shrink, image.height() / shrink);
+        let (mut fill, before) = (Fill::Sheer, self.pixels_left);
+        if let Some(left) = before.checked_sub(cost(u64::from(size.0) * u64::from(size.1)))
+            && pixels <= MOST_PIXELS_A_PAGE
             && props.soft_mask.is_none()
             && self.is_hiding(props.blend_mode, true)
         {
             self.pixels_left = left;
-            fill = Pixels::of(&image, to_page).map_or(Fill::Sheer, |pixels| match pixels.only_colour() {
+            let decoded = Pixels::of(&image, to_page, Some(size).filter(|_| shrink > 1));
+            // Not every JPEG 2000 has a smaller picture in it.
+            let spent = decoded.as_ref().map_or(0, |it| cost(it.count()));
+            self.pixels_overspent += spent.saturating_sub(before);
+            self.pixels_left = left.min(before.saturating_sub(spent));
+            fill = decoded.map_or(Fill::Sheer, |pixels| match pixels.only_colour() {
                 Some(colour) if part < SCANNED_PART && self.is_hiding(props.blend_mode, false) => Fill::Flat(colour),
                 _ => Fill::Picture(pixels.into()),
             });

@@ -1,6 +1,6 @@
 //! Tells words that are scribbled out with a thin pen from those that a line only crosses.
 
-use hayro::kurbo::{Line, ParamCurveNearest, Point, Shape as _};
+use hayro::kurbo::{Line, ParamCurveNearest, Point, Shape as _, Vec2};
 
 use crate::glyphs::Glyph;
 
@@ -14,7 +14,11 @@ const SHORTEST: f64 = 1.2;
 #[derive(Clone, Copy, Default)]
 pub struct Ink {
     spots: u64,
+    /// However many steps a curve is drawn in, it is one stroke until it turns back.
     strokes: u8,
+    /// Where the pen last was, and which way it was going when its stroke was counted.
+    pen: Point,
+    heading: Option<Vec2>,
 }
 
 impl Ink {
@@ -30,7 +34,11 @@ impl Ink {
         let spots = (0..SPOTS * SPOTS).map(|at| (at % SPOTS, at / SPOTS));
         let spots = spots.map(|(x, y)| middle + along * part(x, y) + along.turn_90() * part(y, x));
         let inked = spots.fold(0, |inked, spot| inked << 1 | u64::from(is_within(spot, width / 2.0)));
-        self.strokes = self.strokes.saturating_add((inked & !self.spots != 0).into());
+        let (step, was_lifted) = (stroke.p1 - stroke.p0, std::mem::replace(&mut self.pen, stroke.p1) != stroke.p0);
+        self.heading.take_if(|heading| was_lifted || heading.dot(step) <= 0.0);
+        if self.heading.is_none() && inked & !self.spots != 0 {
+            (self.strokes, self.heading) = (self.strokes.saturating_add(1), Some(step));
+        }
         self.spots |= inked;
     }
 

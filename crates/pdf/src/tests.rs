@@ -346,15 +346,49 @@ fn words_that_run_from_right_to_left_are_read_so_in_whatever_order_they_are_draw
         ("They call it ןיד תיב in court.", "They call it בית דין in court."),
         ("רכושה תא Acme Inc העבת", "תבעה Acme Inc את השוכר"),
         ("\u{feaa}\u{fed8}\u{fecb} 12", "12 عقد"),
+        ("2012-2010 \u{feaa}\u{fed8}\u{fecb}", "عقد 2010-2012"),
     ] {
-        let letter = |(letter, x): (char, u32)| {
-            format!("/Span<</ActualText<feff{:04x}>>>BDC {} EMC ", u32::from(letter), line(72 + 6 * x, 700, "0"))
-        };
-        let letters = Vec::from_iter(seen.chars().zip(0..).filter(|(letter, _)| *letter != ' ').map(letter));
-        for drawn in [letters.concat(), letters.iter().rev().cloned().collect()] {
-            assert_eq!(read(&drawn, 0), [format!("{meant}\n")]);
-        }
+        check_order(seen, meant);
     }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_bug_1586_a_number_follows_hebrew_words_in_an_english_line() {
+    check_order("The court cited 12 ףיעס in its ruling.", "The court cited סעיף 12 in its ruling.");
+}
+
+fn check_order(seen: &str, meant: &str) {
+    let letter = |(letter, x): (char, u32)| {
+        format!("/Span<</ActualText<feff{:04x}>>>BDC {} EMC ", u32::from(letter), line(72 + 6 * x, 700, "0"))
+    };
+    let letters = Vec::from_iter(seen.chars().zip(0..).filter(|(letter, _)| *letter != ' ').map(letter));
+    for drawn in [letters.concat(), letters.iter().rev().cloned().collect()] {
+        assert_eq!(read(&drawn, 0), [format!("{meant}\n")]);
+    }
+}
+
+#[test]
+fn a_signatures_flourish_does_not_hide_the_name_that_it_crosses() {
+    let wave = String::from_iter(
+        (0..12).map(|at| 88 + 5 * at).map(|x| format!("{} 705 {} 700 {} 702.5 c ", x + 2, x + 3, x + 5)),
+    );
+    assert_eq!(read(&format!("{SENTENCE} 0 0 0.6 RG 3 w 88 702.5 m {wave} S"), 0), ["The secret is out.\n"]);
+}
+
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_1585_a_name_is_read_under_a_signature_in_a_thick_pen() {
+    let strokes = String::from_iter((1..12).map(|at| format!("{} {} l ", 90 + 4 * at, 694 + at % 2 * 20)));
+    assert!(read(&format!("{SENTENCE} 0 0 0.6 RG 3 w 90 694 m {strokes} S"), 0)[0].contains("secret"), "it is lost");
+}
+
+#[test]
+fn a_bar_hides_its_words_in_a_scan_in_jpeg_2000() {
+    let data = String::from_iter(include_bytes!("../samples/bar.jp2").iter().map(|byte| format!("{byte:02x}"))) + ">";
+    let scan = ["/Subtype/Image/Width 2550/Height 3300/Filter[/ASCIIHexDecode/JPXDecode]", &data];
+    let pdf = repeated(2, &format!("q 612 0 0 792 0 0 cm /S Do Q 3 Tr {SENTENCE}"), "/XObject<</S 5 0 R>>", scan);
+    assert_eq!(Inspection::of(&pdf, 2).pages, ["The\nis out.\n"; 2]);
 }
 
 #[test]
