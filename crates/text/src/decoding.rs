@@ -57,10 +57,11 @@ impl Decoded<'_> {
     /// The first word that speaks against the assumed encoding, such as `JosŽ`, after the number of its line.
     pub fn garbled_word(&self) -> Option<(usize, &str)> {
         self.assumed?;
+        let opens_no_quote = !self.text.contains(['‘', '`', '\'']);
+        let is_garbled =
+            |word: &&str| garbled::is_misspelt(word) || opens_no_quote && garbled::must_close_a_quote(word);
         let mut lines = (1..).zip(self.text.lines().flat_map(|line| line.split('\r')));
-        lines.find_map(|(number, line)| {
-            Some((number, line.split([' ', '\t', ',', ';', '|', '"']).find(|word| garbled::is_misspelt(word))?))
-        })
+        lines.find_map(|(number, line)| Some((number, line.split([' ', '\t', ',', ';', '|', '"']).find(is_garbled)?)))
     }
 }
 

@@ -94,6 +94,14 @@ pub fn is_misspelt(word: &str) -> bool {
     })
 }
 
+/// Whether it ends in a `’` that can be no apostrophe, as those of `tenants’`, `goin’` and `po’` are. A Macintosh has its í there.
+pub fn must_close_a_quote(word: &str) -> bool {
+    let stem = word.trim_end_matches(['.', ':', '?', '!', ')']).strip_suffix('’');
+    stem.is_some_and(|stem| {
+        stem.len() > 2 && stem.ends_with("qu") || ["all", "ah"].iter().any(|it| stem.eq_ignore_ascii_case(it))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

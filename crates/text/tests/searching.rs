@@ -631,10 +631,17 @@ fn a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
 }
 
 #[test]
+fn a_macintosh_accent_does_not_pass_for_the_end_of_a_quote_that_never_began() {
+    let is_garbled = |file: &[u8]| lanternfold_text::decode(file).unwrap().garbled_word().is_some();
+    assert!(is_garbled(b"Firme aqu\x92\r") && is_garbled(b"Vive all\x92.\r"));
+    assert!(!is_garbled(b"He said \x91that is all\x92.\r") && !is_garbled(b"The tenants\x92 rent\r"));
+}
+
+#[test]
 #[should_panic = "it was misread in silence"]
-fn known_bug_1118_a_macintosh_accent_passes_for_a_closing_quote() {
-    let decoded = lanternfold_text::decode(b"Firme aqu\x92\r").unwrap();
-    assert!(decoded.text.contains("aquí") || decoded.garbled_word().is_some(), "it was misread in silence");
+fn known_bug_1118_a_macintosh_accent_passes_for_an_apostrophe() {
+    let decoded = lanternfold_text::decode(b"Firme as\x92\r").unwrap();
+    assert!(decoded.text.contains("así") || decoded.garbled_word().is_some(), "it was misread in silence");
 }
 
 #[test]

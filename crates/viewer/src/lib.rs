@@ -84,7 +84,10 @@ impl Desk {
                 Some(extract) if !extract.text.is_empty() => {
                     json!({ "text": extract.text, "isPartial": extract.is_partial })
                 }
-                _ => json!({ "text": lanternfold_text::decode(&self.document)?.text }),
+                _ => {
+                    let decoded = lanternfold_text::decode(&self.document)?;
+                    json!({ "text": decoded.text, "isPartial": decoded.garbled_word().is_some() })
+                }
             },
             Question::Sizes => json!(Vec::from_iter(self.pdf()?.1.sizes())),
             Question::Extract => json!(Inspection::from(lanternfold_formats::read(&self.document)?)),
