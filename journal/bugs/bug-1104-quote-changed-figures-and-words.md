@@ -11,6 +11,9 @@
 | --- | --- | --- |
 | Marks | Each note that begins on a page has one mark there. Every place with its number is graded, and the best is left out. A tie, or a poor best, reads `[3?]` | `notes.ts` |
 | Ends of lines | The document's spelling, then other forms of the word, then the word list, then the halves. Where those do not decide, it reads `[-?]` or `[ ?]`. Reflowed text shows the likelier | `joining.ts`, `spelling.ts` |
+| Compounds such as "fund-raising" | If only the list has one as a single word, it reads `[-?]`. That added 13 doubts to the 431 of 164 opinions | `joining.ts` |
+| Powers and lettered notes | A note's only mark reads `[²?]` where a power is likelier, and the call of a lettered note `[a?]`. Neither added a doubt to those opinions | `notes.ts` |
+| A note that runs on unseen | If its rest is not found on the next page, that page's words are "perhaps in a footnote". No page of those opinions is | `parts.ts` |
 | Two heads on one another | Lines of nothing but capitals and the words of labels belong to the head | `parts.ts` |
 | Word files and web pages | Their marks, `[1]`, were never left out. A raised number was read as " 2", which made "10 2" of 10², and is now read as raised | `notes.ts`, and `crates/formats` |
 | Right to left in a PDF | A line is sorted by place, and Unicode's algorithm turns it into the order of reading | `crates/pdf/src/directions.rs` |
@@ -37,6 +40,6 @@ Files that LibreOffice made of one invented opinion showed what the real ones ha
 
 ## What is left
 
-- In a plain text with no rule above its notes, only spacing tells where a note goes on from the page before. Without it, that rest is quoted as body, before a `[…]`. `known_bug_1104` shows it.
 - A text that has lost its hyphens has also lost those of compounds that it has only once, such as "attorney client". Nothing tells that from two words.
-- A word that the list has as one loses its hyphen at a line's end, though its writer may have meant "fund-raising".
+- A compound of another kind that the list has as one word loses its hyphen at a line's end, though its writer may have meant "eye-witness". `known_bug_1104` shows both.
+- A PDF's raised letter is not known as a note's mark, and is quoted as a letter.

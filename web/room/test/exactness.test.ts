@@ -265,8 +265,42 @@ test("a case is found among a document's citations however they shorten its name
   }
 });
 
-test("known_bug_1104: the rest of a note that nothing sets apart is left out of the body", () => {
+test("the rest of a note that nothing sets apart is not passed off as the body", () => {
   const pages = ["It is void.1 The tenant\n1The lease was made in", "may stay.\nthe winter."];
-  const { notes } = passageOf(pages, "the winter", ".");
-  assert.throws(() => assert.deepEqual(notes, ["1"]));
+  assert.match(cited(pages, "the winter", "winter."), /\(perhaps in a footnote\)/);
+  assert.deepEqual(passageOf(pages, "may", "stay.").notes, []);
+  assert.deepEqual(passageOf([`${pages[0]} May.`, pages[1]], "the winter", "winter.").notes, []);
+});
+
+test("a compound that writers spell in two ways does not lose its hyphen in silence", () => {
+  check(
+    `for fund-|raising => for fund[-?]raising
+    a long-|standing rule => a long[-?]standing rule
+    the land-|lord under-|stood it => the landlord understood it
+    fund-|raising is fundraising here => fundraising is fundraising here`,
+    (words) => words,
+  );
+});
+
+test("a power is in doubt, and not left out, if a note with its number has no other mark", () => {
+  check(
+    `has 85 m² in all => has 85 m[²?] in all
+    of 10² acres => of 10[²?] acres
+    times (1+r)² in all => times (1+r)[²?] in all
+    under §1983² and => under §1983 and
+    the tenant’s² lease => the tenant’s lease`,
+    (words) => `${words}\n——————\n  ²See the plan.`,
+  );
+});
+
+test("what may be the mark of a lettered note is in doubt", () => {
+  const page = "It is void. [a] So “[a] lease” impose[d] it on [b] too.\n\n[a] See the plan.";
+  assert.equal(passageOf([page], "It is", "too.").words, "It is void. [a?] So “[a] lease” impose[d] it on [b] too.");
+});
+
+test("known_bug_1104: a compound keeps a hyphen that its text has lost, or that the word list does without", () => {
+  for (const page of ["The interro\ngation of an attorney\nclient talk.", "It was an eye-\nwitness talk."]) {
+    const { words } = passageOf([page], "an ", "talk.");
+    assert.throws(() => assert.match(words, /-/));
+  }
 });

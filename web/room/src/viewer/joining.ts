@@ -81,7 +81,8 @@ export class Joiner {
     if (start.length === 1) return HYPHEN;
     if (spelling.isListed(start + rest)) {
       const isInChain = start.length > 2 && this.#isOwn(start) && /^\p{L}{2}-\p{L}/u.test(next);
-      const isEither = TWO_SPELLINGS.test(`${start}|${rest}`) || isInChain || isInAddress(line);
+      const isEither =
+        TWO_SPELLINGS.test(`${start}|${rest}`) || isInChain || isInAddress(line) || this.#mayBeCompound(start, rest);
       return isEither && spelling.isWord(rest) ? perhaps(NOTHING) : NOTHING;
     }
     if (isInAddress(line) || /\d(?:st|nd|rd|th)$/.test(line)) return HYPHEN;
@@ -176,6 +177,24 @@ export class Joiner {
       /^(?:specific|bound)$/.test(rest) ||
       /^(?:(?:well|ill) .{3,}ed|then .{3,}ing|(?:day|week|month|year) old|open ended)$/.test(`${start} ${rest}`);
     return mayBeCompound && !GRAMMAR.has(start) ? perhaps(SPACE) : SPACE;
+  }
+
+  /** Whether a word that the list has as one is made of two in a way that many writers give a hyphen, as `fund-raising` is. */
+  #mayBeCompound(start: string, rest: string): boolean {
+    const isWhole = (half: string) => half.length > 3 && this.#spelling.isListed(half) && !SUFFIXES.has(half);
+    const isOfThatKind =
+      OPENS_COMPOUND.has(start) ||
+      ENDS_COMPOUND.has(rest) ||
+      LOOSE_ENDING.test(rest) ||
+      /^.{3,}(?:ed|ers?|ings?)$/.test(rest);
+    return (
+      isOfThatKind &&
+      isWhole(start) &&
+      isWhole(rest) &&
+      !PREFIXES.has(start) &&
+      !PARTICLES.has(start) &&
+      !ALWAYS_ONE.test(start + rest)
+    );
   }
 
   #isSurelyBroken(line: string, next: string): boolean {

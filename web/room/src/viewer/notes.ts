@@ -41,6 +41,12 @@ const SMALL_WORD = "(?:a|an|and|as|at|by|for|from|in|is|of|on|or|than|that|the|t
 /** As in `10³` and `m²`. */
 const POWER = new RegExp(String.raw`(?:[\d)]|(?<!\p{L})(?:\p{L}|[cdkm]m|ft|in|mi|yd))${RAISED}$`, "u");
 
+/** These are more often powers than marks. */
+const LIKELY_POWER = new RegExp(
+  String.raw`(?:^\d\d?|[×x·]10|[+−*/][\p{L}\d.]+\)|(?<![\p{L}’'])(?:\p{Ll}|[cdkm]m|ft|mi|yd))${RAISED}$`,
+  "u",
+);
+
 /** How well a place suits a mark. Of those with a note's label, only the best count. */
 const enum Fit {
   None,
@@ -212,12 +218,27 @@ export function marksIn(body: Line[], notes: Note[]): Marks {
     const isRival = (call: Call) =>
       mayBePower ? fitOf(call) >= Fit.Fair : best === Fit.Fair && /^\d{5}/.test(call.written);
     const suited = own.filter((call) => fitOf(call) === best || isRival(call));
-    for (const { span } of suited)
-      if (best > Fit.Poor && suited.length <= count) sure.add(span);
+    for (const { span, word } of suited)
+      if (best > Fit.Poor && suited.length <= count && !LIKELY_POWER.test(word)) sure.add(span);
       else if (!sure.has(span)) doubtful.set(span[1], span);
   }
+  for (const span of letteredCalls(body, notes)) doubtful.set(span[1], span);
   const inOrder = (spans: Iterable<Span>) => [...spans].sort(([one], [other]) => one - other);
   return { marks: inOrder(sure), doubtfulMarks: inOrder(doubtful.values()) };
+}
+
+/** An `[a]` may be a word that a quotation has changed, even where a later paragraph begins as its note would. */
+function letteredCalls(body: Line[], notes: Note[]): Span[] {
+  const lines = [...body, ...notes.flatMap(({ lines }) => lines)];
+  const starts = lines.filter(({ text, followsBlank }) => followsBlank && /^\[[a-zA-Z]\] \P{Ll}/u.test(text));
+  const places = new Map(starts.map(({ text, at }) => [text[1], at]));
+  // Those that are also Roman numbers may have been found as notes.
+  for (const { label } of notes) places.delete(label!);
+  const callsOf = ({ text, at }: Line) =>
+    Array.from(text.matchAll(/(?<= )\[([a-zA-Z])\](?!\p{L})/gu))
+      .filter(([, letter]) => at < (places.get(letter) ?? 0))
+      .map(({ index }): Span => [at + index, at + index + 3]);
+  return places.size > 0 ? body.flatMap(callsOf).slice(0, MOST_NOTES_A_PAGE) : [];
 }
 
 /** Every number and sign in these lines that could call a note. Its span takes in a space before it. */

@@ -15,6 +15,8 @@ export interface Parts extends Marks {
   /** Whether the page's layout bears out where the body starts, and where it ends. */
   isStartSure: boolean;
   isEndSure: boolean;
+  /** The last page's note broke off, and nothing shows where it goes on. So any line of the body but the first may be its. */
+  mayEndInNote?: boolean;
 }
 
 /** Left and right pages may have different heads, and the first page of a chapter has none. */
@@ -43,7 +45,13 @@ export function partsOf(pages: PageText[]): Parts[] {
       headLines(page, (line) => isHead(line, number)),
     );
     const foot = page.splice(page.length - leading(page.slice(-2).reverse(), (line) => isFoot(line, number)));
-    const { start, isSure } = notesStart(page, earlier?.lines ?? [], usualSize, pages.length === 1, lastNumber);
+    const { start, isSure, lacksRest } = notesStart(
+      page,
+      earlier?.lines ?? [],
+      usualSize,
+      pages.length === 1,
+      lastNumber,
+    );
     const [notes, body] = [page.splice(start), page].map((part) => part.filter(({ text }) => !RULE.test(text)));
     const isNumber = (line: Line) => !/\p{L}/u.test(line.text);
     const margin = [...body, ...notes].reduce((least, { indent }) => Math.min(least, indent), Infinity);
@@ -56,6 +64,7 @@ export function partsOf(pages: PageText[]): Parts[] {
       ...marksIn(body, footnotes),
       isStartSure: head.every(isNumber) || isLabel(head.at(-1)!.text) || Boolean(body[0]?.followsBlank),
       isEndSure: isSure && (foot.every(isNumber) || foot[0].followsBlank),
+      mayEndInNote: lacksRest,
     };
   });
 }
@@ -139,7 +148,7 @@ function notesStart(page: Line[], earlier: Line[], usualSize: number, isOnlyPage
   const isCloser = isDoubleSpaced && start - apart > 1 && page[apart].indent <= earlier.at(-1)!.indent;
   const touchesNote = start < page.length && !page[start].followsBlank && earlier[0].followsBlank;
   if (apart > 0 && (isUnfinished || isCloser || touchesNote)) return { start: apart, isSure: false };
-  return { start, isSure: isSure && !isUnfinished };
+  return { start, isSure: isSure && !isUnfinished, lacksRest: isUnfinished };
 }
 
 export const quantile = (values: number[], part: number) =>

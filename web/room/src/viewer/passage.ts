@@ -53,10 +53,17 @@ export function passage(pages: Parts[], joiner: Joiner, span: Span): Passage | u
   const labels = new Set(pages.slice(first, last + 1).map((_, at) => labelOf(pages, first + at, lines, isSlip)));
   const [from, to] = [first, last].map((page) => printedNumber(pages[page]));
   const named = pages.find(({ head }) => head.some(({ text }) => /\bv\./.test(text)))?.head;
+  const mayBeInNote = (line: Line, page = pages[pageOf(line.at)]) => page.mayEndInNote && page.body.indexOf(line) > 0;
   return {
     words: textOf(pieces.map(({ text, doubt }) => ({ text: doubt ?? text }))),
     hasDoubts: pieces.some(({ doubt }) => doubt),
-    notes: [...new Set(chosen.flatMap(({ line }) => (noteOf.has(line) ? [noteOf.get(line)!.label] : [])))],
+    notes: [
+      ...new Set(
+        chosen.flatMap(({ line }) =>
+          noteOf.has(line) ? [noteOf.get(line)!.label] : mayBeInNote(line) ? [undefined] : [],
+        ),
+      ),
+    ],
     isInBody: chosen.some(({ line }) => !noteOf.has(line)),
     pages: [first + 1, last + 1],
     slipPages: isSlip && from && to && to - from === last - first ? [from, to] : undefined,
