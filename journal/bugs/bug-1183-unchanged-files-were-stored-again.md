@@ -1,6 +1,6 @@
 # Bug 1183: unchanged files were stored again, which fills the archive
 
-**Fixed.** Found by a review of the clients, made within the project, and by [breaking collections](../measurements/breaking-collections-and-look-ups.md#what-broke).
+**Partly fixed.** Found by a review of the clients, made within the project, and by [breaking collections](../measurements/breaking-collections-and-look-ups.md#what-broke).
 
 | When | Cause | State |
 | --- | --- | --- |
@@ -12,6 +12,7 @@ For the last, the librarian has only the first writer's word for what the stored
 So a device that does not know such a document, and has a file of its length, retrieves its stub. It encrypts the file under the stub's key, and compares the digest, which readers verify too.
 
 `import` keeps no ledger, and compares each such file (`import/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written.
+So is a file that `put` sends there (`1183-a-large-…`). An attempt to compare those whenever `Client::is_large` holds did not pass that case.
 
 **Tests.** `the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off`, `busy-library-makes-sync-store-again.py` and `keep-details-rewrites-unchanged-files.py`.
 Also `two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone` and `1183-two-devices-sync-a-large-file-for-ever.py`.
