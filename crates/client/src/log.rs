@@ -287,7 +287,8 @@ fn undo(
                 before = entry.or_else(last_empty).unwrap_or(0);
             }
             Action::Purge if !is_unwanted(one) => break,
-            Action::Reseal if !is_unwanted(one) => {}
+            // Without a version there is nothing to go back to, and the document is the same.
+            Action::Reseal if !is_unwanted(one) || !one.is_kept => {}
             _ => standing.push(one),
         }
     }
