@@ -9,6 +9,8 @@
 **What is left** is 3 to 9 MB a second, which we first put down to slow refusals. It is the relay's probes, each of which draws every sum of the 23 whole servers.
 So the case can exceed its 5 MB by chance, and cannot fail a run. A trial in which a blocked relay without readers sent no probes left 0.8.
 
+**What failed.** Pausing before each try, and not after one that fails. After a cut, a server then rebuilt 3 stripes a second.
+
 **Not chosen.** A back-off alone. One round of tries is 100 MB, so the pauses would have to last a minute, and the outage would outlast the disks' return by as long.
 
 **Tests.** The case 1413, and `a_lost_stripe_draws_no_pieces_and_is_rebuilt_once_one_disk_is_back`.

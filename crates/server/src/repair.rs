@@ -114,9 +114,12 @@ impl Server {
     async fn rebuild_unless_hopeless(&self, members: &Members, root: Digest) -> Result<Piece, Refusal> {
         let earlier = self.shortfalls.lock().get(&root);
         if let Some(Shortfall { since, refusers }) = &earlier {
-            sleep((since.elapsed() / BACK_OFF).min(CHORE_PAUSE)).await;
             let ask = |at: usize| fetch_piece(&members.servers[refusers[at]], root, refusers[at]);
-            first_of(refusers.len(), 1, Some(STRAGGLER_LIMIT), |_, _| true, ask).await?;
+            if let Err(refusal) = first_of(refusers.len(), 1, Some(STRAGGLER_LIMIT), |_, _| true, ask).await {
+                // Not before asking: once a cut has healed, every piece would wait in its turn.
+                sleep((since.elapsed() / BACK_OFF).min(CHORE_PAUSE)).await;
+                return Err(refusal);
+            }
         }
         let refusers = Mutex::new(Vec::new());
         let piece = rebuild(members, root, self.share, |share| refusers.lock().push(share)).await;
