@@ -74,10 +74,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     } else {
         cores()
     });
-    // A commit goes to all servers at once. On a full line BBR starves some of those connections, until their servers pass
-    // for lost. Reno shares it evenly, and Linux refuses it to nobody.
-    let congestion_control = settings.congestion_control.as_deref().or((role == Role::Librarian).then_some("reno"));
-    run_process(threads, congestion_control, async {
+    run_process(threads, settings.congestion_control.as_deref(), async {
         let stop = stop_signal()?;
         let bind =
             |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));

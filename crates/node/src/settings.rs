@@ -40,7 +40,7 @@ pub struct NodeSettings {
     pub scan_threads: Option<usize>,
     /// Threads that carry messages. By default one for each core, and on a server one for every four.
     pub message_threads: Option<usize>,
-    /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`, and for a librarian `reno`.
+    /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`.
     pub congestion_control: Option<String>,
     /// How often a server makes a new sealing key, at most and by default every 3,600. It is for tests: open readers
     /// count on the default, and with less their retrievals often take a second try.
