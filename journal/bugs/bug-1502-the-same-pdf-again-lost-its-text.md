@@ -8,4 +8,6 @@
 
 **Cost.** A put without a text, over a PDF of the same length that has one, reads that stripe to compare them.
 
+**Left.** A plain put that gives no text still has `lacksText` in its receipt, since its writer cannot know that one was kept.
+
 **Test.** The case `1502-…`, through Node and the page.

@@ -21,8 +21,13 @@ impl Pattern {
         };
         let as_itself =
             |found: &Captures| if found[0].len() == 1 { format!("[{}]", &found[0]) } else { found[0].into() };
-        let readings = [rooted, &Regex::new(r"\\.|[\[\]{}]")?.replace_all(rooted, as_itself)];
-        let typed = [by_letters(rooted)?].into_iter().chain(by_letters(readings[1]).ok()).collect();
+        let mut readings = vec![rooted.to_owned()];
+        for marks in [r"\\.|[\[\]]", r"\\.|[{}]", r"\\.|[\[\]{}]"] {
+            readings.push(Regex::new(marks)?.replace_all(rooted, as_itself).into_owned());
+        }
+        readings.dedup();
+        let literal = readings[1..].iter().filter_map(|reading| by_letters(reading).ok());
+        let typed = [by_letters(rooted)?].into_iter().chain(literal).collect();
         // Folding may turn a range around, and a range needs none.
         Ok(Self(typed, readings.iter().filter_map(|reading| by_letters(&folded(reading)).ok()).collect()))
     }
@@ -80,6 +85,7 @@ mod tests {
             ("Doe [sealed]", "a/DOE [Sealed]/b.txt", "Doe [open]"),
             ("{old}/[2019] *.pdf", "{old}/[2019] Roe.pdf", "{old}/[2019] Roe.txt"),
             (r"*\[sealed\]*", "Doe [sealed].txt", "Exhibit [A].txt"),
+            ("* [sealed].{txt,pdf}", "Doe [sealed].pdf", "Doe [sealed].eml"),
             ("straße", "STRASSE", "strase"),
             ("yıldız-inci", "YILDIZ-İNCİ", "yıldız"),
             (r"a\\xe9", r"a\xe9", "aé"),

@@ -164,6 +164,9 @@ impl<'a> Draft<'a> {
                         &self.keyring,
                     );
                     if repeat.is_some() && put.leaves(&rival) {
+                        if put.describes_a_text(&rival) {
+                            return Ok(Some(Refusal::Invalid("the text of a PDF takes no details".into())));
+                        }
                         let reuse = Reuse::of_leaving(seating, &rival);
                         match reuse.renewal(members, plan, &choices.scarce, Some(put)).await {
                             Ok(renewal) => {

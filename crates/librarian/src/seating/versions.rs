@@ -111,6 +111,11 @@ impl Put {
         self.must_be_a_repeat() && !self.is_reseal
     }
 
+    /// Whether it would give details to a PDF's text, which has none.
+    pub fn describes_a_text(&self, rival: &Self) -> bool {
+        rival.document.entry.is_text && self.details_as_repeat(&rival.details) != rival.details
+    }
+
     /// Whether there is nothing to do, given that its [rival](SeatingPlan::rival_of) has the same bytes.
     pub fn leaves(&self, rival: &Self) -> bool {
         let adds_text = self.text.is_some() && rival.text.is_none();
