@@ -10,3 +10,5 @@ A librarian that is refused looks whether an old revision is still there, and wh
 **Cost.** One more login after a failed call, and one more call to etcd for each reading while the warning stands.
 
 **Tests.** The two cases `1162-…`. The second lost a limit of 160 s on its uploads, which only ended it without a verdict, and now also requires the warning to end.
+
+With a real etcd 3.5.30, the first case passed, the compaction was refused, and the warning came and went as described. CI has 3.4.23 and a proxy.
