@@ -91,7 +91,7 @@ class Visitor {
   }
 
   async exchange(node, request, pass) {
-    const response = await fetch(`${node.address}/v1/call?wire=7`, { method: "POST", body: bytes(sized(pass), sized(request)) });
+    const response = await fetch(`${node.address}/v1/call?wire=8`, { method: "POST", body: bytes(sized(pass), sized(request)) });
     const body = Buffer.from(await response.arrayBuffer());
     const outcome = body.subarray(body.findIndex((byte) => byte !== 0));
     assert.equal(outcome.readUInt32LE(1), outcome.length - 5);
@@ -122,8 +122,8 @@ test("a front says which wire versions it speaks to a page that uses another", a
   const call = (version) => fetch(`${relay.address}/v1/call?wire=${version}`, { method: "POST", body: sized("") });
   const refused = await call(9);
   assert.equal(refused.status, 426);
-  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 7, 7, 9, 9])));
-  assert.notEqual((await call(7)).status, 426);
+  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 8, 8, 9, 9])));
+  assert.notEqual((await call(8)).status, 426);
   // The pages of version 2 named none.
   assert.equal((await fetch(`${relay.address}/v1/call`, { method: "POST", body: sized("") })).status, 426);
 });
