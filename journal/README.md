@@ -211,10 +211,10 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | Bug | What happened | State |
 | --- | --- | --- |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
+| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Partly fixed |
 | 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
 | 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
-| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Partly fixed |
 | 831 | [Nobody rebuilt a checkpoint that every server had lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Partly fixed |
 | 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Partly fixed |
 | 1015 | [`replace-root` went back to replaced servers, or left some serving old versions](bugs/bug-1015-back-to-replaced-servers.md) | Partly fixed |
@@ -226,7 +226,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1104 | [Quote changed figures and words](bugs/bug-1104-quote-changed-figures-and-words.md) | Partly fixed |
 | 1108 | [`--citing` missed citers in silence](bugs/bug-1108-citers-were-missed-in-silence.md) | Partly fixed |
 | 1109 | [`--citing` and citations' links gave another case](bugs/bug-1109-citers-of-another-case.md) | Partly fixed |
-| 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Partly fixed |
 | 1117 | [Whole parts of a file were not searched, and nothing said so](bugs/bug-1117-parts-are-not-searched.md) | Partly fixed |
 | 1118 | [Names were garbled in silence](bugs/bug-1118-names-are-garbled.md) | Partly fixed |
 | 1123 | [The page's smaller untruths](bugs/bug-1123-the-pages-smaller-untruths.md) | Partly fixed |
@@ -234,189 +233,37 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Partly fixed |
 | 1161 | [On a librarian's slow line, long documents could not be deleted or put together](bugs/bug-1161-long-documents-on-a-librarians-slow-line.md) | Partly fixed |
 | 1163 | [A distant librarian kept a new member out](bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) | Partly fixed |
+| 1176 | [A device is refused for good if every server has lost one tile](bugs/bug-1176-every-server-lost-a-tile.md) | Partly fixed |
 | 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
 | 1301 | [If every node goes back to one backup, a new device reads replaced versions](bugs/bug-1301-every-node-goes-back-to-one-backup.md) | Open |
 | 1308 | [After going back, the next migration was called a fork](bugs/bug-1308-a-second-migration-was-called-a-fork.md) | Partly fixed |
 | 1310 | [A purged version came back as `older` from old copies](bugs/bug-1310-a-purged-version-returns-from-copies.md) | Partly fixed |
 | 1352 | [400 puts of one name at once take over a minute](bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md) | Open |
 | 1363 | [Under about 870 kbit/s up, a document of over 6 MB can never be stored](bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md) | Partly fixed |
-| 1368 | [A long upload is refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Open |
 | 1380 | [A web page's visible words were dropped in silence](bugs/bug-1380-shown-words-were-taken-for-hidden.md) | Partly fixed |
-| 1411 | [Cited by listed the citers of the case that had since taken the open document's name](bugs/bug-1411-cited-by-listed-the-next-cases-citers.md) | Partly fixed |
-| 1412 | [A new member's open reader is told that she is none, just after `collection add`](bugs/bug-1412-an-open-reader-misses-a-new-membership.md) | Open |
-| 1413 | [A piece that cannot be rebuilt draws 400 MB a second between idle servers](bugs/bug-1413-a-lost-stripe-draws-traffic-for-ever.md) | Open |
-| 1414 | [Deleting other long documents fails a long read](bugs/bug-1414-deleting-others-fails-a-long-read.md) | Open |
+| 1414 | [Deleting other long documents fails a long read](bugs/bug-1414-deleting-others-fails-a-long-read.md) | Partly fixed |
 | 1440 | [Connections that had died silently refused the next request](bugs/bug-1440-dead-connections-refused-a-request.md) | Partly fixed |
-| 1442 | [Librarians that restart in turn spoil a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Open |
 | 1444 | [A burst of Node's puts is partly refused beside a paused librarian](bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md) | Partly fixed |
 | 1445 | [A reader that filled its own line never saw an outage](bugs/bug-1445-a-full-line-hid-an-outage.md) | Partly fixed |
 | 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Open |
 | 1450 | [One `get` stopped a library that was restored to before a change of root key](bugs/bug-1450-a-lost-change-of-root-key.md) | Partly fixed |
-| 1460 | [Until an indexer runs, a reader can test which words a deleted document had](bugs/bug-1460-unsearched-tells-a-deleted-documents-words.md) | Open |
 | 1462 | [A purge that was made while the library had gone back was undone by the next `sync`](bugs/bug-1462-a-purge-while-gone-back-left-no-mark.md) | Partly fixed |
 | 1470 | [A cloned machine used its pads twice](bugs/bug-1470-a-cloned-machine-used-its-pads-twice.md) | Partly fixed |
 | 1471 | [Whoever listens at a stopped room's fixed port is sent its token](bugs/bug-1471-a-stopped-rooms-port-gets-its-token.md) | Open |
 | 1472 | [The time that a list took to open showed its collection's size](bugs/bug-1472-opening-a-list-showed-its-size.md) | Partly fixed |
+| 1524 | [Restoring everything lets a revoked person in](bugs/bug-1524-restoring-everything-let-a-revoked-person-in.md) | Open |
+| 1530 | [A second leaver's documents find no room](bugs/bug-1530-a-second-leaver-found-no-room.md) | Open |
+| 1560 | [A folder's outcome is unknown while long documents fill the librarian's line](bugs/bug-1560-two-folders-on-a-librarians-slow-line.md) | Open |
+| 1585 | [A signature hid the name under it](bugs/bug-1585-a-signature-hid-a-name.md) | Partly fixed |
+| 1586 | [Numbers beside Hebrew and Arabic came in the wrong order](bugs/bug-1586-numbers-beside-hebrew-and-arabic.md) | Partly fixed |
+| 1587 | [`import` misses a joined table's heading, and stores its titles as texts](bugs/bug-1587-a-missed-heading-made-titles-texts.md) | Open |
+| 1600 | [`orText` with several slots failed its verification](bugs/bug-1600-or-text-with-several-slots.md) | Partly fixed |
+| 1601 | [One librarian on a slow line failed puts that the others could take](bugs/bug-1601-a-slow-librarian-failed-puts.md) | Open |
 
 ### Closed
 
 | Bug | What happened | State |
 | --- | --- | --- |
-| 1000 | [A test of hints failed two times in five](bugs/bug-1000-tidying-ended-a-tests-hints.md) | Fixed |
-| 1001 | [A forked job got another job's receipt](bugs/bug-1001-a-forked-job-got-another-jobs-receipt.md) | Fixed |
-| 1002 | [A file that was being saved was stored cut short, or as a mixture](bugs/bug-1002-a-half-saved-file.md) | Fixed |
-| 1003 | [The page overwrote a colleague's replacement or field](bugs/bug-1003-the-page-overwrote-a-colleagues-work.md) | Fixed |
-| 1004 | [The page deleted another collection's document, or replaced one unasked](bugs/bug-1004-the-page-changed-another-collections-document.md) | Fixed |
-| 1005 | [`give-up` deleted documents that were intact on all 40 disks](bugs/bug-1005-give-up-deleted-what-every-disk-held.md) | Fixed |
-| 1006 | [With workers, a passing disk error stopped all reads until a restart](bugs/bug-1006-workers-never-read-the-disk-again.md) | Fixed |
-| 1007 | [`give-up` erased documents that 30 disks held unchanged](bugs/bug-1007-give-up-erased-what-old-copies-held.md) | Fixed |
-| 1008 | [Migrating again after going back deleted the old library](bugs/bug-1008-migrating-again-deleted-the-old-library.md) | Fixed |
-| 1009 | [`put` and `restore` acknowledged what was on only 23 servers](bugs/bug-1009-a-receipt-for-what-was-on-23-servers.md) | Fixed |
-| 1010 | [`sync --delete` deleted a colleague's new upload, or a file that was being saved](bugs/bug-1010-sync-deleted-what-it-had-not-seen.md) | Fixed |
-| 1011 | [`If-Match` overwrote a version that its sender never saw](bugs/bug-1011-if-match-passed-for-an-unseen-version.md) | Fixed |
-| 1012 | [`sync` kept another file's bytes under a name, and called them unchanged](bugs/bug-1012-a-stamp-that-two-files-shared.md) | Fixed |
-| 1013 | [`replace-root` lost an acknowledged upload](bugs/bug-1013-a-new-root-forgot-a-secret.md) | Fixed |
-| 1014 | [`replace-root --stolen` forgot a declared loss](bugs/bug-1014-a-new-root-forgot-a-loss.md) | Fixed |
-| 1016 | [`salvage` lost an acknowledged write, and said "verified"](bugs/bug-1016-salvage-took-a-forgotten-head.md) | Fixed |
-| 1017 | [A restore or a migration shortened `restore_days`, and erased kept versions](bugs/bug-1017-a-restore-or-migration-erased-versions.md) | Fixed |
-| 1018 | [`give-up` promised the older version of a long document, and destroyed it](bugs/bug-1018-give-up-destroyed-an-older-long-version.md) | Fixed |
-| 1019 | [A surviving version was called lost if its replacement was long](bugs/bug-1019-a-surviving-version-was-called-lost.md) | Fixed |
-| 1020 | [A new device got a replaced version, although a librarian knew better](bugs/bug-1020-a-restarted-librarian-vouched-for-old-copies.md) | Fixed |
-| 1021 | [A repeated `sync --delete` exited with 0 while the document could still be read](bugs/bug-1021-a-repeated-sync-settled-nothing.md) | Fixed |
-| 1022 | [One bad `settle` made a sound one return at once](bugs/bug-1022-a-bad-settle-ended-a-sound-one.md) | Fixed |
-| 1023 | [A client lost its state folder when the program changed its directory](bugs/bug-1023-a-client-lost-its-state-folder-at-chdir.md) | Fixed |
-| 1024 | [Syncing an unchanged file undid a clerk's correction](bugs/bug-1024-guesses-undid-a-correction.md) | Fixed |
-| 1025 | [A repeated `import` exited with 0, and left somebody else's bytes](bugs/bug-1025-a-repeated-import-skipped-a-replacement.md) | Fixed |
-| 1026 | [`import` stored other texts than it was given](bugs/bug-1026-import-stored-other-texts.md) | Fixed |
-| 1027 | [One bad CSV row took all the unquoted rows after it](bugs/bug-1027-a-bad-row-took-the-rest.md) | Fixed |
-| 1028 | [The page ticked a correction that it had not saved, and replaced more or less than it said](bugs/bug-1028-the-page-ticked-what-it-had-not-saved.md) | Fixed |
-| 1029 | [A forged brief in a backup passed the hash that was kept elsewhere](bugs/bug-1029-a-forged-backup-passed-its-hash.md) | Fixed |
-| 1030 | [A pilot with 5 empty disks of 10 was stuck](bugs/bug-1030-a-pilot-never-rebuilt-five-disks.md) | Fixed |
-| 1032 | [A head file that had grown was never mended](bugs/bug-1032-a-grown-head-was-never-mended.md) | Fixed |
-| 1051 | [After `locate`, a missing name sent one more set of queries](bugs/bug-1051-a-missing-name-had-no-hint.md) | Fixed |
-| 1052 | [After a reload, the page sent a collection's files to everybody](bugs/bug-1052-a-reload-sent-files-to-everybody.md) | Fixed |
-| 1053 | [Node ignored the collection of a write](bugs/bug-1053-node-ignored-the-collection-of-a-write.md) | Fixed |
-| 1054 | [The next `sync`, `import` or `put` of a folder undid a sealing order](bugs/bug-1054-a-sync-undid-a-purge.md) | Fixed |
-| 1055 | [`put` of an export published deleted documents, the log, or collections](bugs/bug-1055-uploading-an-export-published-it.md) | Fixed |
-| 1056 | [`--exclude` missed accented letters, and published or deleted those files](bugs/bug-1056-exclude-missed-accented-letters.md) | Fixed |
-| 1058 | [A correction copied a private document's details to a public one](bugs/bug-1058-a-correction-copied-private-details.md) | Fixed |
-| 1059 | [Two rosters of one version undid a revocation](bugs/bug-1059-twin-rosters.md) | Fixed |
-| 1060 | [A librarian that woke sealed for a removed member](bugs/bug-1060-a-woken-librarian.md) | Fixed |
-| 1061 | [A removal or a revocation from a restored folder was dropped](bugs/bug-1061-a-removal-from-a-backup.md) | Fixed |
-| 1062 | [A library that was restored from an export let revoked people in](bugs/bug-1062-a-restore-let-revoked-people-in.md) | Fixed |
-| 1063 | [`replace-root` undid a revocation or a removal](bugs/bug-1063-a-new-root-let-leavers-back-in.md) | Fixed |
-| 1065 | [After a restore the same keys came again](bugs/bug-1065-the-same-keys-twice.md) | Fixed |
-| 1067 | [A key that the provider had withdrawn read on, and a removed subject came back with the earlier issuer](bugs/bug-1067-a-withdrawn-key-read-on.md) | Fixed |
-| 1068 | [A caller's next step showed a document's size, or how common a word is](bugs/bug-1068-the-next-step-showed-what-was-read.md) | Fixed |
-| 1069 | [Ctrl-C in `get -o` left a hidden part of the document, which `sync` then published](bugs/bug-1069-an-interrupted-get-left-a-part.md) | Fixed |
-| 1070 | [A purge succeeded, and the document was whole in the copies that the guides had operators make](bugs/bug-1070-a-purge-left-the-document-in-copies.md) | Fixed |
-| 1071 | [A purge left words and titles on devices, and pieces on a server and a worker](bugs/bug-1071-a-purge-left-words-titles-and-pieces.md) | Fixed |
-| 1073 | [`get -o` let more people read a file than could before](bugs/bug-1073-get-widened-who-may-read.md) | Fixed |
-| 1074 | [A file's name reached the terminal with its escape codes](bugs/bug-1074-file-names-steered-the-terminal.md) | Fixed |
-| 1101 | [A form's choices were dropped, and the sentence read on](bugs/bug-1101-choices-are-dropped.md) | Fixed |
-| 1102 | [Deleted, hidden and struck-out words were live, and live ones struck out](bugs/bug-1102-hidden-words-are-live.md) | Fixed |
-| 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
-| 1105 | [A quotation's citation had a wrong name or opinion, or lacked its date or note](bugs/bug-1105-a-quotations-citation-was-wrong.md) | Fixed |
-| 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
-| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Fixed |
-| 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
-| 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
-| 1112 | [A redacted document was found by its old words, unmarked](bugs/bug-1112-found-by-its-old-words.md) | Fixed |
-| 1113 | [A search by name ended early, and looked complete](bugs/bug-1113-a-search-ended-early.md) | Fixed |
-| 1114 | [Paging skipped documents in a large library](bugs/bug-1114-paging-skipped-documents.md) | Fixed |
-| 1115 | [A large library missed citations of no known form, and words such as Wal-Mart](bugs/bug-1115-words-without-labels.md) | Fixed |
-| 1119 | [Words were joined, split or misspelled](bugs/bug-1119-words-are-joined-or-split.md) | Fixed |
-| 1120 | [The indexer undid the reading of scans, and took Tesseract's failure for an empty page](bugs/bug-1120-scans-were-left-unread-in-silence.md) | Fixed |
-| 1121 | [A hint changed the outcome of `orText`](bugs/bug-1121-a-hint-missed-a-new-text.md) | Fixed |
-| 1122 | [A sound PDF was called damaged](bugs/bug-1122-sound-pdf-called-damaged.md) | Fixed |
-| 1151 | [Silent name servers stopped writes, and a dead one passed for an outage](bugs/bug-1151-silent-name-servers-stopped-writes.md) | Fixed |
-| 1154 | [A Node reader that was paused stalled for up to six times as long](bugs/bug-1154-a-paused-node-reader-stalled.md) | Fixed |
-| 1156 | [One damaged hint stalled the Node reader](bugs/bug-1156-a-damaged-hint-stalled-the-reader.md) | Fixed |
-| 1157 | [One liar stopped direct reads of over 16 slots](bugs/bug-1157-one-liar-stopped-direct-long-reads.md) | Fixed |
-| 1164 | [A sound log was called rewritten](bugs/bug-1164-a-missing-key-was-called-forgery.md) | Fixed |
-| 1165 | [Commands aborted half way when standard error was full or closed](bugs/bug-1165-a-full-log-aborted-the-command.md) | Fixed |
-| 1168 | [Servers and librarians kept replaced long documents in memory](bugs/bug-1168-replaced-long-documents-stayed-in-memory.md) | Fixed |
-| 1169 | [One JSON record of 100 MB took over 2 GiB, and ended an import](bugs/bug-1169-one-json-record-took-gigabytes.md) | Fixed |
-| 1170 | [Somebody in many groups read only until her first token ended, and a token with fractions of a second was called damaged](bugs/bug-1170-sound-tokens-were-refused.md) | Fixed |
-| 1171 | [An emptied cache stalled the indexer for hours, and a removed one for good](bugs/bug-1171-a-lost-cache-stalled-the-indexer.md) | Fixed |
-| 1173 | [A promoted admin kept a reader's keys](bugs/bug-1173-a-promoted-admin-kept-a-readers-keys.md) | Fixed |
-| 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
-| 1177 | [A long upload waited 14 s in an outage](bugs/bug-1177-a-long-upload-waited-out-an-outage.md) | Fixed |
-| 1178 | [Two sound backups were refused](bugs/bug-1178-two-sound-backups-were-refused.md) | Fixed |
-| 1181 | [Three of the guides' own steps misled or failed](bugs/bug-1181-the-guides-own-steps-misled.md) | Fixed |
-| 1184 | [An excluded link to an unreadable folder failed every sync](bugs/bug-1184-an-excluded-link-failed-every-sync.md) | Fixed |
-| 1302 | [An open client's search by name missed documents, and could abort](bugs/bug-1302-a-search-missed-the-end-of-many-changes.md) | Fixed |
-| 1303 | [Node did not know what the command on the same device had seen](bugs/bug-1303-node-kept-its-marks-apart.md) | Fixed |
-| 1304 | [In a large library, a failed look-up led a correction to erase the details](bugs/bug-1304-a-failed-look-up-erased-details.md) | Fixed |
-| 1305 | [In a large library, the page called the same file a different one, of 0 bytes](bugs/bug-1305-the-same-file-was-called-another.md) | Fixed |
-| 1306 | [A credential that was issued during a migration outlived `revoke`](bugs/bug-1306-a-credential-issued-during-a-migration.md) | Fixed |
-| 1307 | [An export into a folder that existed was readable by every user of the machine](bugs/bug-1307-an-export-was-readable-by-all.md) | Fixed |
-| 1309 | [A server that missed a purge kept the pieces for an export](bugs/bug-1309-a-late-server-held-purged-pieces.md) | Fixed |
-| 1311 | [`sync` uploaded an excluded folder through a link to its parent](bugs/bug-1311-a-link-to-its-parent-uploaded-an-excluded-folder.md) | Fixed |
-| 1312 | [`import` refused a JSON record for a field that it did not need](bugs/bug-1312-import-refused-json-for-an-unneeded-field.md) | Fixed |
-| 1313 | [The Node package passed over `isOneOfMany` beside `keepDetails`, and so undid a purge](bugs/bug-1313-node-keep-details-undid-a-purge.md) | Fixed |
-| 1314 | [One upload got old copies served, although a relay or a librarian ran on](bugs/bug-1314-one-upload-releases-old-copies.md) | Fixed |
-| 1315 | [A pilot with four empty disks and one server down did not rebuild](bugs/bug-1315-a-pilot-with-empty-and-silent-servers-is-stuck.md) | Fixed |
-| 1320 | [`--readmit` let in somebody who was revoked before the backup](bugs/bug-1320-readmit-let-in-an-earlier-leaver.md) | Fixed |
-| 1321 | [After a restore and a declared loss, a device kept given-up keys](bugs/bug-1321-a-device-kept-given-up-keys.md) | Fixed |
-| 1322 | [One `get` stopped a library that was restored with its tenant's folder](bugs/bug-1322-one-reader-stopped-a-restored-library.md) | Fixed |
-| 1330 | [`sync` into a closed pipe exited with 0 though files had failed](bugs/bug-1330-a-closed-pipe-hid-a-failed-sync.md) | Fixed |
-| 1331 | [A given citation lost its opening bracket](bugs/bug-1331-a-citation-lost-its-bracket.md) | Fixed |
-| 1334 | [`import` took a sound row for the heading of a joined table](bugs/bug-1334-import-took-a-row-for-a-heading.md) | Fixed |
-| 1335 | [`sync --delete` deleted a document whose file had moved to a purged name](bugs/bug-1335-sync-deleted-what-a-purge-kept-from-moving.md) | Fixed |
-| 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Fixed |
-| 1337 | [A backup came back without a redacted copy, with exit code 0](bugs/bug-1337-a-backup-came-back-without-a-redacted-copy.md) | Fixed |
-| 1338 | [`put --keep-details` of the same file brought back guesses that were corrected away](bugs/bug-1338-keep-details-brought-guesses-back.md) | Fixed |
-| 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Fixed |
-| 1350 | [An ordinary folder was taken for an export, and `sync --delete` deleted its documents](bugs/bug-1350-a-folder-was-taken-for-an-export.md) | Fixed |
-| 1351 | [`put --details` took a forged collection whose folder was a link](bugs/bug-1351-a-forged-collection-passed-behind-a-link.md) | Fixed |
-| 1360 | [`salvage` saved nothing if it was also given older copies](bugs/bug-1360-salvage-preferred-an-older-copy.md) | Fixed |
-| 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Fixed |
-| 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Fixed |
-| 1364 | [Once the relays were newer than a profile, each command showed its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Fixed |
-| 1365 | [The browser kept catalogs that nothing renewed](bugs/bug-1365-the-browser-kept-catalogs-that-nothing-renewed.md) | Fixed |
-| 1366 | [A hint overrode the collection that `get` was given](bugs/bug-1366-a-hint-overrode-the-collection.md) | Fixed |
-| 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Fixed |
-| 1369 | [A misspelled purge exited with 0](bugs/bug-1369-a-misspelled-purge-passed.md) | Fixed |
-| 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
-| 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
-| 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
-| 1373 | [A library did not start if most servers had their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Fixed |
-| 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
-| 1381 | [A stamp's frame took letters out of a PDF's words](bugs/bug-1381-a-line-took-letters-from-words.md) | Fixed |
-| 1382 | [In a large library, `found` on a later page counted earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Fixed |
-| 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
-| 1400 | [Whoever followed the guides got one librarian, whose stolen key can destroy anything](bugs/bug-1400-the-guides-gave-one-librarian.md) | Fixed |
-| 1401 | [`import` took a joined table's heading for a row, and stored another column as every later text](bugs/bug-1401-import-took-a-heading-for-a-row.md) | Fixed |
-| 1402 | [A link in a backup added forged documents past the hash that is kept elsewhere](bugs/bug-1402-a-link-added-documents-to-a-backup.md) | Fixed |
-| 1403 | [One bad record still took all after it, and the count hid that](bugs/bug-1403-one-bad-record-took-all-after-it.md) | Fixed |
-| 1404 | [`import` guessed a code page for each cell, and stored short ones garbled](bugs/bug-1404-import-guessed-an-encoding-for-each-cell.md) | Fixed |
-| 1405 | [`sync` published an excluded folder through a second link, if that folder was itself a link](bugs/bug-1405-a-link-led-through-an-excluded-link.md) | Fixed |
-| 1406 | [Node's search by name gave another case as a plain match](bugs/bug-1406-node-search-dropped-its-warnings.md) | Fixed |
-| 1407 | [`put --details` stored shifted or swapped details](bugs/bug-1407-a-list-of-details-shifted-its-cells.md) | Fixed |
-| 1408 | [The guide's upgrade stranded a library between two wire versions](bugs/bug-1408-the-guides-upgrade-stranded-a-library.md) | Fixed |
-| 1409 | [In a chosen collection, Node said that nothing cites a ruling that is cited](bugs/bug-1409-node-found-no-citers-of-a-missing-name.md) | Fixed |
-| 1410 | [After a real unmount and mount, servers refused every write until they were restarted](bugs/bug-1410-remounted-folders-stopped-writes.md) | Fixed |
-| 1415 | [`recover-register` could come too soon after `declare-loss`](bugs/bug-1415-recover-register-came-too-soon.md) | Fixed |
-| 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
-| 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
-| 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
-| 1451 | [A revocation filled the archive](bugs/bug-1451-a-revocation-filled-the-archive.md) | Fixed |
-| 1452 | [A removal took every scan out of search](bugs/bug-1452-a-removal-took-scans-out-of-search.md) | Fixed |
-| 1461 | [Once a long PDF's text was purged, `sync` never stored the redacted PDF](bugs/bug-1461-a-purged-text-kept-the-redacted-pdf-out.md) | Fixed |
-| 1463 | [After the upgrade, a long log kept every folder out, and each try stopped all writes](bugs/bug-1463-a-long-log-stopped-every-write.md) | Fixed |
-| 1464 | [Adding the same files again in the page brought a purged text back](bugs/bug-1464-the-page-brought-a-purged-text-back.md) | Fixed |
-| 1480 | [A PDF whose font maps English to another alphabet counted as searched](bugs/bug-1480-english-in-another-alphabet.md) | Fixed |
-| 1481 | [A dropped folder went to the collection that was chosen next](bugs/bug-1481-a-dropped-folder-went-to-the-next-collection.md) | Fixed |
-| 1482 | [The same file brought back a guess whose removal was the only correction](bugs/bug-1482-the-same-file-undid-the-only-correction.md) | Fixed |
-| 1483 | [Quote dropped powers, cents and counts as marks](bugs/bug-1483-quote-dropped-figures-as-marks.md) | Fixed |
-| 1484 | [A line that began with brackets made the rest of its page a footnote](bugs/bug-1484-brackets-made-the-body-a-note.md) | Fixed |
-| 1485 | [A complaint's guessed title was half in capitals](bugs/bug-1485-a-title-was-half-in-capitals.md) | Fixed |
-| 1486 | [Raised ranges, fractions and sentences were read half raised](bugs/bug-1486-raised-text-was-half-raised.md) | Fixed |
-| 1487 | [A search's word was not marked before a raised digit](bugs/bug-1487-a-word-before-a-raised-digit-was-not-marked.md) | Fixed |
-| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
-| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
-| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
 | 1 | [A commit that landed late destroyed documents that were on all 40 disks](bugs/bug-01-late-commit-destroys-its-stripe.md) | Fixed |
 | 2 | [Servers removed the last sound version of a stripe on a timer](bugs/bug-02-removal-on-a-timer.md) | Fixed |
 | 3 | [One lost stripe made every other document unreadable for good](bugs/bug-03-a-lost-stripe-stopped-everything.md) | Fixed |
@@ -465,6 +312,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 46 | [A relay took lateness for load](bugs/bug-46-lateness-was-taken-for-load.md) | Fixed |
 | 47 | [A read waited for an instant at which all 34 links were open](bugs/bug-47-waiting-for-every-link.md) | Fixed |
 | 48 | [On a slow line a reader's own second tries made its reads fail](bugs/bug-48-second-tries-starved-a-slow-line.md) | Fixed |
+| 49 | [While writes go on, a retrieval of over 8 s never completed](bugs/bug-49-a-long-retrieval-outlives-its-snapshot.md) | Fixed |
 | 50 | [A burst was shed although it would have been served in time](bugs/bug-50-a-burst-was-shed-too-early.md) | Fixed in the simulation |
 | 51 | [Overload, or a reader's own stall, was called an outage](bugs/bug-51-overload-was-called-an-outage.md) | Fixed |
 | 52 | [A reader did not go back to servers that had recovered](bugs/bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
@@ -518,6 +366,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 241 | [Some slow devices still never finished a long retrieval](bugs/bug-241-a-set-that-ends-after-the-deadline.md) | Fixed |
 | 242 | [The page waited for ever for a search worker that neither answered nor failed](bugs/bug-242-a-silent-search-worker.md) | Fixed |
 | 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bugs/bug-243-web-tests-on-a-very-busy-machine.md) | Fixed |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bugs/bug-244-a-starved-device-waits-without-limit.md) | Fixed |
 | 245 | [A revoked person was told of an outage](bugs/bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bugs/bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
 | 300 | [`status` reported an outage for a moment, though never more than 6 were down](bugs/bug-300-status-says-outage-after-a-change.md) | Fixed |
@@ -641,6 +490,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 671 | [`/ready` passed for a server without the catalog's checkpoint](bugs/bug-671-ready-without-the-checkpoint.md) | Fixed |
 | 690 | [A repeated recipe put worthless recovery keys in the place of the valid ones](bugs/bug-690-recovery-keys-were-overwritten.md) | Fixed |
 | 691 | [An import throttled itself, and its last settling could fail or be left out](bugs/bug-691-an-import-throttled-itself.md) | Fixed |
+| 700 | [Without a relay, overload collapses](bugs/bug-700-overload-without-a-relay-collapses.md) | Fixed |
 | 701 | [`publish` put in force a draft that was made from an older roster](bugs/bug-701-a-draft-from-a-backup-undid-a-revocation.md) | Fixed |
 | 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bugs/bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bugs/bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
@@ -676,6 +526,199 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 | 804 | [A commit gave up on servers that had healed](bugs/bug-804-a-commit-gave-up-on-servers-that-had-healed.md) | Fixed |
 | 805 | [A roll call counted servers across cells](bugs/bug-805-a-roll-call-counted-across-cells.md) | Fixed |
+| 1000 | [A test of hints failed two times in five](bugs/bug-1000-tidying-ended-a-tests-hints.md) | Fixed |
+| 1001 | [A forked job got another job's receipt](bugs/bug-1001-a-forked-job-got-another-jobs-receipt.md) | Fixed |
+| 1002 | [A file that was being saved was stored cut short, or as a mixture](bugs/bug-1002-a-half-saved-file.md) | Fixed |
+| 1003 | [The page overwrote a colleague's replacement or field](bugs/bug-1003-the-page-overwrote-a-colleagues-work.md) | Fixed |
+| 1004 | [The page deleted another collection's document, or replaced one unasked](bugs/bug-1004-the-page-changed-another-collections-document.md) | Fixed |
+| 1005 | [`give-up` deleted documents that were intact on all 40 disks](bugs/bug-1005-give-up-deleted-what-every-disk-held.md) | Fixed |
+| 1006 | [With workers, a passing disk error stopped all reads until a restart](bugs/bug-1006-workers-never-read-the-disk-again.md) | Fixed |
+| 1007 | [`give-up` erased documents that 30 disks held unchanged](bugs/bug-1007-give-up-erased-what-old-copies-held.md) | Fixed |
+| 1008 | [Migrating again after going back deleted the old library](bugs/bug-1008-migrating-again-deleted-the-old-library.md) | Fixed |
+| 1009 | [`put` and `restore` acknowledged what was on only 23 servers](bugs/bug-1009-a-receipt-for-what-was-on-23-servers.md) | Fixed |
+| 1010 | [`sync --delete` deleted a colleague's new upload, or a file that was being saved](bugs/bug-1010-sync-deleted-what-it-had-not-seen.md) | Fixed |
+| 1011 | [`If-Match` overwrote a version that its sender never saw](bugs/bug-1011-if-match-passed-for-an-unseen-version.md) | Fixed |
+| 1012 | [`sync` kept another file's bytes under a name, and called them unchanged](bugs/bug-1012-a-stamp-that-two-files-shared.md) | Fixed |
+| 1013 | [`replace-root` lost an acknowledged upload](bugs/bug-1013-a-new-root-forgot-a-secret.md) | Fixed |
+| 1014 | [`replace-root --stolen` forgot a declared loss](bugs/bug-1014-a-new-root-forgot-a-loss.md) | Fixed |
+| 1016 | [`salvage` lost an acknowledged write, and said "verified"](bugs/bug-1016-salvage-took-a-forgotten-head.md) | Fixed |
+| 1017 | [A restore or a migration shortened `restore_days`, and erased kept versions](bugs/bug-1017-a-restore-or-migration-erased-versions.md) | Fixed |
+| 1018 | [`give-up` promised the older version of a long document, and destroyed it](bugs/bug-1018-give-up-destroyed-an-older-long-version.md) | Fixed |
+| 1019 | [A surviving version was called lost if its replacement was long](bugs/bug-1019-a-surviving-version-was-called-lost.md) | Fixed |
+| 1020 | [A new device got a replaced version, although a librarian knew better](bugs/bug-1020-a-restarted-librarian-vouched-for-old-copies.md) | Fixed |
+| 1021 | [A repeated `sync --delete` exited with 0 while the document could still be read](bugs/bug-1021-a-repeated-sync-settled-nothing.md) | Fixed |
+| 1022 | [One bad `settle` made a sound one return at once](bugs/bug-1022-a-bad-settle-ended-a-sound-one.md) | Fixed |
+| 1023 | [A client lost its state folder when the program changed its directory](bugs/bug-1023-a-client-lost-its-state-folder-at-chdir.md) | Fixed |
+| 1024 | [Syncing an unchanged file undid a clerk's correction](bugs/bug-1024-guesses-undid-a-correction.md) | Fixed |
+| 1025 | [A repeated `import` exited with 0, and left somebody else's bytes](bugs/bug-1025-a-repeated-import-skipped-a-replacement.md) | Fixed |
+| 1026 | [`import` stored other texts than it was given](bugs/bug-1026-import-stored-other-texts.md) | Fixed |
+| 1027 | [One bad CSV row took all the unquoted rows after it](bugs/bug-1027-a-bad-row-took-the-rest.md) | Fixed |
+| 1028 | [The page ticked a correction that it had not saved, and replaced more or less than it said](bugs/bug-1028-the-page-ticked-what-it-had-not-saved.md) | Fixed |
+| 1029 | [A forged brief in a backup passed the hash that was kept elsewhere](bugs/bug-1029-a-forged-backup-passed-its-hash.md) | Fixed |
+| 1030 | [A pilot with 5 empty disks of 10 was stuck](bugs/bug-1030-a-pilot-never-rebuilt-five-disks.md) | Fixed |
+| 1032 | [A head file that had grown was never mended](bugs/bug-1032-a-grown-head-was-never-mended.md) | Fixed |
+| 1051 | [After `locate`, a missing name sent one more set of queries](bugs/bug-1051-a-missing-name-had-no-hint.md) | Fixed |
+| 1052 | [After a reload, the page sent a collection's files to everybody](bugs/bug-1052-a-reload-sent-files-to-everybody.md) | Fixed |
+| 1053 | [Node ignored the collection of a write](bugs/bug-1053-node-ignored-the-collection-of-a-write.md) | Fixed |
+| 1054 | [The next `sync`, `import` or `put` of a folder undid a sealing order](bugs/bug-1054-a-sync-undid-a-purge.md) | Fixed |
+| 1055 | [`put` of an export published deleted documents, the log, or collections](bugs/bug-1055-uploading-an-export-published-it.md) | Fixed |
+| 1056 | [`--exclude` missed accented letters, and published or deleted those files](bugs/bug-1056-exclude-missed-accented-letters.md) | Fixed |
+| 1058 | [A correction copied a private document's details to a public one](bugs/bug-1058-a-correction-copied-private-details.md) | Fixed |
+| 1059 | [Two rosters of one version undid a revocation](bugs/bug-1059-twin-rosters.md) | Fixed |
+| 1060 | [A librarian that woke sealed for a removed member](bugs/bug-1060-a-woken-librarian.md) | Fixed |
+| 1061 | [A removal or a revocation from a restored folder was dropped](bugs/bug-1061-a-removal-from-a-backup.md) | Fixed |
+| 1062 | [A library that was restored from an export let revoked people in](bugs/bug-1062-a-restore-let-revoked-people-in.md) | Fixed |
+| 1063 | [`replace-root` undid a revocation or a removal](bugs/bug-1063-a-new-root-let-leavers-back-in.md) | Fixed |
+| 1065 | [After a restore the same keys came again](bugs/bug-1065-the-same-keys-twice.md) | Fixed |
+| 1067 | [A key that the provider had withdrawn read on, and a removed subject came back with the earlier issuer](bugs/bug-1067-a-withdrawn-key-read-on.md) | Fixed |
+| 1068 | [A caller's next step showed a document's size, or how common a word is](bugs/bug-1068-the-next-step-showed-what-was-read.md) | Fixed |
+| 1069 | [Ctrl-C in `get -o` left a hidden part of the document, which `sync` then published](bugs/bug-1069-an-interrupted-get-left-a-part.md) | Fixed |
+| 1070 | [A purge succeeded, and the document was whole in the copies that the guides had operators make](bugs/bug-1070-a-purge-left-the-document-in-copies.md) | Fixed |
+| 1071 | [A purge left words and titles on devices, and pieces on a server and a worker](bugs/bug-1071-a-purge-left-words-titles-and-pieces.md) | Fixed |
+| 1073 | [`get -o` let more people read a file than could before](bugs/bug-1073-get-widened-who-may-read.md) | Fixed |
+| 1074 | [A file's name reached the terminal with its escape codes](bugs/bug-1074-file-names-steered-the-terminal.md) | Fixed |
+| 1101 | [A form's choices were dropped, and the sentence read on](bugs/bug-1101-choices-are-dropped.md) | Fixed |
+| 1102 | [Deleted, hidden and struck-out words were live, and live ones struck out](bugs/bug-1102-hidden-words-are-live.md) | Fixed |
+| 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
+| 1105 | [A quotation's citation had a wrong name or opinion, or lacked its date or note](bugs/bug-1105-a-quotations-citation-was-wrong.md) | Fixed |
+| 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
+| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Fixed |
+| 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
+| 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
+| 1112 | [A redacted document was found by its old words, unmarked](bugs/bug-1112-found-by-its-old-words.md) | Fixed |
+| 1113 | [A search by name ended early, and looked complete](bugs/bug-1113-a-search-ended-early.md) | Fixed |
+| 1114 | [Paging skipped documents in a large library](bugs/bug-1114-paging-skipped-documents.md) | Fixed |
+| 1115 | [A large library missed citations of no known form, and words such as Wal-Mart](bugs/bug-1115-words-without-labels.md) | Fixed |
+| 1116 | ["Nothing matches" for a new document](bugs/bug-1116-nothing-matches-a-new-document.md) | Fixed |
+| 1119 | [Words were joined, split or misspelled](bugs/bug-1119-words-are-joined-or-split.md) | Fixed |
+| 1120 | [The indexer undid the reading of scans, and took Tesseract's failure for an empty page](bugs/bug-1120-scans-were-left-unread-in-silence.md) | Fixed |
+| 1121 | [A hint changed the outcome of `orText`](bugs/bug-1121-a-hint-missed-a-new-text.md) | Fixed |
+| 1122 | [A sound PDF was called damaged](bugs/bug-1122-sound-pdf-called-damaged.md) | Fixed |
+| 1151 | [Silent name servers stopped writes, and a dead one passed for an outage](bugs/bug-1151-silent-name-servers-stopped-writes.md) | Fixed |
+| 1154 | [A Node reader that was paused stalled for up to six times as long](bugs/bug-1154-a-paused-node-reader-stalled.md) | Fixed |
+| 1156 | [One damaged hint stalled the Node reader](bugs/bug-1156-a-damaged-hint-stalled-the-reader.md) | Fixed |
+| 1157 | [One liar stopped direct reads of over 16 slots](bugs/bug-1157-one-liar-stopped-direct-long-reads.md) | Fixed |
+| 1158 | [`status` and `doctor` allowed 6 more failures while long reads or writes were refused](bugs/bug-1158-status-hid-outages.md) | Fixed |
+| 1159 | [One text of 64 MB exhausted the indexer's memory, at every start](bugs/bug-1159-one-long-text-exhausted-the-indexers-memory.md) | Fixed |
+| 1160 | [With three librarians, deleting many documents failed](bugs/bug-1160-idle-librarians-outran-the-writes.md) | Fixed |
+| 1162 | [Writes stayed stopped after etcd was restored, and a current etcd filled up](bugs/bug-1162-writes-stopped-on-a-new-etcd.md) | Fixed |
+| 1164 | [A sound log was called rewritten](bugs/bug-1164-a-missing-key-was-called-forgery.md) | Fixed |
+| 1165 | [Commands aborted half way when standard error was full or closed](bugs/bug-1165-a-full-log-aborted-the-command.md) | Fixed |
+| 1166 | [A restart of servers in turn spoiled a long upload](bugs/bug-1166-restarts-spoiled-a-long-upload.md) | Fixed |
+| 1167 | [One full disk drew 240 MB a second from the other servers](bugs/bug-1167-a-full-disk-drew-traffic-for-ever.md) | Fixed |
+| 1168 | [Servers and librarians kept replaced long documents in memory](bugs/bug-1168-replaced-long-documents-stayed-in-memory.md) | Fixed |
+| 1169 | [One JSON record of 100 MB took over 2 GiB, and ended an import](bugs/bug-1169-one-json-record-took-gigabytes.md) | Fixed |
+| 1170 | [Somebody in many groups read only until her first token ended, and a token with fractions of a second was called damaged](bugs/bug-1170-sound-tokens-were-refused.md) | Fixed |
+| 1171 | [An emptied cache stalled the indexer for hours, and a removed one for good](bugs/bug-1171-a-lost-cache-stalled-the-indexer.md) | Fixed |
+| 1172 | [On a slow line, searches failed while others uploaded](bugs/bug-1172-no-search-on-a-slow-line-while-others-upload.md) | Fixed |
+| 1173 | [A promoted admin kept a reader's keys](bugs/bug-1173-a-promoted-admin-kept-a-readers-keys.md) | Fixed |
+| 1174 | [An admin's keys outgrew a reply](bugs/bug-1174-an-admins-keys-outgrew-a-reply.md) | Fixed |
+| 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
+| 1177 | [A long upload waited 14 s in an outage](bugs/bug-1177-a-long-upload-waited-out-an-outage.md) | Fixed |
+| 1178 | [Two sound backups were refused](bugs/bug-1178-two-sound-backups-were-refused.md) | Fixed |
+| 1179 | [A server that came late was turned away for good](bugs/bug-1179-a-late-server-was-turned-away.md) | Fixed |
+| 1181 | [Three of the guides' own steps misled or failed](bugs/bug-1181-the-guides-own-steps-misled.md) | Fixed |
+| 1182 | [`log NAME` left out the collections](bugs/bug-1182-the-log-of-a-name-skipped-collections.md) | Fixed |
+| 1184 | [An excluded link to an unreadable folder failed every sync](bugs/bug-1184-an-excluded-link-failed-every-sync.md) | Fixed |
+| 1302 | [An open client's search by name missed documents, and could abort](bugs/bug-1302-a-search-missed-the-end-of-many-changes.md) | Fixed |
+| 1303 | [Node did not know what the command on the same device had seen](bugs/bug-1303-node-kept-its-marks-apart.md) | Fixed |
+| 1304 | [In a large library, a failed look-up led a correction to erase the details](bugs/bug-1304-a-failed-look-up-erased-details.md) | Fixed |
+| 1305 | [In a large library, the page called the same file a different one, of 0 bytes](bugs/bug-1305-the-same-file-was-called-another.md) | Fixed |
+| 1306 | [A credential that was issued during a migration outlived `revoke`](bugs/bug-1306-a-credential-issued-during-a-migration.md) | Fixed |
+| 1307 | [An export into a folder that existed was readable by every user of the machine](bugs/bug-1307-an-export-was-readable-by-all.md) | Fixed |
+| 1309 | [A server that missed a purge kept the pieces for an export](bugs/bug-1309-a-late-server-held-purged-pieces.md) | Fixed |
+| 1311 | [`sync` uploaded an excluded folder through a link to its parent](bugs/bug-1311-a-link-to-its-parent-uploaded-an-excluded-folder.md) | Fixed |
+| 1312 | [`import` refused a JSON record for a field that it did not need](bugs/bug-1312-import-refused-json-for-an-unneeded-field.md) | Fixed |
+| 1313 | [The Node package passed over `isOneOfMany` beside `keepDetails`, and so undid a purge](bugs/bug-1313-node-keep-details-undid-a-purge.md) | Fixed |
+| 1314 | [One upload got old copies served, although a relay or a librarian ran on](bugs/bug-1314-one-upload-releases-old-copies.md) | Fixed |
+| 1315 | [A pilot with four empty disks and one server down did not rebuild](bugs/bug-1315-a-pilot-with-empty-and-silent-servers-is-stuck.md) | Fixed |
+| 1320 | [`--readmit` let in somebody who was revoked before the backup](bugs/bug-1320-readmit-let-in-an-earlier-leaver.md) | Fixed |
+| 1321 | [After a restore and a declared loss, a device kept given-up keys](bugs/bug-1321-a-device-kept-given-up-keys.md) | Fixed |
+| 1322 | [One `get` stopped a library that was restored with its tenant's folder](bugs/bug-1322-one-reader-stopped-a-restored-library.md) | Fixed |
+| 1330 | [`sync` into a closed pipe exited with 0 though files had failed](bugs/bug-1330-a-closed-pipe-hid-a-failed-sync.md) | Fixed |
+| 1331 | [A given citation lost its opening bracket](bugs/bug-1331-a-citation-lost-its-bracket.md) | Fixed |
+| 1334 | [`import` took a sound row for the heading of a joined table](bugs/bug-1334-import-took-a-row-for-a-heading.md) | Fixed |
+| 1335 | [`sync --delete` deleted a document whose file had moved to a purged name](bugs/bug-1335-sync-deleted-what-a-purge-kept-from-moving.md) | Fixed |
+| 1336 | [A misspelled purge keeps that name out of every folder and table](bugs/bug-1336-a-purge-of-nothing-bars-a-name.md) | Fixed |
+| 1337 | [A backup came back without a redacted copy, with exit code 0](bugs/bug-1337-a-backup-came-back-without-a-redacted-copy.md) | Fixed |
+| 1338 | [`put --keep-details` of the same file brought back guesses that were corrected away](bugs/bug-1338-keep-details-brought-guesses-back.md) | Fixed |
+| 1339 | [Once a standard slip is purged, `sync` replaces no other document with it](bugs/bug-1339-a-purged-slip-cannot-replace-another-document.md) | Fixed |
+| 1350 | [An ordinary folder was taken for an export, and `sync --delete` deleted its documents](bugs/bug-1350-a-folder-was-taken-for-an-export.md) | Fixed |
+| 1351 | [`put --details` took a forged collection whose folder was a link](bugs/bug-1351-a-forged-collection-passed-behind-a-link.md) | Fixed |
+| 1360 | [`salvage` saved nothing if it was also given older copies](bugs/bug-1360-salvage-preferred-an-older-copy.md) | Fixed |
+| 1361 | [A founding that was cut short could not be repeated](bugs/bug-1361-a-founding-that-was-cut-short.md) | Fixed |
+| 1362 | [Writes are refused while the same device sends a long document](bugs/bug-1362-writes-are-refused-behind-a-long-upload.md) | Fixed |
+| 1364 | [Once the relays were newer than a profile, each command showed its reader to five servers](bugs/bug-1364-a-new-relay-shows-readers-to-servers.md) | Fixed |
+| 1365 | [The browser kept catalogs that nothing renewed](bugs/bug-1365-the-browser-kept-catalogs-that-nothing-renewed.md) | Fixed |
+| 1366 | [A hint overrode the collection that `get` was given](bugs/bug-1366-a-hint-overrode-the-collection.md) | Fixed |
+| 1367 | [A purge makes an open reader's long reads of other documents fail](bugs/bug-1367-a-purge-refuses-other-long-reads.md) | Fixed |
+| 1368 | [A long upload was refused if different servers missed different chunks](bugs/bug-1368-moving-cuts-spoil-a-long-upload.md) | Fixed |
+| 1369 | [A misspelled purge exited with 0](bugs/bug-1369-a-misspelled-purge-passed.md) | Fixed |
+| 1370 | [A server that ran after an interrupted `migrate node` had its new files moved in among the old](bugs/bug-1370-new-files-were-moved-among-the-old.md) | Fixed |
+| 1371 | [An interrupted `up --from` resumed as an empty library](bugs/bug-1371-an-interrupted-restore-resumed-empty.md) | Fixed |
+| 1372 | [A read of a burst was refused on a relay's outdated word](bugs/bug-1372-an-old-refusal-counted-as-a-witness.md) | Fixed |
+| 1373 | [A library did not start if most servers had their pieces and no head](bugs/bug-1373-most-servers-lose-their-heads.md) | Fixed |
+| 1374 | [Splitting a bucket could overfill one of its parts](bugs/bug-1374-a-split-overfilled-a-small-bucket.md) | Fixed |
+| 1381 | [A stamp's frame took letters out of a PDF's words](bugs/bug-1381-a-line-took-letters-from-words.md) | Fixed |
+| 1382 | [In a large library, `found` on a later page counted earlier near misses](bugs/bug-1382-later-pages-count-near-misses.md) | Fixed |
+| 1390 | [A reader found silent servers one at a time](bugs/bug-1390-silent-servers-were-found-one-at-a-time.md) | Fixed |
+| 1400 | [Whoever followed the guides got one librarian, whose stolen key can destroy anything](bugs/bug-1400-the-guides-gave-one-librarian.md) | Fixed |
+| 1401 | [`import` took a joined table's heading for a row, and stored another column as every later text](bugs/bug-1401-import-took-a-heading-for-a-row.md) | Fixed |
+| 1402 | [A link in a backup added forged documents past the hash that is kept elsewhere](bugs/bug-1402-a-link-added-documents-to-a-backup.md) | Fixed |
+| 1403 | [One bad record still took all after it, and the count hid that](bugs/bug-1403-one-bad-record-took-all-after-it.md) | Fixed |
+| 1404 | [`import` guessed a code page for each cell, and stored short ones garbled](bugs/bug-1404-import-guessed-an-encoding-for-each-cell.md) | Fixed |
+| 1405 | [`sync` published an excluded folder through a second link, if that folder was itself a link](bugs/bug-1405-a-link-led-through-an-excluded-link.md) | Fixed |
+| 1406 | [Node's search by name gave another case as a plain match](bugs/bug-1406-node-search-dropped-its-warnings.md) | Fixed |
+| 1407 | [`put --details` stored shifted or swapped details](bugs/bug-1407-a-list-of-details-shifted-its-cells.md) | Fixed |
+| 1408 | [The guide's upgrade stranded a library between two wire versions](bugs/bug-1408-the-guides-upgrade-stranded-a-library.md) | Fixed |
+| 1409 | [In a chosen collection, Node said that nothing cites a ruling that is cited](bugs/bug-1409-node-found-no-citers-of-a-missing-name.md) | Fixed |
+| 1410 | [After a real unmount and mount, servers refused every write until they were restarted](bugs/bug-1410-remounted-folders-stopped-writes.md) | Fixed |
+| 1411 | [Cited by listed the citers of the case that had since taken the open document's name](bugs/bug-1411-cited-by-listed-the-next-cases-citers.md) | Fixed |
+| 1412 | [A new member's open reader was told that she is none, just after `collection add`](bugs/bug-1412-an-open-reader-misses-a-new-membership.md) | Fixed |
+| 1413 | [A piece that could not be rebuilt drew 400 MB a second between idle servers](bugs/bug-1413-a-lost-stripe-draws-traffic-for-ever.md) | Fixed |
+| 1415 | [`recover-register` could come too soon after `declare-loss`](bugs/bug-1415-recover-register-came-too-soon.md) | Fixed |
+| 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
+| 1442 | [Librarians that restarted in turn spoiled a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Fixed |
+| 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
+| 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
+| 1451 | [A revocation filled the archive](bugs/bug-1451-a-revocation-filled-the-archive.md) | Fixed |
+| 1452 | [A removal took every scan out of search](bugs/bug-1452-a-removal-took-scans-out-of-search.md) | Fixed |
+| 1460 | [`unsearched` told which words a deleted document had](bugs/bug-1460-unsearched-tells-a-deleted-documents-words.md) | Fixed |
+| 1461 | [Once a long PDF's text was purged, `sync` never stored the redacted PDF](bugs/bug-1461-a-purged-text-kept-the-redacted-pdf-out.md) | Fixed |
+| 1463 | [After the upgrade, a long log kept every folder out, and each try stopped all writes](bugs/bug-1463-a-long-log-stopped-every-write.md) | Fixed |
+| 1464 | [Adding the same files again in the page brought a purged text back](bugs/bug-1464-the-page-brought-a-purged-text-back.md) | Fixed |
+| 1480 | [A PDF whose font maps English to another alphabet counted as searched](bugs/bug-1480-english-in-another-alphabet.md) | Fixed |
+| 1481 | [A dropped folder went to the collection that was chosen next](bugs/bug-1481-a-dropped-folder-went-to-the-next-collection.md) | Fixed |
+| 1482 | [The same file brought back a guess whose removal was the only correction](bugs/bug-1482-the-same-file-undid-the-only-correction.md) | Fixed |
+| 1483 | [Quote dropped powers, cents and counts as marks](bugs/bug-1483-quote-dropped-figures-as-marks.md) | Fixed |
+| 1484 | [A line that began with brackets made the rest of its page a footnote](bugs/bug-1484-brackets-made-the-body-a-note.md) | Fixed |
+| 1485 | [A complaint's guessed title was half in capitals](bugs/bug-1485-a-title-was-half-in-capitals.md) | Fixed |
+| 1486 | [Raised ranges, fractions and sentences were read half raised](bugs/bug-1486-raised-text-was-half-raised.md) | Fixed |
+| 1487 | [A search's word was not marked before a raised digit](bugs/bug-1487-a-word-before-a-raised-digit-was-not-marked.md) | Fixed |
+| 1500 | [One dead name server cut the librarians off from etcd](bugs/bug-1500-one-dead-name-server-cut-etcd-off.md) | Fixed |
+| 1501 | [One dead name server stopped a revocation](bugs/bug-1501-one-dead-name-server-stopped-a-revocation.md) | Fixed |
+| 1502 | [Asking whether a PDF was stored deleted its text](bugs/bug-1502-the-same-pdf-again-lost-its-text.md) | Fixed |
+| 1503 | [`--exclude` missed a name in brackets](bugs/bug-1503-exclude-missed-a-name-in-brackets.md) | Fixed |
+| 1504 | [`sync --delete` deleted a matter whose name begins alike](bugs/bug-1504-sync-deleted-a-matter-that-begins-alike.md) | Fixed |
+| 1505 | [In Firefox the page stored a half-copied file](bugs/bug-1505-firefox-stored-a-half-copied-file.md) | Fixed |
+| 1506 | [Adding a PDF's saved text cut it loose, and a purge missed it](bugs/bug-1506-adding-a-saved-text-cut-it-loose.md) | Fixed |
+| 1507 | [Node's `describe` ignores `guessed` among the details](bugs/bug-1507-describe-ignores-guessed.md) | No bug |
+| 1520 | [A declared loss reopened a collection to a leaver](bugs/bug-1520-a-loss-reopened-a-collection.md) | Fixed |
+| 1521 | [A killed `migrate library` refused its own folder](bugs/bug-1521-a-killed-migration-refused-its-own-folder.md) | Fixed |
+| 1522 | [After `migrate node` as root, a node could not go back](bugs/bug-1522-migrating-as-root-kept-a-node-from-going-back.md) | Fixed |
+| 1523 | [A tenant's command waited for `up`, only to fail](bugs/bug-1523-a-tenants-command-waited-for-up.md) | Fixed |
+| 1525 | [A repeated `restore --writer` left long documents under a leaver's key](bugs/bug-1525-a-repeated-restore-left-old-keys.md) | Fixed |
+| 1526 | [A killed removal left documents' words in the temporary folder](bugs/bug-1526-a-killed-removal-left-words-behind.md) | Fixed |
+| 1527 | [`give-up` put documents back under a leaver's keys](bugs/bug-1527-giving-up-reopened-a-collection.md) | Fixed |
+| 1528 | [`give-up` deleted a long document that had only been sealed afresh](bugs/bug-1528-giving-up-deleted-a-resealed-document.md) | Fixed |
+| 1529 | [Undoing an admin's work stopped at her reseal](bugs/bug-1529-undoing-an-admin-stopped-at-her-reseal.md) | Fixed |
+| 1540 | [For up to a minute after a library turned large, its indexer did nothing](bugs/bug-1540-no-search-by-name-once-a-library-turned-large.md) | Fixed |
+| 1541 | [`index --rebuild` failed beside a following indexer](bugs/bug-1541-a-rebuilding-lost-to-the-follower.md) | Fixed |
+| 1580 | [A table of tabs lost its quotation marks](bugs/bug-1580-a-table-of-tabs-lost-its-quotes.md) | Fixed |
+| 1581 | [A text that read "None" gave way to another column](bugs/bug-1581-a-text-that-read-none-gave-way.md) | Fixed |
+| 1582 | [`import` took `_id` for `id`](bugs/bug-1582-import-preferred-a-databases-own-id.md) | Fixed |
+| 1583 | [A date's day and month changed places](bugs/bug-1583-day-and-month-changed-places.md) | Fixed |
+| 1584 | [The first of several joined lists of details was skipped](bugs/bug-1584-the-first-of-joined-lists-was-skipped.md) | Fixed |
 
 ## Words that the entries use
 

@@ -1,12 +1,15 @@
-# Bug 1446: a full line put off a refusal beyond 5 s
+# Bug 1446: a full line puts off a refusal beyond 5 s
 
-**Partly fixed.** Found by a review of the fixes for slow lines, made within the project. An outage that began while the servers' sums filled a reader's line ended a long read after 26 s or more.
-An only relay's refusal waited behind up to 8 folds.
+**Open.** Found by a review of the fixes for slow lines, made within the project. An outage that begins while the servers' sums fill a reader's line ends a long read after 26 s, or 37 on busy cores. The case `1446-…` shows it. By reading, a plain read without a relay can last until its cap, which is minutes.
+Likewise an only relay that sends filler at 16 KiB a second holds a read for 20 s a slot, where it was 7. `retries/tests.rs` has that time.
 
-**Cause.** Forty connections starve each other, so on a full line no silence counted. A paused server's system also goes on sending what it was given.
+**Cause.** On a full line a paused server looks like a starved connection, and filler like a fold.
 
-**Fix.** While its line is full, a reader counts the servers over connections that carry nothing else ([`full_line.rs`](../../crates/client/src/network/full_line.rs)). Too few answers are only an alarm.
-It then hangs up on all, which empties the line, and counts again. If they are there after all, it asks four at a time from then on. An only relay is asked for its status, by a second connection.
+**Why it stays.** The shorter times refused healthy reads on slow lines, which is [bug 1153](bug-1153-a-slow-line-passed-for-an-outage.md). Asking the servers beside a slow fold has not been tried. It would show them the address of every reader on a slow line.
+
+## An attempt that was undone
+
+In `a404911b` a reader on a full line counted the servers over connections that carried nothing else. If too few answered it hung up on all, and counted again. After a false alarm it asked four at a time. An only relay was asked for its status by a second connection.
 
 These are single runs on busy cores, with a queue of 64 KB. Seven servers were paused 4 s into a long read.
 
@@ -16,14 +19,12 @@ These are single runs on busy cores, with a queue of 64 KB. Seven servers were p
 | 2 Mbit/s | 3.9, 4.0 s | 5.3, 7.2 s | 14 s | 17, 23 s |
 | 1 Mbit/s | 4.2, 4.5 s | 8.1, 11.3 s | 144 s | 34, 43 s |
 
-**What failed.** Believing the first count: on a full line 21 to 36 sound servers missed it. Alarms without the turns: they came again and again, and a read took up to 2.5 times as long.
-Judging by the links' own silence after an alarm refused 3 of about 30 sound reads, so that is now only another alarm.
+A review of it found harm without any outage, which is worse than a late refusal:
 
-**Cost.** A false alarm loses the sums that were on their way, which can double a plain read's time without a relay. Such a reader has two connections to each server, and briefly more.
+- With one writer at work, a direct read at 2 Mbit/s took 42 to 60 s, where it had taken 16. The turns probably outlasted the snapshot.
+- With too many full disks the relay called itself blocked, and a slow long read was refused while its bytes were arriving.
+- Each read opened its own second connection, so 60 at once reached a credential's limit of 40.
 
-**What is left.** Without a relay the refusal often takes over 5 s, since the limit grows with the wait for the first answer. The case took 8 s on busy cores. Through a relay it took 7 s when all 40 were paused.
+Believing the first count had failed earlier: on a full line 21 to 36 sound servers missed it. The half for relays looks worth another try, with one second connection for the device, and the roll call on it too.
 
-An only relay that sends filler at 16 KiB a second still holds a read for 20 s a slot. All that it sends is what an honest relay behind a slow line would send, so only asking the servers or a librarian could tell them apart.
-That would show them every reader on a slow line. The 5 s are promised only with an honest relay, so that was not done.
-
-**Tests.** The cases `1445-…` and `1446-…`, and those of a full line in [`second_tries.rs`](../../testing/simulation/src/second_tries.rs), which also require the same calls for every name.
+Filler of 16 KiB a second is what an honest relay behind a slow line would send. Only asking the servers could tell them apart, and that would show them every reader on a slow line.

@@ -178,15 +178,6 @@ impl Calls {
         sleep(REDIAL_PAUSE).await;
     }
 
-    /// We ourselves are ending the connection. Fails every call, and holds its silence so far against no node that may be there.
-    pub fn abandon(&self) {
-        let mut state = self.state.lock();
-        if !state.is_gone {
-            (state.silent_since, state.down) = (None, false);
-            state.fail_calls(None);
-        }
-    }
-
     /// Nothing will carry calls any more. Fails those that wait, and all later ones.
     pub fn close(&self) {
         let mut state = self.state.lock();

@@ -53,9 +53,6 @@ pub trait Link: Send + Sync {
 
     /// What its latest calls have shown.
     fn health(&self) -> Health;
-
-    /// Fails its calls and ends its connection, so that replies which were on their way no longer take up the line.
-    fn hang_up(&self) {}
 }
 
 /// What the latest calls have shown. An unused link learns nothing, so this may be old news.
@@ -127,16 +124,6 @@ impl Peer {
     /// A peer that `network` makes a link to when it is first called.
     pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
         Self { node, network, link: OnceLock::new(), denies: false.into(), unanswered: Outstanding::default() }
-    }
-
-    /// The same node by a link of its own, on which a reply waits behind no other.
-    pub fn apart(&self) -> Self {
-        Self::new(self.node.clone(), self.network.clone())
-    }
-
-    /// As [`Link::hang_up`].
-    pub fn hang_up(&self) {
-        self.link.get().inspect(|link| link.hang_up());
     }
 
     /// Sends one request, and decodes its reply.

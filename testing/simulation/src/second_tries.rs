@@ -1,18 +1,15 @@
-//! A read that has to begin again, or to count the servers, ends rightly, and makes the same calls for every name.
+//! A read that has to begin again ends rightly, and makes the same calls for every name.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lanternfold_client::{Cause, Change, Class, Client, Error, Options, Testing};
+use lanternfold_client::{Change, Class, Client, Options, Testing};
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::keyring::{NoKey, Right};
-use lanternfold_protocol::messages::{Ask, GetRoster, Request};
-use lanternfold_protocol::timing::{BEAT, REFUSAL_DUE, SLOWEST_LINE};
+use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role};
-use lanternfold_protocol::{LineClock, Link, Network};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -33,26 +30,13 @@ type Calls = Vec<(Duration, String, &'static str, usize)>;
 struct Device {
     client: Client,
     key: PublicKey,
-    clock: Arc<LineClock>,
     calls: Arc<Mutex<Calls>>,
-}
-
-struct WithClock(Taps, Arc<LineClock>);
-
-impl Network for WithClock {
-    fn link(&self, node: &Node) -> Arc<dyn Link> {
-        self.0.link(node)
-    }
-
-    fn clock(&self) -> Arc<LineClock> {
-        self.1.clone()
-    }
 }
 
 impl Device {
     fn new(load: &Load, hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
         let ((profile, network), began) = (load.library.network_of(Role::Reader), Instant::now());
-        let (calls, clock) = (Arc::<Mutex<Calls>>::default(), Arc::<LineClock>::default());
+        let calls = Arc::<Mutex<Calls>>::default();
         let notes = calls.clone();
         let tap = move |node: &Node, request: Request, reply| {
             // A ticket is random, and so is the length of its encoding.
@@ -60,20 +44,9 @@ impl Device {
             notes.lock().push((began.elapsed(), node.address.clone(), kind_of(&request), encode(&request).len()));
             hook(node, request, reply)
         };
-        let network = Arc::new(WithClock(Taps(network, Arc::new(tap)), clock.clone()));
+        let network = Arc::new(Taps(network, Arc::new(tap)));
         let client = load.library.open_at_home(&profile, Options { home: 0, ..Options::default() }, network);
-        Self { client, key: profile.secret_key.public(), clock, calls }
-    }
-
-    async fn on_a_full_line<T>(&self, read: impl Future<Output = T>) -> T {
-        let arrival = self.clock.begin_arrival();
-        let fill = async {
-            loop {
-                sleep(BEAT).await;
-                arrival.note(SLOWEST_LINE as usize);
-            }
-        };
-        tokio::select! { biased; outcome = read => outcome, never = fill => never }
+        Self { client, key: profile.secret_key.public(), calls }
     }
 
     fn count(&self, kind: &str) -> usize {
@@ -83,7 +56,6 @@ impl Device {
 
 fn kind_of(request: &Request) -> &'static str {
     match request {
-        Request::GetRoster(GetRoster { newer_than: u64::MAX, .. }) => "head count",
         _ if range_of(request) == Some(0) => "first range",
         _ => request.name(),
     }
@@ -149,45 +121,6 @@ fn a_slow_long_read_outlasts_a_run_of_deletions() {
         let read = device.client.get_as(&wanted, Class::SixtyFour).map(|read| (read, began.elapsed()));
         let ((read, took), ()) = tokio::join!(biased; read, delete);
         assert!(read.unwrap().bytes == due && took > 50 * SECOND, "{took:?}");
-    });
-}
-
-/// Bug 1446.
-#[test]
-fn an_outage_behind_a_full_line_is_refused_in_time() {
-    for relays in [0, 1] {
-        is_the_same_for_every_name(relays, async |load, wanted, _| {
-            let device = Device::new(load, |_, request, reply| match request {
-                Request::Ask(_) | Request::Retrieve(_) => after(15 * SECOND, reply),
-                _ => reply,
-            });
-            let (out, wanted) = (&load.library.servers()[..=load.library.shape.scheme.silent], name(wanted));
-            let pause = sleep(SECOND).map(|()| out.iter().for_each(|server| server.set_paused(true)));
-            let began = Instant::now();
-            let (read, ()) = tokio::join!(biased; device.on_a_full_line(device.client.get(&wanted)), pause);
-            assert!(matches!(read, Err(Error::Refused(Cause::Unavailable(_)))), "{read:?}");
-            assert!(began.elapsed() <= SECOND + REFUSAL_DUE, "{:?}", began.elapsed());
-            out.iter().for_each(|server| server.set_paused(false));
-            device
-        });
-    }
-}
-
-#[test]
-fn a_false_alarm_on_a_full_line_costs_only_the_sums_that_were_on_their_way() {
-    is_the_same_for_every_name(0, async |load, wanted, due| {
-        let (began, heard) = (Instant::now(), load.library.servers()[0].node());
-        let device = Device::new(load, move |node, request, reply| match kind_of(&request) {
-            "Ask" => after(3 * SECOND, reply),
-            "head count" if *node != heard && began.elapsed() < 5 * SECOND / 2 => pending().boxed(),
-            _ => reply,
-        });
-        match device.on_a_full_line(device.client.get(&name(wanted))).await {
-            Err(Error::Long { .. }) => assert_eq!(wanted, "long"),
-            read => assert_eq!(read.unwrap().bytes, due),
-        }
-        assert_eq!(device.count("Ask"), 2 * load.library.servers().len());
-        device
     });
 }
 

@@ -22,6 +22,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError, Failover};
 use super::following::Ready;
+use super::full_line::until_a_full_line_hides_an_outage;
 use super::retries::{LONGEST_DOWNLOAD, Phase};
 use super::retrieval::Snapshot;
 use super::route::Route;
@@ -133,7 +134,12 @@ impl Ranges<'_> {
         }
         let set = Set { has_left: true, ..set };
         let fetch = |number| self.fetch(attempt, &set, number);
-        stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        let members = self.half.members();
+        tokio::select! {
+            biased;
+            all = stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>() => all?,
+            outage = until_a_full_line_hides_an_outage(&members), if !is_relayed => return Err(outage.into()),
+        }
         Ok(set)
     }
 

@@ -320,20 +320,10 @@ impl Retries {
         self.knows_roster = true;
     }
 
-    /// The attempt has dropped its calls to count the servers, has found enough, and pins again.
-    pub fn note_false_alarm(&mut self, number: usize) {
-        self.progressed = self.now;
-        self.note_starting_afresh(number);
-    }
-
-    fn note_starting_afresh(&mut self, number: usize) {
-        self.attempts[number].has_the_line_until = Duration::ZERO;
-        self.attempts[number].pins_again = true;
-    }
-
     /// The pause after which a try that was refused starts afresh by the same route, if it does.
     pub fn pause_after(&mut self, number: usize, refusal: &Refusal) -> Option<Duration> {
-        self.note_starting_afresh(number);
+        self.attempts[number].has_the_line_until = Duration::ZERO;
+        self.attempts[number].pins_again = true;
         let starts = &mut self.attempts[number].fresh_starts;
         let before = std::mem::replace(starts, *starts + 1);
         match refusal {

@@ -72,17 +72,11 @@ impl NetworkHalf {
     /// Asks the relays in turn, in case ours keeps an outage to itself.
     /// One that is cut off counts too, since that is how it looks when most servers are down.
     pub(super) async fn until_a_relay_is_blocked(&self) -> Ground {
-        let watch = async |relay: Arc<Peer>| {
-            let mut apart = None;
-            loop {
-                // Its status would wait behind its folds.
-                apart = apart.or_else(|| relay.clock().is_full().then(|| relay.apart()));
-                let status = apart.as_ref().unwrap_or(&relay).call(GetStatus).await;
-                if let Ok(Status { state: State::Blocked, reaches_servers, .. }) = status {
-                    break if reaches_servers { Ground::Word } else { Ground::CutOffRelay };
-                }
-                sleep(WATCH_PAUSE).await;
+        let watch = async |relay: Arc<Peer>| loop {
+            if let Ok(Status { state: State::Blocked, reaches_servers, .. }) = relay.call(GetStatus).await {
+                break if reaches_servers { Ground::Word } else { Ground::CutOffRelay };
             }
+            sleep(WATCH_PAUSE).await;
         };
         let relays = self.relays.in_order(&self.members(), 0);
         if self.options.direct || relays.is_empty() {

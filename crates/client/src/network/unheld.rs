@@ -11,7 +11,7 @@ use lanternfold_protocol::timing::{
 };
 
 use super::NetworkHalf;
-use super::writer::{in_office, is_silence};
+use super::librarians::{in_office, is_silence};
 use crate::{Error, Outage};
 
 impl NetworkHalf {

@@ -15,7 +15,7 @@ use lanternfold_protocol::{Refusal, offload};
 use lanternfold_scheme::Scheme;
 
 use super::NetworkHalf;
-use super::writer::{in_office, is_silence};
+use super::librarians::{in_office, is_silence};
 use crate::{Error, Outage};
 
 /// One is on the line while the one before is coded and stored.

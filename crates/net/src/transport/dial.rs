@@ -20,7 +20,6 @@ use lanternfold_protocol::{
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -69,8 +68,7 @@ impl Network for Dialer {
 
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let calls = self.clock.clone().map(Calls::timed_by).unwrap_or_default();
-        let (arrival, abandoned) = Default::default();
-        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls, arrival, abandoned });
+        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls, arrival: Mutex::default() });
         let carrier = Carrier(line.clone());
         Arc::new(Connection {
             task: tokio::spawn(async move {
@@ -102,7 +100,6 @@ struct Line {
     calls: Calls,
     /// The handshake or the frame that is coming in.
     arrival: Mutex<Option<Arrival>>,
-    abandoned: Notify,
 }
 
 /// How a connection, or a try at one, ended.
@@ -122,11 +119,6 @@ impl Link for Connection {
     fn health(&self) -> Health {
         self.line.calls.health()
     }
-
-    fn hang_up(&self) {
-        self.line.abandoned.notify_one();
-        self.line.calls.abandon();
-    }
 }
 
 impl Drop for Connection {
@@ -137,16 +129,6 @@ impl Drop for Connection {
 
 impl Line {
     async fn run(self: Arc<Self>) {
-        loop {
-            tokio::select! {
-                biased;
-                () = self.abandoned.notified() => drop(self.arrival.lock().take()),
-                () = self.keep_connecting() => {}
-            }
-        }
-    }
-
-    async fn keep_connecting(self: &Arc<Self>) {
         let (mut is_logged, mut back_off) = (false, Duration::ZERO);
         loop {
             self.calls.until_queued().await;
