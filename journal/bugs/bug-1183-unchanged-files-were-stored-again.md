@@ -11,7 +11,7 @@
 For the last, the librarian has only the first writer's word for what the stored chunks hold. To believe that would let a stolen writer's key plant a forgery that no `sync` ever mends, and a test of the simulation forbids it.
 So a device that does not know such a document, and has a file of its length, retrieves its stub. It encrypts the file under the stub's key, and compares the digest, which readers verify too.
 
-`import` keeps no ledger, and compares each such file (`import/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written.
+`import` keeps no ledger, and compares each such file (`import/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written. A PDF is written unless its text is listed, since leaving it alone once kept a missing text from being supplied (`1183-import-supplies-…`).
 So is a file that `put` sends there (`1183-a-large-…`). An attempt to compare those whenever `Client::is_large` holds did not pass that case.
 
 **Tests.** `the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off`, `busy-library-makes-sync-store-again.py` and `keep-details-rewrites-unchanged-files.py`.

@@ -209,7 +209,9 @@ impl Sender {
         let bytes = document.read(client.limits()).await?;
         let Document { name, details, .. } = &*document;
         let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
-        if let Some(snapshot) = comparer.snapshot_with(client, prospects, document, &bytes).await {
+        if let Some(snapshot) = comparer.snapshot_with(client, prospects, document, &bytes).await
+            && held::lacks_no_text(client, pdfs, name, &bytes).await
+        {
             return Ok(Sent { snapshot, last_serial: 0, cautions: Vec::from_iter(caution) });
         }
         let (earlier, text) = (EarlierDetails::LeaveIfSame, || pdfs.text(bytes.clone()));

@@ -9,7 +9,9 @@ from harness.scene import CONTROL, verdict, write
 
 OTHER_HEADING = "heading" in sys.argv and not CONTROL
 first = "name,title,text\r\nash,Ash v. Elm,Affirmed.\r\noak,Oak v. Fir,Reversed." + "\r\n" * (CONTROL or OTHER_HEADING)
-second = f"name,{'opinion' if OTHER_HEADING else 'text'},title\r\nyew,Dismissed.,Yew v. Box\r\nbay,Vacated.,Bay v. Fig\r\n"
+second = (
+    f"name,{'opinion' if OTHER_HEADING else 'text'},title\r\nyew,Dismissed.,Yew v. Box\r\nbay,Vacated.,Bay v. Fig\r\n"
+)
 library = Up()
 said = library.writer("import", write("all.csv", first + second))
 got = library.get("yew")

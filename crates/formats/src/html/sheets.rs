@@ -116,6 +116,8 @@ impl Sheets {
     pub fn declarations(&self, passed: &Passed, is_shown: bool) -> impl Iterator<Item = Declaration<'_>> {
         let applying = self.rules.iter().filter_map(|rule| {
             let (truth, specificity) = rule.selectors.iter().map(|&it| (passed.has(it), it.specificity)).max()?;
+            // A test that is not known may pass for every element of a page, which must not all be in doubt.
+            let is_shown = is_shown || truth == Truth::Perhaps;
             let counts = move |it: &Declaration| {
                 truth.min(rule.holds) == Truth::Yes
                     || is_one_of("display visibility", it.name) && hides(it.value) != is_shown

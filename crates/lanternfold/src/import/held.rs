@@ -1,7 +1,8 @@
 //! No librarian can tell whether a document that goes in chunks is there already. So the device compares it with its stub.
 
 use bytes::Bytes;
-use lanternfold_client::{Client, Error, Wanted};
+use lanternfold_client::{Client, Error, Name, Wanted};
+use lanternfold_intake::pdf::Sandbox;
 use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::offload;
 use tokio::sync::Mutex;
@@ -41,4 +42,13 @@ impl Comparer {
         }
         client.not_held(vec![name.clone()], snapshot).await.ok()?.is_empty().then_some(snapshot)
     }
+}
+
+/// Whether it is sure that storing a long document again would not supply a text that it lacks.
+pub async fn lacks_no_text(client: &Client, pdfs: &Sandbox, name: &Name, bytes: &Bytes) -> bool {
+    let is_listed = async || {
+        client.refresh_listing_unless_large().await.ok()??;
+        Some(client.listing()?.get(name.of_text()?.as_str())?.is_text)
+    };
+    matches!(pdfs.text(bytes.clone()).await, Ok(None)) || is_listed().await == Some(true)
 }
