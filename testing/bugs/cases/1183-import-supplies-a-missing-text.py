@@ -2,7 +2,7 @@
 
 from harness.documents import pdf, typed
 from harness.local import Up
-from harness.scene import CONTROL, need, verdict, write
+from harness.scene import CONTROL, verdict, write
 
 library = Up()
 for name, size in {"small": 400_000, **({} if CONTROL else {"big": 5_000_000})}.items():
