@@ -6,4 +6,4 @@ The page relied on the browser to refuse a file that has changed since it was ch
 
 **Cost.** That second. A file that was saved whole since it was chosen, at the same length, is stored as it now is.
 
-**Test.** The case `1505-…`.
+**Test.** The case `1505-…`. The browser test of a name that a colleague takes held up each reading of the file, and released only the first. It now releases all, and asserts the same.

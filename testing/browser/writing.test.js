@@ -168,12 +168,14 @@ test("a name that a colleague takes while a file is on its way is not replaced u
   // The page has found the name free by the time that it reads the file.
   await page.evaluate(() => {
     const { arrayBuffer } = File.prototype;
+    const released = new Promise((goOn) => Object.assign(window, { goOn }));
     File.prototype.arrayBuffer = function () {
-      return new Promise((goOn) => Object.assign(window, { goOn })).then(() => arrayBuffer.call(this));
+      window.isReading = true;
+      return released.then(() => arrayBuffer.call(this));
     };
   });
   await choose(page, "Choose files", [file("raced.txt", "mine")]);
-  await page.waitForFunction(() => "goOn" in window, { polling: 50 });
+  await page.waitForFunction(() => window.isReading, { polling: 50 });
   await library.put("raced.txt", "a colleague's");
   await page.evaluate(() => window.goOn());
   await sees(page, "#writes li", "this name is taken");
