@@ -133,6 +133,7 @@ class Suites:
             Job("known answers", ["docs/vectors/generate.py", "--check"]),
             Job("time limits", ["scripts/limits", "check"]),
             Job("the outside checker", ["python3", "testing/audit/test_check.py"]),
+            Job("the recorder's checker", ["python3", "testing/audit/promises/test_checker.py"]),
             Job("the scripts", shell("testing/test_borrowing.py; python3 testing/runner/test_machine.py")),
             Job("a pilot, its pods and its dashboard", ["testing/deployment/run"], cores=2),
             *rust.each(f"({WITH_PROCESSES}) - ({WIRETAP})"),

@@ -11,7 +11,7 @@ from common import PROGRAM, note, now, sha
 from corpus import name_of, text_of
 
 
-def attempt(load: Load, words: list[Any], killed_after: float | None = None) -> bool:
+def attempt(load: Load, words: list[Any], killed_after: float | None = None, **facts: Any) -> bool:
     """It has a credential of its own, since it may use up all of that one's rate."""
     library, start = load.library, now()
     command = [PROGRAM, *words, "--profile", library.home / "writer.toml", "--state", library.work / words[0]]
@@ -22,7 +22,7 @@ def attempt(load: Load, words: list[Any], killed_after: float | None = None) -> 
             message = ""
             process.kill()
     outcome = (Command.CODES | {-signal.SIGKILL: "reader killed"}).get(process.returncode, f"exit {process.returncode}")
-    note(op=words[0], device=words[0], start=start, end=now(), outcome=outcome, message=message[-300:])
+    note(op=words[0], device=words[0], start=start, end=now(), outcome=outcome, message=message[-300:], **facts)
     return bool(outcome == "ok")
 
 
@@ -37,7 +37,7 @@ class Importer:
         line = note(imported=[numbers.start, numbers.stop], start=now(), end=now(), outcome="unknown_outcome")
         self.sent = numbers.stop
         for patience in [killed_after] + [None] * 5:
-            if attempt(self.load, ["import", file], patience):
+            if attempt(self.load, ["import", file], patience, records=count):
                 line.update(end=now(), outcome="ok")
                 self.acknowledged = numbers.stop
                 self.load.witness({"outcome": "ok", "name": name_of(numbers[-1])})

@@ -1,14 +1,25 @@
 """The checks of imports and searches."""
 
 import collections
+import itertools
 from collections.abc import Callable
 from typing import Any
 
-from common import INF, sha
+from common import INF, LONGEST_WAIT, sha
 from corpus import IMPORTED, name_of, text_of
 
 Line = dict[str, Any]
 Bad = Callable[[str, Line], None]
+FEW_RECORDS = 2000
+
+
+def check_pace(ops: list[Line], log: list[Line], bad: Bad) -> None:
+    """An import has 30 s, like any operation. One of very many records may not go that long without storing any."""
+    stored = sorted({entry["at"] for entry in log if entry["name"].startswith(IMPORTED)})
+    for op in (op for op in ops if op["op"] == "import"):
+        steps = [at for at in stored if op["start"] < at < op["end"]] if op["records"] > FEW_RECORDS else []
+        if max(b - a for a, b in itertools.pairwise([op["start"], *steps, op["end"]])) > LONGEST_WAIT:
+            bad("prompt", op)
 
 
 def check_imports(lines: list[Line], log: list[Line], bad: Bad) -> list[Line]:
@@ -58,7 +69,5 @@ def check_searches(ops: list[Line], bad: Bad, figures: collections.Counter[str])
         else:
             allowed = [own] if is_indexed and op["end"] < delete.get("start", INF) else [own, []]
         figures["searches that had to find their document"] += allowed == [own]
-        if allowed == [own] and not op["found"] and op.get("unsearched"):
-            figures["searches that missed theirs, and said that some were unsearched"] += 1
-        elif op["found"] not in allowed:
+        if op["found"] not in allowed:
             bad("searched", op)

@@ -6,9 +6,10 @@ import json
 import re
 import statistics
 
-from bulk_checks import check_imports, check_searches
-from common import INF, SEALED
+from bulk_checks import check_imports, check_pace, check_searches
+from common import INF, LONGEST_WAIT, SEALED, signers
 from endurance import check_growth
+from story_checks import check_conditions, check_stories, check_waking
 
 CHECKS = {
     "exact": "an answer is not what the name held at the snapshot",
@@ -29,9 +30,13 @@ CHECKS = {
     "completes-without-relay": "the TypeScript reader failed with at most 6 servers down, for want of a relay",
     "completes-without-librarian": "a device that lacked the newest keys failed, for want of a librarian",
     "recovers": "a read failed with at most 6 down, over 3 s after the end of an outage",
-    "writes-complete": "a write failed though a librarian and 34 had been up for 5 s",
-    "writes-complete-after-change": "a write failed though a librarian and 34 were up at every moment",
-    "writes-complete-alone": "writes stopped, or `status` said so, while only one of three or more librarians was up",
+    "writes-complete": "a write failed though a librarian (or two of three) and 34 had been up for 5 s",
+    "writes-complete-after-change": "a write failed though those were up at every moment",
+    "two-sign": "a write was acknowledged while only one of three or more librarians was up",
+    "conditional": "a write replaced another version than its condition named, or was turned down though that held",
+    "synced": "after `sync` a name did not hold its file, or what a colleague wrote meanwhile was gone",
+    "given-up": "`give-up` found a loss, though every disk was back and intact",
+    "wakes": "a read of a device that had been paused waited as long again",
     "refused": "a read was answered over 2 s into an outage",
     "told": "a read that began over 2 s into an outage was not told of one",
     "prompt": "an operation waited over 5 s in an outage (a write without its librarian 17 s), or over 30 s",
@@ -52,6 +57,7 @@ CHECKS = {
     "sigterm": "a node did not exit with 0 within 4 s of SIGTERM",
 }
 ANSWERS = ("ok", "not_found", "long")
+NOT_APPLIED = ("refused", "not_authorised", "changed", "exists")
 
 
 class Highest:
@@ -81,7 +87,7 @@ def history_of(ops, log, bad):
             if "sha" not in before or entry.get("bytes", before["bytes"]) != before["bytes"]:
                 bad("resealed", entry)
             continue
-        version = {"bytes": entry.get("bytes"), "snapshot": entry["snapshot"], "start": -INF, "existed": "sha" in before}
+        version = {"bytes": entry.get("bytes"), "snapshot": entry["snapshot"], "start": -INF, "existed": "sha" in before, "replaced": before.get("sha")}
         versions[entry["name"]].append(version)
         if entry["action"] == "delete":
             removals.append((entry, version))
@@ -91,9 +97,9 @@ def history_of(ops, log, bad):
         else:
             if "applied" in op:
                 bad("at-most-once", op)
-            op["applied"] = entry["snapshot"]
+            op.update(applied=entry["snapshot"], replaced=version["replaced"])
             version.update(sha=op["sha"], slots=op["slots"], start=op["start"])
-            if op["outcome"] in ("refused", "not_authorised"):
+            if op["outcome"] in NOT_APPLIED:
                 bad("refused-vanish", op)
             if op.get("snapshot", op["applied"]) != op["applied"]:
                 bad("log", op)
@@ -106,12 +112,12 @@ def history_of(ops, log, bad):
         fitting = [op for op in free if op.get("snapshot") == entry["snapshot"] and op.get("existed", True) == version["existed"]]
         free = [op for op in free if "snapshot" not in op and seen.before(op["start"]) < entry["snapshot"]]
         fitting += [op for op in free if op["outcome"] == ("ok" if version["existed"] else "not_found")]
-        fitting += [op for op in free if op["outcome"] not in ANSWERS + ("refused",)]
+        fitting += [op for op in free if op["outcome"] not in ANSWERS + NOT_APPLIED]
         if fitting:
-            fitting[0]["applied"] = entry["snapshot"]
+            fitting[0].update(applied=entry["snapshot"], replaced=version["replaced"])
             version["start"] = min(op["start"] for op in fitting)
         else:
-            bad("refused-vanish" if any(op["outcome"] == "refused" for op in free) else "log", entry)
+            bad("refused-vanish" if any(op["outcome"] in NOT_APPLIED for op in free) else "log", entry)
     for op in writes:
         if op["outcome"] == "ok" and "applied" not in op and (op["op"] == "put" or op.get("existed", True)):
             bad("kept", op)
@@ -120,8 +126,7 @@ def history_of(ops, log, bad):
     return versions
 
 
-def check_answers(ops, exports, log, bad):
-    versions = history_of(ops, log, bad)
+def check_answers(ops, exports, versions, bad):
     absent = {"snapshot": 0, "start": -INF}
     acknowledged = Highest((op["end"], op.get("snapshot") or op.get("applied", 0)) for op in ops if op["op"] != "get" and op["outcome"] == "ok")
 
@@ -182,8 +187,8 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
     def none_left(spans, role):
         return len({s["index"] for s in spans if s["role"] == role}) == shape[role + "s"]
 
-    def is_alone(spans):
-        return shape["librarians"] >= 3 and len({s["index"] for s in spans if s["role"] == "librarian"}) == shape["librarians"] - 1
+    def cannot_sign(spans):
+        return shape["librarians"] - len({s["index"] for s in spans if s["role"] == "librarian"}) < signers(shape["librarians"])
 
     def maybe(spans, start, end):
         return [s for s in spans if s["may"][0] <= end and start <= s["may"][1]]
@@ -202,8 +207,8 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         if line["status"] != 4 and hopeless(surely(troubles, start - 2, end)) or line["status"] == 0 and is_dead:
             bad("status", line)
         during = maybe(troubles, start, end)
-        if line["status"] == 4 and worst(during) <= 6 and not none_left(during, "librarian") and not none_left(during, "relay"):
-            bad("writes-complete-alone" if is_alone(during) else "false-outage", line)
+        if line["status"] == 4 and worst(during) <= 6 and not cannot_sign(during) and not none_left(during, "relay"):
+            bad("false-outage", line)
         figures[f"{line.get('command', 'status')} exited with {line['status']}"] += 1
 
     for op in ops:
@@ -212,13 +217,15 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         during, sure = maybe(near, start, end), surely(near, start, end)
         too_few = hopeless if is_read else lambda spans: worst(spans) > 6
         limit = 17 if not is_read and any(s["role"] == "librarian" for s in near) else 5
-        if end - start > 30 and op["op"] != "import" or end - start > limit and any(
+        if end - start > LONGEST_WAIT and op["op"] != "import" or end - start > limit and any(
                 too_few(surely(near, at, at + limit)) for at in {start} | {s["sure"][0] for s in during if s.get("sure")} if start <= at < end - limit):
             bad("prompt", op)
         if op["outcome"] == "reader killed":
             continue
         if op["outcome"] == "not_authorised" and any(none_left(spans, "librarian") for spans in moments(near, start, end)):
             bad("completes-without-librarian", op)
+            continue
+        if op["outcome"] == "changed" and "seen" in op or op["outcome"] == "exists" and "if_free" in op:
             continue
         if op["outcome"] not in ANSWERS + ("refused", "verification") + ("unknown_outcome",) * (not is_read):
             bad("explicit", op)
@@ -230,6 +237,8 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
                 bad("refused", op)
             if not is_read and op["outcome"] == "ok" and worst(sure) > 6:
                 bad("quorum", op)
+            if op["op"] == "put" and cannot_sign(sure):
+                bad("two-sign", op)
             if "disks" in op:
                 figures["acknowledgments counted on the disks"] += 1
                 # A piece that has been replaced for 8 s may be gone, and so may a disk that was destroyed meanwhile.
@@ -249,12 +258,10 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         op["since an outage"] = ended and round(start - ended, 2)
         uses_front = op["device"].startswith("typescript")
         if not is_read:
-            if any(none_left(spans, "librarian") for spans in moments(near, start, end)):
-                figures["writes that failed with no librarian"] += 1
-            elif any(map(is_alone, moments(near, start, end))):
-                bad("writes-complete-alone", op)
+            if any(map(cannot_sign, moments(near, start, end))):
+                figures["writes that failed with too few librarians"] += 1
             else:
-                bad("writes-complete" + "-after-change" * (worst(near) > 6 or none_left(near, "librarian")), op)
+                bad("writes-complete" + "-after-change" * (worst(near) > 6 or cannot_sign(near)), op)
         elif uses_front and any(none_left(spans, "relay") for spans in moments(near, start, end)):
             bad("completes-without-relay", op)
         elif ended and start - ended > 3 and worst(maybe(near, start - 3, end)) <= 6:
@@ -288,6 +295,7 @@ def check(lines):
         if "op" in line:
             figures[f"{line['op']} {line['outcome']}"] += 1
             figures["by " + line["device"].split("/")[0]] += 1
+            figures["reads and writes of over 16 slots"] += line.get("slots", 1) > 16
             figures["long retrievals"] += line["op"] == "get" and line["slots"] > 1
             figures["retrievals with a hint"] += "hinted" in line
     figures["documents imported"] = sum(len(range(*line["imported"])) for line in lines if "imported" in line and line["outcome"] == "ok")
@@ -297,14 +305,21 @@ def check(lines):
     for what in "idle", "stolen":
         figures[f"median second, % of the processors {what}"] = statistics.median([line[what] for line in lines if what in line] or [0])
     check_growth(lines, bad, figures)
+    check_stories(lines, bad, figures)
+    check_waking(lines, bad, figures)
     for export in (line for line in lines if "export" in line):
         if names := [line["purged"] for line in lines if line.get("purged") in export["export"] and line["at"] < export["start"]]:
             bad("purged", {"at": export["start"], "exported": names})
         export["export"] = {name: held for name, held in export["export"].items() if not name.startswith(SEALED)}
     logs = [[entry for entry in line["log"] if not entry["name"].startswith(SEALED)] for line in lines if "log" in line]
     if logs:
+        commits = [entry["snapshot"] for entry in logs[0]]
+        check_pace(ops, logs[0], bad)
         ops += check_imports(lines, logs[0], bad)
-        reads = check_answers([op for op in ops if op["op"] in ("get", "put", "delete")], [line for line in lines if "export" in line], logs[0], bad)
+        plain = [op for op in ops if op["op"] in ("get", "put", "delete")]
+        versions = history_of(plain, logs[0], bad)
+        reads = check_answers(plain, [line for line in lines if "export" in line], versions, bad)
+        check_conditions(plain, versions, commits, bad, figures)
         check_searches(ops, bad, figures)
         if shape["settling_ms"] == 0:
             check_one_order(reads, bad)
@@ -314,18 +329,18 @@ def check(lines):
     return broken, figures
 
 
-def verdict(lines, skip, shown):
+def verdict(lines, shown):
     broken, figures = check(lines)
     zero, episodes = lines[0]["at"], [line for line in lines if "episode" in line]
     print(json.dumps({name: count for name, count in sorted(figures.items()) if count}))
     for name, cases in broken.items():
         for case in cases:
             case["in"] = ([e["episode"] for e in episodes if e["at"] <= case.get("end", case.get("at", 0))] or ["-"])[-1]
-        print(f"{len(cases)} x {name}{' (skipped)' * (name in skip)}: {CHECKS[name]}")
+        print(f"{len(cases)} x {name}: {CHECKS[name]}")
         print("   ", dict(collections.Counter(case["in"] for case in cases)), dict(collections.Counter(case.get("device", "-").split("/")[0] for case in cases)))
         for case in cases[:shown]:
-            print("   ", {k: round(v - zero, 2) if k in ("start", "end", "at", "counted") else v for k, v in case.items() if k not in ("sha", "least", "most")})
-    counts = {name: len(cases) for name, cases in broken.items() if name not in skip}
+            print("   ", {k: round(v - zero, 2) if k in ("start", "end", "at", "counted") else v for k, v in case.items() if k not in ("sha", "least", "most", "etag")})
+    counts = {name: len(cases) for name, cases in broken.items()}
     reads = sum(line.get("op") in ("get", "search") for line in lines)
     what = f"{reads} reads, {sum('op' in line for line in lines) - reads} writes and {sum('trouble' in line for line in lines)} faults"
     print(f"seed {lines[0]['seed']}: " + (f"BROKEN {counts} in {what}" if counts else f"every promise was kept in {what}"))

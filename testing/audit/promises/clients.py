@@ -18,12 +18,13 @@ from urllib.parse import urlencode, urlsplit
 from checker import ANSWERS
 from common import MEMBERS, PATIENCE, PROGRAM, READER, ask, note, now, run, sha, sleep, together
 from endurance import NAMES
+from pieces import holders
 
 
-def run_until(end, *words):
+def run_until(end, *words, group=None):
     """Runs a command. `end` is None, or a signal and the seconds after which to send it."""
     if not end:
-        return run(*words, timeout=PATIENCE)
+        return run(*words, timeout=PATIENCE, group=group)
     with subprocess.Popen([str(word) for word in words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace") as process:
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(end[1])
@@ -44,12 +45,12 @@ class Command:
     """Runs the command for each operation. A fresh one is a new device every time."""
     CODES = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 6: "not_authorised", 7: "unknown_outcome", 8: "long"}
 
-    def __init__(self, name, library, direct=False, fresh=False, end=None, profile=None):
+    def __init__(self, name, library, direct=False, fresh=False, end=None, profile=None, group=None) -> None:
         """With `end`, a signal and a delay, each command is interrupted unless it has finished by then."""
         self.name, self.library, self.direct, self.fresh, self.end = name, library, direct, fresh, end
-        self.profile = profile or library.writer
+        self.profile, self.group = profile or library.writer, group
 
-    def do(self, op, name, body, slots):
+    def do(self, op, name, body, slots) -> dict:
         collection, _, name = (name or "").rpartition(":")
         with tempfile.TemporaryDirectory(dir=self.library.work) as scratch:
             file, result = Path(scratch, "file"), {"device": f"{self.name}/{Path(scratch).name}"} if self.fresh else {}
@@ -61,7 +62,7 @@ class Command:
             words += ["--collection", collection] * bool(collection)
             state = Path(scratch, "state") if self.fresh else self.library.work / self.name
             try:
-                ran = run_until(self.end, PROGRAM, *words, "--profile", self.profile, "--state", state)
+                ran = run_until(self.end, PROGRAM, *words, "--profile", self.profile, "--state", state, group=self.group)
             except subprocess.TimeoutExpired:
                 return {"outcome": "no end"}
             if self.end and ran.returncode == -self.end[0]:
@@ -98,19 +99,20 @@ class Room:
         self.process.wait()
         self.start()
 
-    def do(self, op, name, body, slots):
+    def do(self, op, name, body, slots, basis=None, if_free=False):
         collection, _, name = name.rpartition(":")
-        life, query = self.life, urlencode({"name": name} | ({"collection": collection} if collection else {}) | ({"long": slots} if op == "get" and slots > 1 else {}))
+        query = {"name": name} | ({"collection": collection} if collection else {}) | ({"long": slots} if op == "get" and slots > 1 else {})
+        life, query = self.life, urlencode(query | ({"replace": "false"} if if_free else {}))
         if life % 2 == 0:
             return {"outcome": "reader killed"}
         try:
-            status, headers, data = ask(self.address.netloc, op.upper(), f"{self.address.path}v1/document?{query}", body)
+            status, headers, data = ask(self.address.netloc, op.upper(), f"{self.address.path}v1/document?{query}", body, headers=basis and {"If-Match": basis["etag"]})
         except (OSError, http.client.HTTPException) as error:
             return {"outcome": "reader killed" if life != self.life else f"no reply: {error!r}"}
         if status != 200:
             problem = json.loads(data)
             return {"outcome": problem["error"]} | ({} if problem["error"] in ANSWERS else {"message": problem["message"]})
-        return {"outcome": "ok"} | ({"snapshot": int(headers["Lanternfold-Snapshot"]), "sha": sha(data)} if op == "get" else json.loads(data))
+        return {"outcome": "ok", "etag": headers["ETag"]} | ({"snapshot": int(headers["Lanternfold-Snapshot"]), "sha": sha(data)} if op == "get" else json.loads(data))
 
 
 DRIVER = """
@@ -128,10 +130,11 @@ async function hintFor(name) {
   if (!hints.has(name) || Math.random() < 0.2) hints.set(name, (await reader.locate([name]))[0]);
   return hints.get(name);
 }
-async function act({ op, name, body, slots }) {
-  if (op === "delete") return { outcome: "ok", ...(await reader.delete(name)) };
-  if (op === "put") return { outcome: "ok", ...(await reader.put(name, new Uint8Array(Buffer.from(body, "base64")))) };
+async function act({ op, name, body, slots, seen }) {
   const [plain, collection = null] = name.split(":").reverse();
+  const options = { collection, ...(seen && { seen }) };
+  if (op === "delete") return { outcome: "ok", ...(await reader.delete(plain, options)) };
+  if (op === "put") return { outcome: "ok", ...(await reader.put(plain, new Uint8Array(Buffer.from(body, "base64")), options)) };
   const hint = collection ? undefined : await hintFor(plain);
   const { outcome, snapshot, bytes } = await reader.get(plain, { slots, collection, hint });
   const sha = bytes && createHash("sha256").update(bytes).digest("hex").slice(0, 24);
@@ -148,7 +151,7 @@ for await (const line of createInterface({ input: process.stdin })) {
 
 
 class TypeScript:
-    def __init__(self, name, library, follows, group=None, hints=False):
+    def __init__(self, name, library, follows, group=None, hints=False) -> None:
         (driver := library.work / "driver.mjs").write_text(DRIVER)
         self.name, self.waiting, self.ids, self.lock, self.life = name, {}, itertools.count(), threading.Lock(), 0
         self.words = ["node", driver, READER, library.writer, library.work / name, "follows" * follows, "hints" * hints]
@@ -168,23 +171,26 @@ class TypeScript:
         if self.life % 2 and process is self.process:
             note(broken="alive", at=now(), node=self.name)
 
-    def restart(self):
+    def stop(self) -> None:
         with self.lock:
             self.life += 1
             self.process.kill()
             self.process.wait()
+
+    def restart(self):
+        self.stop()
         sleep(0.1)
         while self.waiting:
             self.waiting.popitem()[1].put({"outcome": "reader killed"})
         self.start()
 
-    def do(self, op, name, body, slots):
+    def do(self, op, name, body, slots, basis=None):
         id, reply = next(self.ids), queue.SimpleQueue()
         with self.lock:
             if self.life % 2 == 0:
                 return {"outcome": "reader killed"}
             self.waiting[id] = reply
-            print(json.dumps({"id": id, "op": op, "name": name, "slots": slots, "body": base64.b64encode(body or b"").decode()}), file=self.process.stdin, flush=True)
+            print(json.dumps({"id": id, "op": op, "name": name, "slots": slots, "seen": basis and basis["snapshot"], "body": base64.b64encode(body or b"").decode()}), file=self.process.stdin, flush=True)
         try:
             return reply.get(timeout=PATIENCE)
         except queue.Empty:
@@ -200,7 +206,7 @@ class Load:
         self.hot, self.long, self.names = [f"hot-{i}" for i in range(4)], ["long-0", "long-1", f"{MEMBERS}:long-0"], []
         self.private = [f"{MEMBERS}:hot-{i}" for i in range(8)]  # half of these names are everybody's too
         self.rooms = [Room("room-a", library), Room("room-b", library), Room("room-direct", library, direct=True)]
-        self.scripts = [TypeScript("typescript", library, False), TypeScript("typescript-following", library, True, hints=True)]
+        self.scripts = [TypeScript("typescript", library, False), TypeScript("typescript-following", library, True, hints=True)] if given.package else []
         self.commands = [Command("command", library), Command("command-direct", library, direct=True),
                          Command("newcomer", library, fresh=True), Command("newcomer-direct", library, direct=True, fresh=True)]
         self.devices = self.rooms + self.scripts + self.commands
@@ -219,6 +225,7 @@ class Load:
         self.repeat("readers", 4, self.status, "doctor")
         self.repeat("writers", 3 * pace, lambda: self.folder(self.commands[0], 3))
         self.repeat("writers", 1.5 * pace, self.write_long)
+        self.repeat("writers", 6 * pace, self.write_wide)
         self.repeat("readers", 1.5 * pace, lambda: self.get(self.lots.choice(self.devices), self.lots.choice(self.long), self.lots.choice([1, 4, 16])))
 
     def repeat(self, who, rest, act, *arguments) -> None:
@@ -236,15 +243,17 @@ class Load:
         except Exception:
             note(broken="explicit", at=now(), recorder=traceback.format_exc()[-600:])
 
-    def call(self, device, op, name, body=None, slots=1) -> dict:
+    def call(self, device, op, name, body=None, slots=1, **condition) -> dict:
+        """A write may be made only `if_free`, or on the `basis` of an earlier get or put of that device."""
         line = {"op": op, "device": device.name, "name": name, "slots": slots} | ({"sha": sha(body), "bytes": len(body)} if op == "put" else {})
+        line |= {"seen": basis["snapshot"], "over": basis["sha"]} if (basis := condition.get("basis")) else condition
         line["start"] = now()
-        line |= device.do(op, name, body, slots) | {"end": now()}
+        line |= device.do(op, name, body, slots, **condition) | {"end": now()}
         if op == "put" and "snapshot" in line and name.startswith("new-"):
-            line.update(disks=self.library.holders(line["snapshot"]), counted=now())
+            line.update(disks=holders([node.disk for node in self.library.servers], line["snapshot"]), counted=now())
         return note(**line)
 
-    def get(self, device, name, slots=1):
+    def get(self, device, name, slots=1) -> dict:
         # The page's driver stays in everybody's collection.
         return self.call(device, "get", name.rpartition(":")[2] if device.name.endswith("page") else name, slots=slots)
 
@@ -255,11 +264,11 @@ class Load:
         self.lengths.add((name, length))
         return (os.urandom(8).hex().encode() * length)[:length] if compresses else os.urandom(length)
 
-    def put(self, device, name, length, compresses=False):
+    def put(self, device, name, length, compresses=False, **condition) -> dict:
         body = self.body(name, length, compresses)
-        return self.call(device, "put", name, body, max(1, math.ceil(len(body) / self.slot / (4 if compresses else 1))))
+        return self.call(device, "put", name, body, max(1, math.ceil(len(body) / self.slot / (4 if compresses else 1))), **condition)
 
-    def new_name(self):
+    def new_name(self) -> str:
         self.names.append(name := f"new-{next(self.serial) % self.most_names}")
         return name
 
@@ -268,13 +277,13 @@ class Load:
             devices = [self.lots.choice(self.open), self.lots.choice(self.open + self.commands)]
             together(lambda device=device: self.get(device, line["name"], slots) for device in devices)
 
-    def read(self, device):
+    def read(self, device) -> None:
         names = [self.lots.choice(self.hot), self.lots.choice(self.names[-10:]), self.lots.choice(self.names), "never", self.lots.choice(self.private)]
         self.get(device, self.lots.choices(names, [10, 4, 4, 1, 3])[0])
 
     def write(self, device):
         name = self.lots.choices([self.new_name, lambda: self.lots.choice(self.hot), lambda: self.lots.choice(self.names)], [3, 6, 1])[0]()
-        if name in self.hot and self.lots.random() < 0.25 and device not in self.scripts:
+        if name in self.hot and self.lots.random() < 0.25:
             name = self.lots.choice(self.private)
         if self.lots.random() < 0.15 and not isinstance(device, Command):
             self.witness(self.call(device, "delete", name))
@@ -284,10 +293,13 @@ class Load:
 
     def write_long(self):
         device, name, slots = self.lots.choice(self.open), self.lots.choice(self.long), self.lots.choice([0, 1, 2, 4, 5, 16])
-        if ":" in name:  # the package writes in the collection that it has chosen for all calls
-            device = self.lots.choice(self.rooms)
         length = slots * self.slot - self.lots.randrange(self.slot // 4)
         self.witness(self.put(device, name, length, self.lots.random() < 0.2) if slots else self.call(device, "delete", name), 16)
+
+    def write_wide(self):
+        """A document of over 16 slots is uploaded in parts, and read in ranges."""
+        device, name = self.lots.choice(self.open + self.commands[:1]), self.lots.choice(["wide", f"{MEMBERS}:wide"])
+        self.witness(self.put(device, name, self.lots.choice([17, 25, 60]) * self.slot - self.lots.randrange(self.slot // 4)), 64)
 
     def folder(self, device, count, names=None):
         """A folder that fails may have stored any of its files."""

@@ -30,7 +30,7 @@ def sample(library):
 
 
 def check_growth(lines, bad, figures):
-    """The last quarter of the run may take a quarter more than the second, and 1 MB. The archive is meant to grow, as docs/undoing.md says."""
+    """The last quarter of the run may take a twentieth more than the second, and 1 MB. The archive is meant to grow, as docs/undoing.md says."""
     end = next((line["at"] for line in lines if line.get("episode") == "the end"), 0)
     samples = [line for line in lines if "sizes" in line and line["at"] < end]
     if len(samples) < 4:
@@ -39,7 +39,7 @@ def check_growth(lines, bad, figures):
     for what in samples[0]["sizes"]:
         medians = [statistics.median(line["sizes"][what] for line in quarter) for quarter in quarters]
         figures[f"{what} in each quarter, KB"] = [round(median / 1000) for median in medians]
-        if medians[3] > 1.25 * medians[1] + 1e6:
+        if medians[3] > 1.05 * medians[1] + 1e6:
             bad("creep", {"at": end, "what": what, "medians": medians})
     allowed = sum(line.get("bytes", 0) + 64000 for line in lines if line.get("op") in ("put", "delete")) / 24
     figures["a server's archive at the end, and its limit, KB"] = [round(samples[-1]["archive"] / 1000), round(allowed / 1000)]

@@ -2,9 +2,10 @@
 import random
 import shutil
 import signal
+import subprocess
 
 from clients import Command, Room, run_until
-from common import INF, MEMBERS, PATIENCE, PROGRAM, note, now, run, sleep, together
+from common import INF, MEMBERS, PATIENCE, PROGRAM, note, now, run, signers, sleep, together
 from endurance import SPARED
 from nodes import Library, Node
 
@@ -14,7 +15,7 @@ class Episodes:
 
     def __init__(self, library, load, importer, seed, liar):
         self.library, self.load, self.lots, self.remade = library, load, random.Random(f"faults {seed}"), set()
-        self.importer, self.liar, self.tenant = importer, liar, library.work / "tenant"
+        self.importer, self.liar, self.tenant = importer, liar, library.tenant
 
     def _some(self, count, besides=()) -> list[Node]:
         """That many servers."""
@@ -24,31 +25,25 @@ class Episodes:
         one = self.lots.choice(kinds) if self.lots.random() < 0.5 else None
         return self.library.fail([(node, one or self.lots.choice(kinds)) for node in nodes])
 
-    def _hold(self, nodes, shortest, longest):
+    def _hold(self, nodes, shortest, longest) -> None:
         sleep(self.lots.uniform(shortest, longest))
         if "readers" in self.load.resting and shortest >= 2:
             self._all_read({"name": "hot-0"})
         self.library.mend(nodes)
 
-    def _six(self, besides=()):
+    def _six(self, besides=()) -> list[Node]:
         return self._fail(self._some(6, besides), Library.SILENT + Library.UNSURE)
 
-    def _acknowledged(self):
+    def _acknowledged(self) -> dict:
         return self.load.put(self.lots.choice(self.load.rooms), self.load.new_name(), self.lots.randint(16, self.load.slot))
 
-    def _all_read(self, line):
+    def _all_read(self, line) -> None:
         together(lambda device=device: self.load.get(device, line["name"]) for device in self.load.devices)
 
-    def _tenant(self, *words, end=None, folder=None, before=()):
-        library = self.library
-        if not self.tenant.exists():  # `up` keeps the root key, but makes no tenant's folder
-            (self.tenant / "published").mkdir(parents=True)
-            shutil.copy(library.home / "tenant.toml", self.tenant)
-            for file in "roster", "published/roster-1":
-                shutil.copy(library.home / "nodes/relay-00/roster", self.tenant / file)
+    def _tenant(self, *words, end=None, folder=None, before=()) -> subprocess.CompletedProcess[str]:
         return run_until(end, *before, PROGRAM, "tenant", "--dir", folder or self.tenant, *words)
 
-    def _person(self):
+    def _person(self) -> str:
         who = f"person-{next(self.load.serial)}"
         self._tenant("issue", who, "-o", self.tenant / who).check_returncode()
         return who
@@ -78,10 +73,10 @@ class Episodes:
         self._all_read(line)
 
     def six(self):
-        """Six servers, and perhaps all relays but one and all librarians but one."""
+        """Six servers, and perhaps all the relays and librarians that can be spared."""
         nodes = self._six()
-        for role in self.library.relays, self.library.librarians:
-            nodes += self._fail(self.lots.sample(role, len(role) - 1) * self.lots.randrange(2), Library.SILENT + ("cannot call",))
+        for role, needed in (self.library.relays, 1), (self.library.librarians, signers(len(self.library.librarians))):
+            nodes += self._fail(self.lots.sample(role, len(role) - needed) * self.lots.randrange(2), Library.SILENT + ("cannot call",))
         self._hold(nodes, 6, 11)
 
     def moving(self):
@@ -407,4 +402,4 @@ class Episodes:
         self._all_read({"name": load.names[1]})
 
 
-EPISODES = [name for name in vars(Episodes) if not name.startswith("_") and name != "wear"]
+EPISODES = {name: story for name, story in vars(Episodes).items() if not name.startswith("_")}

@@ -40,6 +40,26 @@ def doctor(lines):
     def slow(op):
         op.update(outcome="refused", end=op["start"] + 6)
 
+    def alone(lines, op):
+        """Two of three librarians are down."""
+        lines[0]["librarians"], span = 3, [op["start"] - 1, op["end"] + 1]
+        lines += [{"trouble": 1, "kind": "kill", "role": "librarian", "index": index, "may": span, "sure": span} for index in (0, 1)]
+
+    def after_moving(lines, op):
+        """Six have just resumed, and six others have gone."""
+        for index in range(12):
+            span = [op["start"] - 4, op["start"] - 0.2] if index < 6 else [op["start"] - 0.1, op["end"] + 1]
+            lines.append({"trouble": 1, "kind": "pause", "role": "server", "index": index, "may": span, "sure": span})
+        return op
+
+    def woken(lines, op):
+        lines.append({"asleep": op["device"], "start": op["start"] - 6, "end": op["start"]})
+        op["end"] = op["start"] + 6.2
+
+    def stalled_import(lines, records):
+        op = find(lines, op="import")
+        op.update(start=lines[0]["at"] - 100, end=lines[0]["at"] - 69, records=records)
+
     ways = [
         ("exact", "other bytes", lambda l: read(l).update(sha="0")),
         ("exact", "another name's document", lambda l: read(l).update(name="hot-1")),
@@ -67,7 +87,22 @@ def doctor(lines):
         ("status", "all is said to be well with 7 down", lambda l: seven_down(l, find(l, status=0))),
         ("false-outage", "an outage is reported with all up", lambda l: l.append({"status": 4, "start": l[0]["at"], "end": l[0]["at"]})),
         ("exact", "a collection's document in place of everybody's", lambda l: find(l, op="get", outcome="ok", name="A:long-0").update(name="long-0")),
-        ("resealed", "a reseal brings back another version", lambda l: log(l).append({"name": "A:long-0", "by_admin": True, "bytes": 1})),
+        ("resealed", "a reseal brings back another version", lambda l: log(l).append({"name": "A:long-0", "by_admin": True, "bytes": 1, "snapshot": 10**6})),
+        ("on-disk", "a piece on no disk", lambda l: put(l, calm=True, disks=...).update(disks=[])),
+        ("prompt", "an import takes 31 s", lambda l: stalled_import(l, 100)),
+        ("prompt", "a large import stores nothing for 31 s", lambda l: stalled_import(l, 10**5)),
+        ("prompt", "a read takes 31 s with all up", lambda l: (op := read(l, calm=True)).update(end=op["start"] + 31)),
+        ("two-sign", "one librarian of three acknowledges", lambda l: alone(l, put(l))),
+        ("completes-after-change", "a refusal as the six move", lambda l: after_moving(l, read(l, calm=True)).update(outcome="refused")),
+        ("writes-complete", "a write beside an import is refused", lambda l: l.append(find(l, op="import") | {"op": "sync", "outcome": "refused"})),
+        ("wakes", "a paused reader stalls as long again", lambda l: woken(l, read(l))),
+        ("conditional", "a write replaces a version that it never saw", lambda l: put(l, seen=...).update(over="0")),
+        ("conditional", "a name that is taken is added", lambda l: find(l, op="put", name="hot-0", existed=True).update(if_free=True)),
+        ("conditional", "a condition that holds is turned down", lambda l: l.append(
+            (op := find(l, op="put", name="last")) | {"bytes": 1, "outcome": "changed", "seen": op["snapshot"], "over": op["sha"]})),
+        ("refused-vanish", "a write that was applied is told that the name has changed", lambda l: put(l, seen=...).update(outcome="changed")),
+        ("exact", "a document of over 16 slots has other bytes", lambda l: find(l, op="get", outcome="ok", slots=64).update(sha="0")),
+        ("log", "a collection's document is published", lambda l: entry_of(l, op := put(l, name="A:long-0")).update(name=op["name"][2:] + "!")),
         ("explicit", "a crash", lambda l: read(l).update(outcome="exit 101")),
     ]
     asked = {line.get("name") for line in lines if "op" in line}
@@ -81,11 +116,14 @@ def doctor(lines):
     if lines[0].get("search"):
         ways += [
             ("searched", "a search misses its document", lambda l: next(op for op in l if op.get("found")).update(found=[], indexed=10**9, unsearched=0)),
+            ("searched", "it misses it, and counts some other", lambda l: next(op for op in l if op.get("found")).update(found=[], indexed=10**9, unsearched=1)),
             ("searched", "a search lists another document", lambda l: find(l, op="search", outcome="ok")["found"].append("other")),
         ]
+    for story in sorted({line["story"] for line in lines if "story" in line}):
+        ways.append((story, "its story ends otherwise", lambda l, story=story: l.append(find(l, story=story) | {"got": "something else"})))
     if any("sizes" in line for line in lines):
-        ways.append(("creep", "a relay gains 1 MB a second", lambda l: [
-            line["sizes"].update({"relay memory": 1e6 * (line["at"] - l[0]["at"])}) for line in l if "sizes" in line]))
+        ways.append(("creep", "a node rises evenly from 39 MB to 54", lambda l: [
+            line["sizes"].update(other=39e6 + 15e6 * at / len(l)) for at, line in enumerate(l) if "sizes" in line]))
     missed = 0
     for name, what, falsify in ways:
         falsified = copy.deepcopy(lines)

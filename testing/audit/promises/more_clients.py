@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 
 from clients import Command, Room, TypeScript
 from common import MEMBERS, PATIENCE, PROGRAM, ROOT, SEALED, ask, note, now, run, sha, sleep
+from network import slow_line
 
 
 class Page:
@@ -52,16 +53,9 @@ def add_page(load):
 
 def add_slow_devices(load, kilobits):
     """Each of the two readers has a line of its own, which carries that much in each direction."""
-    run("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb", check=True)
-    rules = "add table ip line\nadd chain ip line out { type filter hook output priority 10; }\n"
-    for line in 1, 2:
-        rules += f"add rule ip line out meta skgid {42000 + line} tcp dport 7000-7999 ct mark set {line}\n"
-        for way, direction in enumerate(["original", "reply"]):
-            run("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", f"1:{line}{way}", "htb", "rate", f"{kilobits}kbit", check=True)
-            rules += f"add rule ip line out ct mark {line} ct direction {direction} meta priority set 1:{line}{way}\n"
-    run("nft", "-f", "-", input=rules, check=True)
-    keep_reading(load, Room("room-slow", load.library, group=42001))
-    keep_reading(load, TypeScript("typescript-slow", load.library, False, group=42002))
+    keep_reading(load, Room("room-slow", load.library, group=slow_line(1, kilobits)))
+    if load.scripts:
+        keep_reading(load, TypeScript("typescript-slow", load.library, False, group=slow_line(2, kilobits)))
 
 
 def add_outsiders(load):

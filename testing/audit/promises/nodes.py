@@ -19,7 +19,7 @@ class Node:
         self.role, self.index, self.command, self.data = listed["role"], listed["index"], listed["command"], Path(listed["data"])
         self.ports = ",".join(address.rsplit(":")[-1] for address in (listed["address"], listed.get("front")) if address)
         self.group, self.monitor, self.process, self.span, self.rules = 41000 + number, 9000 + number, None, None, []
-        self.log, self.image, self.workers = open(listed["log"], "a"), None, []
+        self.log, self.image, self.workers, self.disk = open(listed["log"], "a"), None, [], self.data
         if self.role != "worker":
             settings = Path(listed["settings"])
             settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
@@ -37,7 +37,7 @@ class Node:
 
 class Library:
     SILENT = ("kill", "pause", "cut", "unreachable", "mute", "reset")  # such a node surely answers nobody
-    UNSURE = ("cannot call", "stranded", "full disk", "slow", "lossy")  # such a node may still do some of its work
+    UNSURE = ("cannot call", "stranded", "full disk", "slow", "lossy", "away")  # such a node may still do some of its work
 
     def __init__(self, work, given):
         self.work, self.home, self.etcd = work, work / "library", None
@@ -57,16 +57,22 @@ class Library:
         self.nodes = [Node(listed, number) for number, listed in enumerate(json.loads((self.home / "nodes.json").read_text()))]
         self.servers, self.relays, self.librarians = ([n for n in self.nodes if n.role == role] for role in ("server", "relay", "librarian"))
         for node in self.servers:
-            node.data.rename(moved := work / "moved")
-            node.data.mkdir()
-            run("mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", node.data, check=True)
-            shutil.copytree(moved, node.data, dirs_exist_ok=True)
-            shutil.rmtree(moved)
+            node.disk = work / f"disk-{node.index}"  # where the recorder sees it even while it is away from its server
+            node.disk.mkdir()
+            run("mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", node.disk, check=True)
+            shutil.copytree(node.data, node.disk, dirs_exist_ok=True)
+            run("find", node.data, "-mindepth", 1, "-delete", check=True)
+            run("mount", "--bind", node.disk, node.data, check=True)
         run("nft", "-f", "-", check=True, input="add table ip t\nadd chain ip t out { type filter hook output priority 0; }\n"
             "add chain ip t in { type filter hook input priority 0; }\n")
         for node in self.nodes:
             node.start()
         assert self.await_ready(self.nodes), "the nodes did not become ready"
+        self.tenant = work / "tenant"  # `up` keeps the root key, but makes no tenant's folder
+        (self.tenant / "published").mkdir(parents=True)
+        shutil.copy(self.home / "tenant.toml", self.tenant)
+        for file in "roster", "published/roster-1":
+            shutil.copy(self.home / "nodes/relay-00/roster", self.tenant / file)
         threading.Thread(target=self.watch, daemon=True).start()
 
     def watch(self):
@@ -81,7 +87,7 @@ class Library:
                     node.start()
             sleep(0.03)
 
-    def await_ready(self, nodes, seconds=45):
+    def await_ready(self, nodes, seconds=45) -> bool:
         deadline = now() + seconds
         while (nodes := [node for node in nodes if node.span or not node.is_ready()]) and now() < deadline:
             sleep(0.05)
@@ -122,7 +128,7 @@ class Library:
         rules = ["out tcp sport 9000-9999 accept"] + [rule for node in self.nodes + self.workers for rule in node.rules]
         run("nft", "-f", "-", check=True, input="flush table ip t\n" + "".join(f"add rule ip t {rule}\n" for rule in rules))
 
-    def fail(self, troubles):
+    def fail(self, troubles) -> list[Node]:
         """Takes (node, kind) pairs, and returns what `mend` takes."""
         began, dying, spans = now(), [], []
         for node, kind in troubles:
@@ -145,6 +151,8 @@ class Library:
                 dying.append((node, kind, process))
             elif kind == "pause":
                 node.process.send_signal(signal.SIGSTOP)
+            elif kind == "away":  # only the bare mount point is left
+                run("umount", "--lazy", node.data, check=True)
             elif kind == "slow":
                 threading.Thread(target=self.stutter, args=[node.process, node.span], daemon=True).start()
             elif kind == "full disk":
@@ -181,7 +189,7 @@ class Library:
                 except OSError:
                     sleep(0.02)
 
-    def mend(self, nodes):
+    def mend(self, nodes) -> None:
         began, had_rules = now(), any(node.rules for node in nodes)
         for node in nodes:
             node.rules = []
@@ -199,6 +207,8 @@ class Library:
                 span["mending"] = True
                 run("mount", "-o", "remount,size=8g", node.data, check=True)
                 (node.data / "ballast").unlink(missing_ok=True)
+            if span["kind"] == "away":
+                run("mount", "--bind", node.disk, node.data, check=True)
             node.process.send_signal(signal.SIGCONT)
             span["may"][1], node.span = now(), None
 
@@ -210,18 +220,3 @@ class Library:
             shutil.rmtree(image := self.work / f"image-{node.role}-{node.index}", ignore_errors=True)
             node.image = shutil.copytree(node.data, image)
             self.mend([node])
-
-    def holders(self, snapshot):
-        """The servers whose disks have every piece of that commit. A piece's file is named by a root in the manifest."""
-        best, tried = [], set()
-        pieces = {n.index: {file.name for file in n.data.glob("piece-" + "[0-9a-f]" * 64)} for n in self.servers}
-        known = set().union(*pieces.values())
-        for file in (file for node in random.sample(self.servers, 12) for file in node.data.glob("manifest-*")):
-            if file.name in tried or not (number := file.name.split("-")[1]).isdigit() or int(number) != snapshot:
-                continue
-            with contextlib.suppress(OSError):
-                manifest = file.read_bytes().hex()
-                tried.add(file.name)
-                wanted = {name for name in known if name[-64:] in manifest}
-                best = max(best, [index for index, own in pieces.items() if wanted and wanted <= own], key=len)
-        return best

@@ -66,9 +66,9 @@ class Searchers:
             self.missed.add(number)
 
     def find_the_missed(self) -> None:
-        """Once writes have ended, the indexer must catch up. Then nothing excuses a miss."""
+        """Once writes have ended, the indexer must catch up with every document that was sought too early."""
         deadline = now() + 2 * self.load.bulk_patience
-        for number in self.load.lots.sample(sorted(self.missed), min(60, len(self.missed))):
+        for number in sorted(self.missed):
             while self.by_room(word_of(number)).get("found") != [name_of(number)]:
                 if now() > deadline:
                     note(broken="searched", at=now(), name=name_of(number), message="it was never found")
@@ -90,7 +90,7 @@ class Searchers:
             return
         word, name = story["word"], story["name"]
         line = note(op="search", device="command", name=name, start=now(), **self.by_command(word), end=now())
-        if line.get("indexed", 0) >= story["snapshot"] and (line["found"] or not line["unsearched"]):
+        if line.get("indexed", 0) >= story["snapshot"]:
             if ":" in name and self.by_command(word, "reader").get("found"):
                 note(broken="members-only", at=now(), name=name, by="a search")
             load.call(load.rooms[1], "delete", name)

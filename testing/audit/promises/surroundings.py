@@ -1,0 +1,83 @@
+"""Episodes in which what surrounds the programs fails: lines, name servers, mounts and a device's processor."""
+
+import signal
+from functools import partial
+from typing import Any
+
+from clients import Command, TypeScript
+from common import PROGRAM, note, now, run, sleep, together
+from episodes import Episodes
+from network import NAME_SERVERS, SILENT, host_of, slow_line
+
+
+def slow_lines(episodes: Episodes) -> None:
+    """Devices read and write over 250 kbit/s, and one reads without a relay over 2 Mbit/s, perhaps with six down."""
+    library, load, nodes = episodes.library, episodes.load, episodes._six() if episodes.lots.random() < 0.5 else []
+    devices: list[Any] = [
+        Command("command-slow", library, group=slow_line(3, 250, queue_bytes=64_000)),
+        Command("command-slow-direct", library, direct=True, group=slow_line(4, 2000, queue_bytes=64_000)),
+    ]
+    if load.scripts:
+        devices.append(TypeScript("typescript-slowest", library, False, group=slow_line(5, 250, queue_bytes=64_000)))
+
+    def work(device: Any) -> None:
+        load.read(device)
+        load.get(device, load.put(device, load.new_name(), load.lots.randint(16, 8000))["name"])
+        load.read(device)
+
+    together(partial(work, device) for device in devices)
+    for script in devices[2:]:
+        script.stop()
+    library.mend(nodes)
+
+
+def silent_names(episodes: Episodes) -> None:
+    """Six operators are cut off together with their name servers. Then everybody's first name server is down."""
+    nodes = episodes._fail(episodes._some(6), ("cut", "kill"))
+    SILENT.update(map(host_of, nodes))
+    episodes._hold(nodes, 15, 20)
+    SILENT.clear()
+    episodes.library.await_ready(nodes)
+    SILENT.add(NAME_SERVERS[0])
+    episodes._all_read(episodes._acknowledged())
+    SILENT.clear()
+
+
+def folders_away(episodes: Episodes) -> None:
+    """The data folders of 17 running servers are unmounted for 15 s. Nothing may count as lost once they are back."""
+    library, load = episodes.library, episodes.load
+    line = load.put(load.rooms[0], "long-1", 3 * load.slot)
+    load.resting, load.rest_from = ("writers",), now() + episodes.lots.choice([0, 5])
+    episodes._hold(nodes := episodes._fail(episodes._some(17), ("away",)), 15, 15)
+    library.await_ready(nodes)
+    admin = ["--profile", library.home / "admin.toml", "--state", library.work / "giver"]
+    ran = run(PROGRAM, "give-up", "--yes", *admin, timeout=120)
+    said = (ran.stdout + ran.stderr).strip()
+    note(
+        story="given-up",
+        at=now(),
+        expected=True,
+        got="nothing to give up" in said,
+        code=ran.returncode,
+        said=said[:400],
+    )
+    load.witness(line, 4)
+
+
+def paused_devices(episodes: Episodes) -> None:
+    """The open readers are stopped in the middle of their work, as by a laptop's lid."""
+    devices = episodes.load.rooms + episodes.load.scripts
+    episodes.load.resting = ()
+    for _ in range(2):
+        sleep(episodes.lots.uniform(1, 2))
+        start, some = now(), episodes.lots.sample(devices, 3)
+        for device in some:
+            device.process.send_signal(signal.SIGSTOP)
+        sleep(episodes.lots.uniform(6, 9))
+        for device in some:
+            device.process.send_signal(signal.SIGCONT)
+            note(asleep=device.name, start=start, end=now())
+        episodes._all_read({"name": "hot-0"})
+
+
+SURROUNDINGS = {story.__name__: story for story in (slow_lines, silent_names, folders_away, paused_devices)}
