@@ -11,6 +11,8 @@ const REFUSAL_LIMIT: Micros = 5 * SECOND;
 /// A writer whose librarian fell silent with its write asks for 12 s what became of it. Its last try is prompt too.
 const IN_DOUBT_LIMIT: Micros = 12 * SECOND + REFUSAL_LIMIT;
 
+/// Reads must work again so long after the end of an outage.
+const RECOVERY_LIMIT: Micros = 3 * SECOND;
 /// Narrower sums decode from fewer servers than must be up, so reads may complete until an outage has been noticed.
 const NOTICING_LIMIT: Micros = 2 * SECOND;
 
@@ -23,7 +25,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         verdict.notes.push(format!("{unjudged} were counted but not judged: nothing says which nodes were down when"));
     }
     // Reads get time to resume only after too many were down at once, or six that keep changing would excuse them all.
-    let is_lost = outages.maybe.when(|down| layout.is_lost(down)).prolonged(REJOIN);
+    let is_lost = outages.maybe.when(|down| layout.is_lost(down)).prolonged(RECOVERY_LIMIT);
     let rejoining = outages.maybe.prolonged(REJOIN);
     let may_refuse_writes = rejoining.when(|down| layout.is_lost(down));
     let faulty = rejoining.when(|down| !down.is_empty());

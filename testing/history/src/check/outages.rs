@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use crate::{Fault, FaultKind, Micros, Node, SECOND};
 
-/// How long the others may take to find a node that is serving again.
+/// How long a librarian or a writer may take to find a node that is serving again.
 pub(super) const REJOIN: Micros = 5 * SECOND;
 /// A node that was started counts as up after this long even if nobody saw it serve: it had to rebuild by then.
 const REBUILD: Micros = 120 * SECOND;

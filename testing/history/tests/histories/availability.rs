@@ -34,6 +34,13 @@ fn six_that_keep_changing_excuse_no_refusal() {
 }
 
 #[test]
+fn a_read_that_is_refused_over_three_seconds_after_an_outage_is_caught() {
+    let faults = [fault(0, Pause, 0..7), fault(10_000, Resume, 0..1)];
+    assert_eq!(under(&faults, failed_get(12_900..13_000, Refusal::Unavailable)), FINE);
+    assert_eq!(under(&faults, failed_get(13_100..13_200, Refusal::Unavailable)), [Promise::Completion]);
+}
+
+#[test]
 fn an_outage_excuses_a_refusal_and_no_other_error() {
     let failed = || Outcome::Failed { message: "verification failed".into() };
     for down in [0, 7] {
