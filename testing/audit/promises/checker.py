@@ -83,7 +83,7 @@ def history_of(ops, log, bad):
             deletes[op["name"]].append(op)
     for entry in log:
         before = versions[entry["name"]][-1] if versions[entry["name"]] else {}
-        if entry.get("by_admin"):  # `reseal` sends each long document again
+        if entry.get("by_admin") or entry["action"] == "reseal":  # a removal, and `reseal`, send each long document again
             if "sha" not in before or entry.get("bytes", before["bytes"]) != before["bytes"]:
                 bad("resealed", entry)
             continue
