@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { run } from "./library.js";
-import { freePort } from "./relay.js";
+import { claimPorts } from "./ports.js";
 
 const GUIDE = readFileSync(new URL("../../../docs/web.md", import.meta.url), "utf8");
 
@@ -20,7 +20,7 @@ export const OFFICE = "127.0.0.9";
  * is passed through `edit` before their names are looked up.
  */
 export async function startNginx(library, certificate, trusted = certificate.chain, edit = (fronts) => fronts) {
-  const [dir, port] = [mkdtempSync(join(tmpdir(), "lanternfold-nginx-")), await freePort()];
+  const [dir, port] = [mkdtempSync(join(tmpdir(), "lanternfold-nginx-")), await claimPorts()];
   // Under root, its workers run as nobody.
   chmodSync(dir, 0o755);
   const tenant = join(dir, "tenant");

@@ -6,11 +6,11 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createSecureServer } from "node:http2";
 import { request as forward } from "node:https";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { run } from "./library.js";
+import { claimPorts } from "./ports.js";
 import { isRetrieval } from "./proxy.js";
 
 /** A self-signed certificate for loopback, in `dir`. `options` give it to `up`. */
@@ -20,14 +20,6 @@ export async function certify(dir) {
   const request = `req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext ${names}`;
   await run("openssl", [...request.split(" "), "-addext", "basicConstraints=CA:FALSE", "-out", chain, "-keyout", key]);
   return { chain, key, options: ["--certificate", chain, "--certificate-key", key] };
-}
-
-export async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
 }
 
 export class HostileRelay {
@@ -44,7 +36,7 @@ export class HostileRelay {
     const { pid, front, settings, command } = JSON.parse(readFileSync(join(library.home, "nodes.json"))).find(({ role }) => role === "relay");
     const tls = { cert: readFileSync(certificate.chain), key: readFileSync(certificate.key), allowHTTP1: true };
     relay.port = Number(front.split(":")[1]);
-    relay.real = { host: "127.0.0.1", port: await freePort(), ca: tls.cert };
+    relay.real = { host: "127.0.0.1", port: await claimPorts(), ca: tls.cert };
     process.kill(pid, "SIGKILL");
     await sleep(500);
     writeFileSync(settings, readFileSync(settings, "utf8").replace(front, `127.0.0.1:${relay.real.port}`));

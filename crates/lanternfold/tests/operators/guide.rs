@@ -155,6 +155,9 @@ impl Drop for Shell {
     fn drop(&mut self) {
         _ = kill_process_group(Pid::from_child(&self.bash), Signal::KILL);
         _ = self.bash.wait();
+        if std::thread::panicking() {
+            _ = Command::new("sh").args(["-c", "tail -n 2 */log"]).current_dir(self.path("")).status();
+        }
     }
 }
 

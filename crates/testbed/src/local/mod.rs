@@ -7,7 +7,7 @@ mod workers;
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -147,8 +147,7 @@ impl Plan {
         for _ in 0..200 {
             let first = rand::random_range(10_000 / BLOCK..30_000 / BLOCK) * BLOCK;
             self.port = Some(first);
-            let marks = claim_ports((first..=u16::MAX).take(layout::port_count(&self)));
-            if marks.is_ok() && layout::check_ports(&self).is_ok() {
+            if let Ok(marks) = claim_ports((first..=u16::MAX).take(layout::port_count(&self))) {
                 std::mem::forget(marks);
                 return Ok(self);
             }
@@ -161,9 +160,14 @@ impl Plan {
 const BLOCK: u16 = 16;
 
 /// Keeps all others who claim ports off this run of them, by holding the UDP port of each block's first number.
-pub fn claim_ports(run: impl Iterator<Item = u16>) -> io::Result<Vec<UdpSocket>> {
-    let blocks = run.enumerate().filter(|(nth, port)| *nth == 0 || port % BLOCK == 0);
-    blocks.map(|(_, port)| UdpSocket::bind((Ipv4Addr::LOCALHOST, port / BLOCK * BLOCK))).collect()
+///
+/// It fails if somebody listens at one of them on any address, since a node may listen on all.
+pub fn claim_ports(mut run: impl Iterator<Item = u16> + Clone) -> io::Result<Vec<UdpSocket>> {
+    let blocks = run.clone().enumerate().filter(|(nth, port)| *nth == 0 || port % BLOCK == 0);
+    let marks = blocks.map(|(_, port)| UdpSocket::bind((Ipv4Addr::LOCALHOST, port / BLOCK * BLOCK)));
+    let marks = marks.collect::<io::Result<_>>()?;
+    run.try_for_each(|port| TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).map(drop))?;
+    Ok(marks)
 }
 
 impl Library {
@@ -245,5 +249,17 @@ impl Library {
             }
             sleep(Duration::from_millis(100)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ports_are_not_claimed_while_somebody_listens_at_one_on_another_address() {
+        let other = TcpListener::bind("127.2.3.1:0").unwrap();
+        let port = other.local_addr().unwrap().port();
+        assert_eq!(claim_ports(port..=port).unwrap_err().kind(), io::ErrorKind::AddrInUse);
     }
 }

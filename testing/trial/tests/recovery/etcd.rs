@@ -1,6 +1,5 @@
 //! A real etcd cluster on loopback, and the register's contract on it.
 
-use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
 use base64::Engine;
@@ -32,10 +31,8 @@ impl Etcd {
     }
 
     async fn start_in(folder: TempDir, mut settings: EtcdSettings, arguments: &[&str]) -> Self {
-        // An address that no other test has, so that its ports stay free while a member is down.
-        let host = format!("127.{}.{}.1", rand::random_range(2..=254), rand::random::<u8>());
-        let free: Vec<_> = (20_000..).filter_map(|port| TcpListener::bind((&*host, port)).ok()).take(6).collect();
-        let addresses: Vec<_> = free.into_iter().map(|listener| listener.local_addr().unwrap()).collect();
+        let (host, first) = ("127.0.0.1", Plan::new("", 0).on_free_ports().unwrap().port.unwrap());
+        let addresses: Vec<_> = (first..first + 6).map(|port| format!("{host}:{port}")).collect();
         let scheme = if settings.ca.is_some() { "https" } else { "http" };
         settings.endpoints = addresses[..3].iter().map(|address| format!("{scheme}://{address}")).collect();
         if settings.ca.is_some() {
