@@ -15,6 +15,6 @@ Python, Node, Rust and the API take bytes and open no document's file.
 
 **Cost.** A file that was written within the last 0.2 s waits for the rest of that, and 1 s more for each 50 MB, up to 4.
 
-**What is left.** A saver that pauses through the whole upload looks like one that has finished. Linux can tell whether a file is open for writing, but office programs keep finished files open so.
+**What is left.** A saver that pauses through the whole upload looks like one that has finished. Linux can tell whether a file is open for writing, but office programs keep finished files open so. The case `1002-a-saver-…` is expected to fail.
 
 So no rule can close it. A saver that writes half, closes the file and appends the rest later leaves, until then, the same bytes, times and locks as one that meant to write only that half, whose file must be stored.

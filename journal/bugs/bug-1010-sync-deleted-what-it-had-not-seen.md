@@ -13,7 +13,7 @@ Looking at each file's own path instead would be cheaper. But a name does not gi
 
 **Cost.** A run that deletes reads the folder's entries twice, and takes at least a second.
 
-**What is left.** A file that is away during both readings is deleted, and can be restored. The case failed so once on busy cores: by the code, it had missed the first reading and paused the second. It now gives no verdict if its pause comes that late.
+**What is left.** A file that is away during both readings is deleted, and can be restored, as the case `1010-a-file-is-away-…` shows. Nothing tells it from a file that was removed. The case failed so once on busy cores: by the code, it had missed the first reading and paused the second. It now gives no verdict if its pause comes that late.
 A last look at each path would narrow the window, but would never delete a name whose file changed only its case, where the file system ignores case.
 
 No further look closes it. A file that is away from before the command starts until after it ends leaves the folder exactly as a deleted file does, and that one must be deleted. So every rule has such a window, and can only choose its length.

@@ -18,6 +18,6 @@ stores how far it had seen. A number that may be a lost one is refused.
 
 **Limit.** A bare number cannot be placed if it is carried across a loss to another device, or to a new process that has met the same number since. The ETag and Rust's `having_seen_exactly` have no such limit.
 No fix is possible while a version is a number. A program that saw the lost snapshot 9 and one that saw the new snapshot 9 make the same call on the same device. The second must pass, as the documents of `28db192e` promise, and so the first does.
-Nor can just the numbers that were used twice be refused: after a restore nobody knows how far the lost ones went.
+Nor can just the numbers that were used twice be refused: after a restore nobody knows how far the lost ones went. `known_bug_1011_…` shows the limit.
 
 **Rejected.** Numbers that jump after a loss: the tree over the history needs them in a row. The epoch in a number's high bits: the command and the packages would show different numbers for one snapshot.

@@ -12,4 +12,4 @@ Folders of older exports are known by their own lists and entries. A collection'
 **Limits.** Files that are copied out by themselves are ordinary files, and so is a copy of one `documents/`. A mark in there would pass for a document with every program that reads an export.
 Of an older export, a renamed collection's folder and `history/versions` by itself cannot be known either.
 
-No rule can know such a copy: it has the same names and bytes as the folder that the documents first came from, which a writer may rightly store for everybody. Extended attributes would mark it unseen, but `cp -r`, zip and most shared drives drop them.
+No rule can know such a copy: it has the same names and bytes as the folder that the documents first came from, which a writer may rightly store for everybody. Extended attributes would mark it unseen, but `cp -r`, zip and most shared drives drop them. The case `1055-a-bare-copy-…` is expected to fail.

@@ -13,6 +13,6 @@ By reading, that can still happen with 7 frozen disks, or 7 full ones after a wr
 **Not chosen.** To change the server's own state would have relays report an outage of plain reads, which work.
 
 **Tests.** The three cases `1158-…`, and `status_counts_no_server_that_lacks_a_row_which_queries_cover`.
-The case with 12 empty disks gives them 90 s to rebuild, which crowded cores do not manage, so it cannot fail a run.
+The case with 12 empty disks gives them 90 s to rebuild, and gives no verdict if crowded cores do not manage that.
 
 **Cost.** A byte in each status. A full or read-only disk still blocks its server only at the next write.

@@ -11,4 +11,4 @@ Each loss adds a step. A fixed 10,000 was not enough: after an earlier loss the 
 **What remains.** A device that knew the lost key takes no roster of the other, since it cannot tell that from a theft of the recovery keys. Its state folder must be removed, and a profile from the lost key issued again.
 The steps end at half of a key's versions, which takes up to 50 losses. The two keys also meet if the lost rosters had themselves crossed into the next step, as by another loss.
 
-**Tests.** The two cases 1450.
+**Tests.** The case `1450-one-reader-…`, also with `again`. `1450-a-device-…` is expected to fail.

@@ -1,9 +1,11 @@
 """`replace-root --stolen --abandon-writes` goes back to the earlier servers while the later ones are paused. Those
 resume, and never hear that they are out, though every node runs and can be reached. A device that reads from them
-gets a replaced version with exit code 0. In the control the tenant publishes once more after they have resumed."""
+gets a replaced version with exit code 0. In the control the tenant publishes once more after they have resumed.
+With `unreached` the earlier servers are down by then."""
 
 import shutil
 import signal
+import sys
 import time
 
 from harness.programs import must, tenant, until
@@ -25,6 +27,8 @@ put_back("backup", "tenant")
 print("replace-root:", must(tenant("replace-root", "--stolen", "--abandon-writes", *RECOVERY)).err)
 must(until(lambda: library.do("recover-register", "librarian")))
 library.put("brief.txt", "third")
+if "unreached" in sys.argv:
+    library.stop(*library.all)
 for node in later:
     library.running[node].send_signal(signal.SIGCONT)
 if CONTROL:

@@ -9,7 +9,7 @@ import time
 
 from harness.programs import must, until
 from harness.rehearsal import LONG_DOCUMENTS, Rehearsal
-from harness.scene import CONTROL, no_scene, read, verdict, write
+from harness.scene import CONTROL, missed_the_moment, read, verdict, write
 
 library = Rehearsal(40, settings=LONG_DOCUMENTS)
 for n in range(192):
@@ -35,14 +35,14 @@ def spare():
 deadline = time.time() + 90
 while spare() < 6:
     if time.time() > deadline:
-        no_scene("the twelve did not become ready")
+        missed_the_moment("the twelve did not become ready")
 library.kill(*library.servers[38:])
 for _ in range(5):
     got = library.writer("get", "--long", "scan-0")
     if got.code != 4 or "servers are available" in got.err:
         break
 else:
-    no_scene(f"the processors are too busy: {got}")
+    missed_the_moment(f"the processors are too busy: {got}")
 status = library.admin("status")
 verdict(
     got.code == 0 and got.data == wanted,

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.clients import room
 from harness.local import Apart
-from harness.scene import CONTROL, need, text_of, verdict
+from harness.scene import CONTROL, missed_the_moment, text_of, verdict
 
 WARMING, MEASURING, ALLOWED_MB = 50, 50, 12
 library = Apart("--long-documents", "--restore-days", 0)
@@ -40,7 +40,8 @@ def work_for(seconds):
 
 work_for(WARMING)
 warm, turns, last = memory(), work_for(MEASURING), memory()
-need(turns >= 72, "the machine is too slow")
+if turns < 72:
+    missed_the_moment("the machine is too slow")
 verdict(
     last - warm <= ALLOWED_MB,
     f"a server grows by at most {ALLOWED_MB} MB in {turns} more replacements",

@@ -1,8 +1,10 @@
 """As bug 1322, but what was published since the backup is a routine `replace-root`, as to change the passphrase. Its versions
 are a million ahead, and `declare-loss` skips 10,000. The tenant then repeats what was lost, and Ada runs `get`. Everybody
-else must go on. With `control` the keys are only turned, before the loss and after it."""
+else must go on. With `control` the keys are only turned, before the loss and after it. With `herself` Ada must read too.
+With `again` a loss was declared once before the backup, so both changes of root key skip the same versions."""
 
 import shutil
+import sys
 
 from harness.programs import must, run, tenant, until
 from harness.rehearsal import RECOVERY, Rehearsal
@@ -10,6 +12,9 @@ from harness.scene import CONTROL, put_back, verdict
 
 LOST = [("turn-keys",)] * 2 if CONTROL else [("replace-root", *RECOVERY)]
 library = Rehearsal(10)
+if "again" in sys.argv:
+    library.lose(lambda: library.put("first.txt", "Lost long ago."))
+    library.admin = library.admin.on("after-the-first-loss")
 ada = library.issue("ada", "writer")
 library.put("ruling.txt", "Affirmed.")
 library.stop(*library.all)
@@ -35,7 +40,8 @@ for words in LOST:
 library.writer.on("another").store("offer.txt", "They will offer half.")
 must(library.admin("get", "offer.txt"))
 print("her get:", ada("get", "offer.txt"), "\naccept-loss:", ada("accept-loss"))
-got = until(lambda: library.admin("get", "offer.txt"), 15)
+reader = ada if "herself" in sys.argv else library.admin
+got = until(lambda: reader("get", "offer.txt"), 15)
 stored = library.writer.on("another").put("more.txt", "More.")
 if got.code:
     print("recover-register:", run("recover-register", "librarian"), "\nget:", library.admin("get", "offer.txt"))

@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import runpy
 import shutil
 import signal
 import sys
@@ -41,6 +42,12 @@ def missed_the_moment(why):
 def need(holds, why):
     if not holds:
         no_scene(why)
+
+
+def retell(case, *words):
+    """Runs another case with these words added."""
+    sys.argv += words
+    runpy.run_path(str(Path(sys.argv[0]).with_name(f"{case}.py")))
 
 
 def wait_for(test, seconds, pause=0.5):

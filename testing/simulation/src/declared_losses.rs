@@ -97,7 +97,17 @@ fn what_is_declared_lost_stays_so_and_only_a_device_that_saw_it_is_told() {
 
 #[test]
 fn a_write_that_was_decided_on_a_lost_snapshot_is_refused_once_its_number_has_come_again() {
-    with_a_loss(async |load| {
+    write_by_a_lost_number(false);
+}
+
+#[test]
+#[should_panic(expected = "a lost number passed")]
+fn known_bug_1011_a_lost_number_is_refused_on_a_device_that_it_was_carried_to() {
+    write_by_a_lost_number(true);
+}
+
+fn write_by_a_lost_number(is_carried: bool) {
+    with_a_loss(async move |load| {
         let (library, servers, name) = (&load.library, &load.library.servers(), load.name(0));
         let ((profile, network), folder) = (library.network_of(Role::Writer), tempfile::tempdir().unwrap());
         let state = Some(folder.path().to_owned());
@@ -123,9 +133,10 @@ fn a_write_that_was_decided_on_a_lost_snapshot_is_refused_once_its_number_has_co
         running.accept_loss().await.unwrap().unwrap();
         colleague.put(load.name(1), vec![1]).await.unwrap();
         let now = running.refresh().await.unwrap();
-        for writer in [running.having_seen(lost), start().having_seen(lost), colleague.having_seen_exactly(exact)] {
+        let elsewhere = if is_carried { colleague.having_seen(lost) } else { colleague.having_seen_exactly(exact) };
+        for writer in [running.having_seen(lost), start().having_seen(lost), elsewhere] {
             let outcome = writer.put(name.clone(), vec![21]).await;
-            assert!(matches!(outcome, Err(Error::Refused(Cause::Changed))), "{outcome:?}");
+            assert!(matches!(outcome, Err(Error::Refused(Cause::Changed))), "a lost number passed: {outcome:?}");
         }
         assert_eq!(read(load).await.unwrap(), [20]);
         let written = running.having_seen(now).put(name.clone(), vec![22]).await.unwrap();

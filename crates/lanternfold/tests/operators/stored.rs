@@ -1,6 +1,6 @@
 //! What the last program of format 4 really stored must open whole. `format-4/make` says what that is.
 
-use std::net::{TcpListener, UdpSocket};
+use std::net::UdpSocket;
 use std::ops::Range;
 
 use lanternfold_client::Profile;
@@ -26,8 +26,8 @@ fn running() -> (Vec<UdpSocket>, Shell) {
     let mut shell = shell();
     let turn = loop {
         match claim_ports(PORTS) {
-            Ok(turn) if PORTS.into_iter().all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok()) => break turn,
-            _ => std::thread::sleep(lanternfold_protocol::timing::RETRY_PAUSE),
+            Ok(turn) => break turn,
+            Err(_) => std::thread::sleep(lanternfold_protocol::timing::RETRY_PAUSE),
         }
     };
     shell.run("for node in server-* relay librarian; do start $node; done");
@@ -153,4 +153,17 @@ fn a_restore_keeps_the_revocations_and_the_time_for_versions_and_takes_no_change
     let (old, new) = (roster_in(&mut shell, "tenant"), roster_in(&mut shell, "again"));
     assert!(new.revoked.contains(&new.web.sign_in.unwrap().person("eve")));
     assert_eq!((new.revoked, new.keeping), (old.revoked, old.keeping));
+}
+
+#[test]
+#[should_panic(expected = "she can sign in")]
+fn known_bug_1062_a_restore_keeps_the_revocations_if_the_provider_has_moved() {
+    let (_turn, mut shell) = running();
+    shell.run(
+        r#"as registrar export after; lanternfold tenant --dir again init Again
+        cp -r tenant/{cards,sign-in.toml,library.toml} again; sed -i 's|^issuer = "https://|&moved.|' again/sign-in.toml
+        lanternfold tenant --dir again sign --from after"#,
+    );
+    let new = roster_in(&mut shell, "again");
+    assert!(new.revoked.contains(&new.web.sign_in.unwrap().person("eve")), "she can sign in");
 }
