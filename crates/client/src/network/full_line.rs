@@ -1,9 +1,11 @@
-//! Telling an outage when the servers' own sums fill the reader's line.
+//! Telling an outage when replies fill the reader's line.
+
+use std::time::Duration;
 
 use lanternfold_net::gather::{shortfall, until_enough_are_up};
 use lanternfold_protocol::runtime::{Instant, sleep};
-use lanternfold_protocol::timing::{BEAT, READ_PATIENCE, REFUSAL_DUE, WATCH_PAUSE};
-use lanternfold_protocol::{Members, Refusal};
+use lanternfold_protocol::timing::{BEAT, LARGE_CALL, READ_PATIENCE, REFUSAL_DUE, WATCH_PAUSE};
+use lanternfold_protocol::{LineClock, Members, Refusal};
 
 /// The others' sums would fill a slow line, on which no server counts as silent. So if too many are doubtful, that is settled first.
 pub(super) async fn until_worth_asking(members: &Members) -> Result<(), Refusal> {
@@ -36,5 +38,14 @@ pub(super) async fn until_a_full_line_hides_an_outage(members: &Members) -> Refu
         if let Some(outage) = outage {
             return outage;
         }
+    }
+}
+
+/// A device that is merely held up in the middle of a reply takes its line for full too, but only for a moment.
+pub(super) async fn until_the_line_stays_full(clock: &LineClock) {
+    let mut full_for = Duration::ZERO;
+    while full_for < LARGE_CALL {
+        sleep(BEAT).await;
+        full_for = if clock.is_full() { full_for + BEAT } else { full_for.saturating_sub(BEAT) };
     }
 }

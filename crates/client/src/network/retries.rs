@@ -60,6 +60,8 @@ pub struct Retries {
     /// When an outage was reported, unless that has been refuted, and the best ground for it.
     reported: Option<Duration>,
     ground: Ground,
+    /// Since when the relays have been asked to refute it ahead of any report, unless one has.
+    asked_ahead: Option<Duration>,
     /// A route that has refuted it, and has yet to be tried.
     has_a_proven_route: bool,
     /// Whether a route that failed has been given another attempt.
@@ -200,8 +202,11 @@ impl Retries {
     }
 
     fn excuse_attempts(&mut self, span: Duration) {
-        let times = [&mut self.excused, &mut self.newly_excused, &mut self.progressed];
-        times.into_iter().chain(self.attempts.iter_mut().map(|attempt| &mut attempt.began)).for_each(|it| *it += span);
+        let times = [&mut self.excused, &mut self.newly_excused, &mut self.progressed].into_iter();
+        times
+            .chain(&mut self.asked_ahead)
+            .chain(self.attempts.iter_mut().map(|attempt| &mut attempt.began))
+            .for_each(|it| *it += span);
     }
 
     fn awaits_bytes(&self, attempt: &Attempt) -> bool {
@@ -341,6 +346,19 @@ impl Retries {
         self.note_rumour(Ground::Word);
     }
 
+    /// The relays are being asked to show enough servers, or one has. That ends nothing, but the servers' word then need
+    /// not stand for as long.
+    pub fn note_asking_ahead(&mut self, begins: bool) {
+        self.asked_ahead = begins.then_some(self.now);
+    }
+
+    /// Whether we have turned to the servers while a relay is still at work.
+    pub fn has_left_a_relay_for_the_servers(&self) -> bool {
+        [true, false]
+            .iter()
+            .all(|&is_direct| self.attempts.iter().any(|it| it.is_running() && it.is_direct == is_direct))
+    }
+
     /// Something speaks of an outage.
     pub fn note_rumour(&mut self, ground: Ground) {
         self.ground = if self.reported.is_some() { self.ground.max(ground) } else { ground };
@@ -441,7 +459,8 @@ impl Retries {
                 Some(_) if !is_under_way => (self.excused + 2 * OUTAGE_REFUSAL_DUE).clamp(at, due),
                 // We have heard from most of them, so no firewall of ours is to blame.
                 Some(theirs) if theirs.has_pinned => {
-                    (self.excused + REFUSAL_DUE - USUAL_CALL).clamp(at + ATTEMPT_LATE, due)
+                    let asked = self.asked_ahead.map_or(at, |asked| asked.min(at));
+                    (self.excused + REFUSAL_DUE - USUAL_CALL).clamp(asked + ATTEMPT_LATE, due)
                 }
                 _ => due,
             }
@@ -470,6 +489,11 @@ impl Retries {
             _ => it.pins_again && it.is_running() && waited >= ATTEMPT_LATE,
         };
         self.attempts.iter().filter(lacks_it).any(|it| it.is_direct || !by_the_servers)
+    }
+
+    /// Whether no pin and no slot has come for as long as an honest route takes to report an outage.
+    pub fn is_stalled(&self) -> bool {
+        self.now.saturating_sub(self.progressed) >= OUTAGE_REFUSAL_DUE
     }
 
     pub fn is_late(&self, number: usize) -> bool {

@@ -69,14 +69,35 @@ impl NetworkHalf {
         }
     }
 
+    /// Does not resolve if none does.
+    pub(super) async fn until_a_relay_shows_enough(&self) {
+        let members = self.members();
+        let ask = async |relay: Arc<Peer>| ask_relay(&members, &relay, None).await;
+        let mut replies = FuturesUnordered::from_iter(self.relays.in_order(&members, 0).into_iter().map(ask));
+        while let Some(seen) = replies.next().await {
+            if seen == Seen::Enough {
+                return;
+            }
+        }
+        pending().await
+    }
+
     /// Asks the relays in turn, in case ours keeps an outage to itself.
     /// One that is cut off counts too, since that is how it looks when most servers are down.
     pub(super) async fn until_a_relay_is_blocked(&self) -> Ground {
         let watch = async |relay: Arc<Peer>| loop {
-            if let Ok(Status { state: State::Blocked, reaches_servers, .. }) = relay.call(GetStatus).await {
-                break if reaches_servers { Ground::Word } else { Ground::CutOffRelay };
+            match relay.past_the_queue().call(GetStatus).await {
+                Ok(Status { state: State::Blocked, reaches_servers: false, .. }) => break Ground::CutOffRelay,
+                // Servers whose disks take no writes block a relay, and answer all the same. On a full line the proof of
+                // that may take longer than the roll call has, so there it comes first.
+                Ok(Status { state: State::Blocked, .. }) => {
+                    if !(relay.clock().is_full() && shows_enough(&self.members(), &relay).await) {
+                        break Ground::Word;
+                    }
+                    sleep(ROLL_CALL_LIMIT).await;
+                }
+                _ => sleep(WATCH_PAUSE).await,
             }
-            sleep(WATCH_PAUSE).await;
         };
         let relays = self.relays.in_order(&self.members(), 0);
         if self.options.direct || relays.is_empty() {
@@ -113,7 +134,7 @@ async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<I
                 return Ok(());
             }
             let is_librarian = members.role_of(&relay.node.key) == Some(Role::Librarian);
-            match relay.call(GetStatus).await.map(|status| claim(&status, is_librarian)) {
+            match relay.past_the_queue().call(GetStatus).await.map(|status| claim(&status, is_librarian)) {
                 Ok(Seen::Enough) => Ok(()),
                 _ if status_counts_from.is_none() => Err(None),
                 Ok(_) if Some(Instant::now()) < status_counts_from => Err(None),
@@ -136,7 +157,7 @@ async fn ask_relay(members: &Members, relay: &Peer, status_counts_from: Option<I
 
 async fn shows_enough(members: &Members, relay: &Peer) -> bool {
     let (scheme, nonce) = (members.roster.scheme, fresh::random());
-    let Ok(round) = relay.call(Pin { nonce, keys: Vec::new() }).await else { return false };
+    let Ok(round) = relay.past_the_queue().call(Pin { nonce, keys: Vec::new() }).await else { return false };
     let is_signed =
         |&(share, offer): &(usize, KeyOffer)| SealingKeys::default().take(members, share, offer, nonce).is_ok();
     let shares = round.keys.into_iter().take(scheme.servers).filter(is_signed).map(|(share, _)| share);
