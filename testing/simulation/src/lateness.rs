@@ -163,14 +163,24 @@ fn a_long_roster_comes_once_over_a_slow_line_and_the_first_read_or_write_complet
     }
 }
 
-#[test]
-fn a_relay_that_drips_a_long_roster_does_not_keep_it_from_the_device() {
+fn read_beside_a_relay_that_drips_a_long_roster(bytes_a_second: u64) {
     holds_once(Shape { relays: 2, ..Shape::small() }, async |load| {
         let (reader, line) = reader_on_a_line(load, 1000);
         replace_the_root_of_many_credentials(load).await;
-        *line.drip.lock() = Some(("GetRoster", 1000, 600 * SECOND));
-        reader.get(&load.name(0)).await.unwrap();
+        *line.drip.lock() = Some(("GetRoster", bytes_a_second, 600 * SECOND));
+        reader.get(&load.name(0)).await.expect("the roster was kept from the device");
     });
+}
+
+#[test]
+fn a_relay_that_drips_a_long_roster_does_not_keep_it_from_the_device() {
+    read_beside_a_relay_that_drips_a_long_roster(1000);
+}
+
+#[test]
+#[should_panic(expected = "the roster was kept from the device")]
+fn known_bug_1763_nor_does_one_that_sends_filler_at_the_pace_of_the_slowest_line() {
+    read_beside_a_relay_that_drips_a_long_roster(17_000);
 }
 
 #[test]
@@ -311,6 +321,12 @@ fn a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage()
 #[test]
 fn the_only_relay_puts_it_off_by_no_more_than_the_time_of_one_fold() {
     is_refused_in_time_beside_a_posing_relay(1, Class::Plain, 1, Duration::ZERO, 7 * SECOND + REFUSAL_DUE);
+}
+
+#[test]
+#[should_panic(expected = "the refusal came after")]
+fn known_bug_222_the_only_relay_does_not_put_it_off_at_all() {
+    is_refused_in_time_beside_a_posing_relay(1, Class::Plain, 1, Duration::ZERO, REFUSAL_DUE);
 }
 
 #[test]

@@ -213,11 +213,13 @@ fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_la
 }
 
 /// To the reader, a distant server is one that is silent for a `round_trip` after each request.
-fn correct_three_liars_with_a_server_at(round_trip: Duration) {
+fn correct_three_liars_with_a_server_at(round_trip: Duration, is_new: bool) {
     story(Traffic { relays: 0, ..SPARSE }, async |scene| {
         let (library, name) = (&scene.load.library, scene.load.name(0));
         let (reader, distant) = (library.client(Role::Reader, Options::default()), &library.servers()[FOUR[3]]);
-        reader.get(&name).await.unwrap();
+        if !is_new {
+            reader.get(&name).await.unwrap();
+        }
         sleep(5 * SECOND).await;
         FOUR[..3].iter().for_each(|&liar| scene.corrupt(liar, liar as u8, |_| true));
         distant.set_paused(true);
@@ -232,17 +234,25 @@ fn correct_three_liars_with_a_server_at(round_trip: Duration) {
 
 #[test]
 fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_distant() {
-    correct_three_liars_with_a_server_at(450 * MILLISECOND);
+    correct_three_liars_with_a_server_at(450 * MILLISECOND, false);
+    correct_three_liars_with_a_server_at(450 * MILLISECOND, true);
 }
 
 #[test]
 fn a_reader_corrects_three_liars_although_an_honest_server_is_over_a_second_away() {
-    correct_three_liars_with_a_server_at(1200 * MILLISECOND);
+    correct_three_liars_with_a_server_at(1200 * MILLISECOND, false);
 }
 
 #[test]
-fn the_wait_for_a_spare_answer_that_never_comes_is_short() {
-    for (others_take, limit) in [(Duration::ZERO, 2 * SECOND), (4 * SECOND, 6 * SECOND)] {
+#[should_panic(expected = "the liars were not corrected")]
+fn known_bug_464_so_does_a_reader_that_has_never_heard_from_that_server() {
+    correct_three_liars_with_a_server_at(1200 * MILLISECOND, true);
+}
+
+/// Answers that come late may have been asked for late, over a slow line, so the wait counts from them.
+#[test]
+fn the_wait_for_a_spare_answer_that_never_comes_ends_a_second_and_a_half_after_the_others() {
+    for others_take in [Duration::ZERO, 4 * SECOND] {
         story(Traffic { relays: 0, ..SPARSE }, async |scene| {
             for (share, server) in scene.load.library.servers().iter().enumerate() {
                 server.misbehave(move |honest, request| async move {
@@ -254,7 +264,7 @@ fn the_wait_for_a_spare_answer_that_never_comes_is_short() {
             }
             let (reader, began) = (scene.load.library.client(Role::Reader, Options::default()), Instant::now());
             reader.get(&scene.load.name(0)).await.unwrap();
-            assert!(began.elapsed() < limit, "{:?}", began.elapsed());
+            assert!(began.elapsed() < others_take + 1700 * MILLISECOND, "{:?}", began.elapsed());
         });
     }
 }

@@ -143,7 +143,7 @@ impl Load {
     fn was_spoiled(&self, reader: &Person, since: Micros) -> bool {
         let key = self.people.lock().get(reader.number as usize).copied();
         key.is_some_and(|key| self.library.lies.may_have_spoiled(&self.library, key, since))
-            && now() - since <= outages::LONGEST_RETRIEVAL
+            && self.library.outages.lock().is_read_in_time(since, now())
     }
 
     /// Puts bytes that were never put before, or deletes.

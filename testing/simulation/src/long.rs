@@ -9,7 +9,7 @@ use lanternfold_client::{Class, Client, Options};
 use lanternfold_history::{Action, Digest, Outcome};
 use lanternfold_protocol::catalog::{Limits, Name, Packed, Upload};
 use lanternfold_protocol::messages::Request;
-use lanternfold_protocol::timing::{BEAT, READ_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, READ_PATIENCE, REFUSAL_DUE};
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
@@ -113,17 +113,29 @@ fn a_long_retrieval_over_a_slow_link_may_pass_the_deadline_while_its_slots_keep_
 /// Found by a seed in which one outage ended just before the deadline, and the next began just after it.
 #[test]
 fn slots_that_come_quickly_after_a_late_pin_do_not_put_off_the_deadline() {
+    stall_after_some_slots(READ_PATIENCE - 2 * BEAT, READ_PATIENCE + BEAT);
+}
+
+/// Every node shows signs of life, and no route brings anything more.
+#[test]
+#[should_panic(expected = "the read ended after")]
+fn known_bug_1760_a_read_ends_within_five_seconds_of_its_last_progress() {
+    let pinned = Duration::from_millis(4200);
+    stall_after_some_slots(pinned, pinned + REFUSAL_DUE);
+}
+
+fn stall_after_some_slots(pinned: Duration, limit: Duration) {
     holds(shape(1), async |load| {
         put_longest(load).await;
         let (started, slots) = (Instant::now(), std::sync::atomic::AtomicUsize::new(0));
         let client = tapped(load, false, move |_, request, reply| match request {
-            Request::Pin(_) => tokio::time::sleep_until(started + READ_PATIENCE - 2 * BEAT).then(|()| reply).boxed(),
+            Request::Pin(_) => tokio::time::sleep_until(started + pinned).then(|()| reply).boxed(),
             Request::Retrieve(_) if slots.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 15 => reply,
             Request::Retrieve(_) | Request::Attest(_) => std::future::pending().boxed(),
             _ => reply,
         });
         assert!(client.get_as(&load.name(0), Class::Sixteen).await.is_err());
-        assert!(started.elapsed() < READ_PATIENCE + BEAT, "{:?}", started.elapsed());
+        assert!(started.elapsed() < limit, "the read ended after {:?}", started.elapsed());
     });
 }
 

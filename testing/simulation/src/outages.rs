@@ -1,7 +1,8 @@
 //! Who was out when, and whether that excuses each failure.
 //!
 //! The history's checker has to allow for what it cannot see, and gives a node 5 s to rejoin. Here a server counts
-//! again the moment that it is reachable, or after a start the moment that it says that it is ready.
+//! again the moment that it is reachable. After a start it counts once it says that it is ready, and for reads after 3 s at
+//! the latest, unless something else holds it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,10 +19,13 @@ use crate::report::{self, now, seconds};
 
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
-/// The reader's cap, with a second for the bytes that are due. In an outage it has only [`LONGEST_REFUSAL`].
-pub const LONGEST_RETRIEVAL: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
-/// While no node is out or hostile.
-const LONGEST_UNTROUBLED_RETRIEVAL: Micros = 5 * SECOND;
+/// The same for reads, after too many servers were out or had just started.
+const READS_RESUME: Micros = 3 * SECOND;
+/// Whatever nodes are out or hostile. It counts anew when an outage of servers begins or ends, up to twice as long.
+const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+/// Bug 1760: in an outage, nodes that show signs of life and never answer hold a read until its cap. If too many servers
+/// have stopped outright, it has only [`LONGEST_REFUSAL`] all the same.
+const LONGEST_HOSTILE_STALL: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
 /// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
 const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
@@ -33,6 +37,8 @@ pub struct Outages {
     pub outgoing_roster: Option<Arc<Roster>>,
     /// Each holds until the next.
     changes: Vec<(Micros, Condition)>,
+    /// When a server last started, or those that had started could not get ready.
+    hindered: Micros,
     /// For each name, when a write of it was sent to which librarian.
     sent: BTreeMap<String, Vec<(Micros, Node)>>,
 }
@@ -44,6 +50,9 @@ struct Condition {
     librarians: BTreeSet<Node>,
     /// Whether two of them must sign each commit.
     checks_commits: bool,
+    has_a_hostile_node: bool,
+    /// So many servers are out only because they have yet to be ready.
+    starting: usize,
     /// Too many servers are out.
     may_refuse_reads: bool,
     /// Too many servers are out, or the register is.
@@ -69,9 +78,10 @@ pub fn observe(library: &Library) {
         // Whom a new roster replaced may still stand in for a while.
         let out = is_out(machine).map(|out| if has_changed { Out::Maybe } else { out });
         condition.out.extend(out.map(|out| (Node::Server(share), out)));
+        condition.starting += usize::from(out.is_some() && !has_a_fault(machine));
     }
-    condition.may_refuse_reads = condition.out.len() > scheme.silent;
-    condition.may_refuse_writes = condition.may_refuse_reads;
+    let servers_out = condition.out.len();
+    condition.may_refuse_writes = servers_out > scheme.silent;
     let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
     condition.must_refuse_writes = !has_changed && stopped > scheme.silent;
     let outgoing = library.outages.lock().outgoing_roster.clone();
@@ -87,6 +97,7 @@ pub fn observe(library: &Library) {
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
+    condition.has_a_hostile_node = servers.iter().chain(&relays).any(|machine| machine.state.lock().is_hostile);
     let register = library.register.lock();
     if register.ailment.is_some() || register.late > 0 || !register.delay.is_zero() {
         // The history knows no register, and to a writer this is the same as losing the librarians.
@@ -96,7 +107,14 @@ pub fn observe(library: &Library) {
         (condition.may_refuse_writes, condition.must_refuse_writes) = (true, false);
     }
 
-    let changes = &mut library.outages.lock().changes;
+    let Outages { changes, hindered, .. } = &mut *library.outages.lock();
+    // After half of the servers have restarted, it takes the librarians' word to show that their disks are no old copies.
+    let lacks_librarians = condition.librarians.len() <= usize::from(condition.checks_commits);
+    let has_one_started = changes.last().is_none_or(|(_, last)| last.starting < condition.starting);
+    if has_one_started || lacks_librarians || servers_out - condition.starting > scheme.silent {
+        *hindered = now();
+    }
+    condition.may_refuse_reads = servers_out > scheme.silent && now() - *hindered <= READS_RESUME;
     if changes.last().is_none_or(|(_, last)| *last != condition) {
         tracing::debug!(condition.may_refuse_reads, "out: {:?}", condition.out.keys());
         changes.push((now(), condition));
@@ -125,12 +143,18 @@ fn is_out(machine: &Machine) -> Option<Out> {
     if !machine.is_running() {
         return Some(Out::Surely);
     }
+    let has_a_fault = has_a_fault(machine);
     let state = &mut *machine.state.lock();
     if state.recovering && state.access.is_some() {
         state.recovering = state.server.as_ref().is_some_and(|server| server.status().state != State::Ready);
     }
-    (state.recovering || state.is_hostile || state.cable.is_cut() || machine.drive.ailment().is_some())
-        .then_some(Out::Maybe)
+    (state.recovering || has_a_fault).then_some(Out::Maybe)
+}
+
+fn has_a_fault(machine: &Machine) -> bool {
+    let is_running = machine.is_running();
+    let state = machine.state.lock();
+    !is_running || state.is_hostile || state.cable.is_cut() || machine.drive.ailment().is_some()
 }
 
 impl Outages {
@@ -142,9 +166,9 @@ impl Outages {
             let verb = if is_get { "get" } else { "write" };
             format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
         };
-        let is_untroubled = self.between(*called, *returned).all(|then| then.out.is_empty());
-        let longest_get = if is_untroubled { LONGEST_UNTROUBLED_RETRIEVAL } else { LONGEST_RETRIEVAL };
-        if returned - called > if is_get { longest_get } else { LONGEST_WRITE } {
+        let is_in_time =
+            if is_get { self.is_read_in_time(*called, *returned) } else { returned - called <= LONGEST_WRITE };
+        if !is_in_time {
             report::violation(format!("PromptRefusal: {} took too long", what()));
         }
         if self.longest_wait_for_a_refusal(operation) > LONGEST_REFUSAL {
@@ -159,9 +183,19 @@ impl Outages {
         }
     }
 
-    /// Whether a reader met an outage.
+    /// Whether a reader met an outage, and it was not long over when the reader gave up.
     pub fn excuse_read(&self, from: Micros, until: Micros) -> bool {
-        self.between(from, until).any(|then| then.may_refuse_reads)
+        self.between(from.max(until - READS_RESUME), until).any(|then| then.may_refuse_reads)
+    }
+
+    pub fn is_read_in_time(&self, from: Micros, until: Micros) -> bool {
+        if self.between(from, until).any(|then| then.may_refuse_reads && then.has_a_hostile_node) {
+            return until - from <= LONGEST_HOSTILE_STALL;
+        }
+        let turns = self.changes.windows(2).filter(|pair| pair[0].1.may_refuse_reads != pair[1].1.may_refuse_reads);
+        let turns = turns.map(|pair| pair[1].0).filter(|at| (from..until).contains(at));
+        let moments = Vec::from_iter([from].into_iter().chain(turns).chain([until]));
+        until - from <= 2 * LONGEST_RETRIEVAL && moments.windows(2).all(|pair| pair[1] - pair[0] <= LONGEST_RETRIEVAL)
     }
 
     fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {

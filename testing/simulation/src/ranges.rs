@@ -162,6 +162,28 @@ fn a_purge_makes_every_read_that_is_still_in_its_row_start_again() {
 }
 
 #[test]
+fn so_does_a_deletion_once_no_query_may_reach_the_document_even_if_it_was_replaced_first() {
+    for (target, is_replaced) in [("deleted", false), ("deleted", true), ("stays", false)] {
+        holds_once(shape(), async |load| {
+            let writer = load.person(Role::Writer).client;
+            put(&writer, "deleted", 1024).await;
+            let (document, (reader, starts), wanted) =
+                (put(&writer, "stays", 9).await, slowed(load, SECOND / 15), name(target));
+            let delete = async {
+                sleep(SECOND).await;
+                if is_replaced {
+                    put(&writer, "deleted", 1).await;
+                }
+                writer.delete(name("deleted")).await.unwrap()
+            };
+            let (read, _) = tokio::join!(biased; reader.get_as(&wanted, Class::TenTwentyFour), delete);
+            let is_right = read.unwrap().bytes == (target == "stays").then_some(document);
+            assert_eq!((is_right, starts.load(Relaxed)), (true, 2), "{target} {is_replaced}");
+        });
+    }
+}
+
+#[test]
 fn a_long_read_keeps_its_ranges_when_its_relay_dies_and_every_server_restarts_in_turn() {
     holds_once(Shape { relays: 2, ..shape() }, async |load| {
         let (library, name) = (&load.library, name("read"));

@@ -1,5 +1,6 @@
 //! A read that has to begin again ends rightly, and makes the same calls for every name.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attacks::holds_once;
 use crate::collections::{A, add, create, person};
@@ -99,7 +100,41 @@ fn a_long_read_just_after_a_purge() {
     });
 }
 
-/// Bug 1414. Its calls differ by milliseconds from run to run even for one name, so only the purge's are compared.
+/// Bug 1414.
+#[test]
+fn a_slow_long_read_outlasts_a_run_of_deletions_alike_for_every_name() {
+    is_the_same_for_every_name(1, async |load, wanted, due| {
+        let (writer, wanted) = (load.person(Role::Writer).client, name(wanted));
+        let others = Vec::from_iter((0..12).map(|number| format!("old-{number}")));
+        for other in &others {
+            put(&writer, other, 16).await;
+        }
+        let free_at = Mutex::new(BTreeMap::new());
+        // Each node is asked for one range a second.
+        let device = Device::new(load, move |node, request, reply| {
+            let (now, mut free_at) = (Instant::now(), free_at.lock());
+            let turn = free_at.entry(node.key).or_insert(now);
+            match range_of(&request) {
+                Some(_) => *turn = now.max(*turn) + SECOND,
+                None => return reply,
+            }
+            sleep_until(*turn).then(|()| reply).boxed()
+        });
+        let delete = async {
+            for other in &others {
+                sleep(4 * SECOND).await;
+                Testing(&writer).write(WriteId(dice::array()), name(other), None).await.unwrap();
+            }
+        };
+        let began = Instant::now();
+        let read = device.client.get_as(&wanted, Class::Sixteen).map(|read| (read, began.elapsed()));
+        let ((read, took), ()) = tokio::join!(biased; read, delete);
+        assert!(read.unwrap().bytes == due && took > 50 * SECOND, "{took:?}");
+        device
+    });
+}
+
+/// Documents of over 16 slots are sealed with a truly random salt, so no two runs of this one are alike.
 #[test]
 fn a_slow_long_read_outlasts_a_run_of_deletions() {
     holds_once(Shape { librarians: 1, ..shape().followed() }, async |load| {

@@ -108,7 +108,7 @@ fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_
     }
 }
 
-/// Every server holds a tag and a slot for each name in its memory too, which are at least 12 bytes.
+/// Every server holds an entry for each name in its memory too, and at least 128 bytes must be set aside for that.
 #[test]
 fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
     const MEMORY_KIB: u64 = 4;
@@ -123,7 +123,7 @@ fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
         }
         sleep(Duration::from_secs(3)).await;
         let writer = load.person(Role::Writer).client;
-        for number in 0..MEMORY_KIB * 1024 / 12 {
+        for number in 0..MEMORY_KIB * 1024 / 128 {
             if let Err(error) = writer.put(Name::new(&format!("{number:01024}")).unwrap(), Vec::new()).await {
                 return assert!(error.to_string().contains("memory"), "{error}");
             }

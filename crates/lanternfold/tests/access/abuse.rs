@@ -107,8 +107,8 @@ async fn strangers_who_hold_connections_open_keep_nobody_out() {
 #[tokio::test]
 async fn garbage_and_huge_requests_from_those_who_belong_get_an_error() {
     let attack = async |tenancy: &Tenancy, node: &Node| {
-        // A writer may send a chunk of 6 MiB.
-        for (role, too_long) in [(Role::Writer, 9 << 20), (Role::Server, 3 << 20), (Role::Relay, 3 << 20)] {
+        // Here a writer may send a document of 16 slots, its text and a retrieval's worth, which is 5.25 MiB.
+        for (role, too_long) in [(Role::Writer, 11 << 19), (Role::Server, 3 << 20), (Role::Relay, 3 << 20)] {
             let caller = tenancy.caller(role);
             let link = caller.link(node);
             for kind in 0..20 {
