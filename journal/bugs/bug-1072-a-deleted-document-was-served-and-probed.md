@@ -11,4 +11,4 @@ The cost is that one whose details alone were corrected is also missing until th
 **What is left,** until an indexer has run. A large library's `total` counts a deleted document that lies beyond the page, since a search can look up only 12 names. A search by name finds a reused name by the deleted document's title.
 Mending either would not close the leak: any reader of the collection can fetch and open the blocks, and only an indexer can make new ones. A librarian could only erase the whole index at each deletion, which would end all searching in a library that deletes.
 
-**Tests.** The cases `1072-…`. That of the total is expected to fail.
+**Tests.** The cases `1072-…`. That of the total is expected to fail. The simulation has `so_does_a_deletion_once_no_query_may_reach_the_document_…`.

@@ -22,4 +22,4 @@ Counting any steady bytes as a full line was not built, since a busy reader woul
 
 **What is left.** The one refusal came while 34 connections were being opened, on cores that were overloaded too. The clock also cannot see other programs' traffic, or the device's own uploads.
 
-**Tests.** The cases `1153-…`, and those in `line_clock.rs`, `calls.rs` and `retries/tests.rs`.
+**Tests.** The cases `1153-…`, and those in `line_clock.rs`, `calls.rs` and `retries/tests.rs`. `known_bug_1153_…` shows a line that other programs fill.

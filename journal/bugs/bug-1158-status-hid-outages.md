@@ -8,7 +8,7 @@
 Every 10 s a server writes one byte to a file with no name. If that hangs, the server is blocked.
 
 **What failed.** Counting the trial's errors too. Idle servers with full disks were then blocked, and with more of them than may fail, a long read on a slow line was refused although all answered.
-By reading, that can still happen with 7 frozen disks, or 7 full ones after a write, since a reader's roll call counts a blocked server as out.
+The same with 7 frozen disks, or 7 full ones after a write, was [bug 1761](bug-1761-full-disks-refused-a-slow-read.md).
 
 **Not chosen.** To change the server's own state would have relays report an outage of plain reads, which work.
 

@@ -9,4 +9,4 @@ A reader's or writer's keyring that is older than the roster no longer says "not
 
 **Cost.** While every librarian is silent, a device with outdated keys waits that long at its start.
 
-**What is left.** By arithmetic a command still gets no keys from a librarian that is over 1 s away.
+**What is left.** A command still gets no keys from a librarian that is over 1 s away, as `known_bug_1163_…` shows.

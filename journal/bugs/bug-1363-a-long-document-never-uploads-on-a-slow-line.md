@@ -6,4 +6,4 @@
 
 **Fix.** A body has time by its length, at nodes and fronts, and the writer's limit leaves the upload out. A caller who trickles holds its own allowance of memory for longer.
 
-**What is left,** by arithmetic. With three librarians a document of 4 MB, which travels in its write, outlasts its stamp under about 330 kbit/s.
+**What is left,** as `known_bug_1363_…` shows. With three librarians a document of 4 MB, which travels in its write, outlasts its stamp under about 330 kbit/s.

@@ -15,4 +15,5 @@ Each deletion ends its row's lease after 8 s. Every read that covers the row the
 - *The reader keeps its ranges for the next snapshot.* A stub has one digest for all its ranges, so the reader of the deleted document cannot check those that it kept. Damage to one would fail every read but that one.
 
 **Tests.** The case, and `a_slow_long_read_outlasts_a_run_of_deletions`. `a_long_read_just_after_a_purge` requires that beginning again makes the same calls for every name.
-The first of those two at first compared the calls for every name too. That was dropped when their times differed even for one name. A review found it weaker for that: it should compare them without their times.
+The first of those two at first compared the calls for every name too. That was dropped when their times differed even for one name. A review found it weaker for that.
+Its documents have over 16 slots, and so are sealed with a truly random salt. `a_slow_long_read_outlasts_a_run_of_deletions_alike_for_every_name` tells the story with 16, and compares every call, size and time.

@@ -6,4 +6,4 @@
 
 **Fix.** Once every route of a page has brought nothing for 5 s, it asks them again. A writer whose connection to its only librarian has broken asks once by a new one. The case `1440-…` shows both.
 
-**What is left,** by reading. A page's write that itself goes into a dead connection waits for two minutes.
+**What is left,** as `known_bug_1440_…` shows. A page's write that itself goes into a dead connection waits for two minutes.

@@ -1,6 +1,6 @@
 # Bug 1446: a full line puts off a refusal beyond 5 s
 
-**Open.** Found by a review of the fixes for slow lines, made within the project. An outage that begins while the servers' sums fill a reader's line ends a long read after 26 s, or 37 on busy cores. The case `1446-…` shows it. By reading, a plain read without a relay can last until its cap, which is minutes.
+**Fixed for an honest relay, and open without one.** Found by a review of the fixes for slow lines, made within the project. An outage that begins while the servers' sums fill a reader's line ends a long read after 26 s, or 37 on busy cores. The case `1446-…` shows it. By reading, a plain read without a relay can last until its cap, which is minutes.
 Likewise an only relay that sends filler at 16 KiB a second holds a read for 20 s a slot, where it was 7. `retries/tests.rs` has that time.
 
 **Cause.** On a full line a paused server looks like a starved connection, and filler like a fold.
@@ -28,3 +28,13 @@ A review of it found harm without any outage, which is worse than a late refusal
 Believing the first count had failed earlier: on a full line 21 to 36 sound servers missed it. The half for relays looks worth another try, with one second connection for the device, and the roll call on it too.
 
 Filler of 16 KiB a second is what an honest relay behind a slow line would send. Only asking the servers could tell them apart, and that would show them every reader on a slow line.
+
+## The half for relays
+
+A lone relay's refusal waited behind the folds that it had already sent. Once the line has been full for half a second, a read that is 2 s old now asks that relay for its status, as it does where there are several.
+The status and the roll call go by [a second link](../../crates/protocol/src/link.rs) while the first is busy on a full line. A device has one such link for a relay, however many reads it makes.
+A relay that is blocked by full disks [refuses no read](bug-1761-full-disks-refused-a-slow-read.md). Nothing changes for a reader without a relay.
+
+**Cost.** One more connection, and a status each second for each slow read.
+
+**Tests.** The simulation's `stalls.rs` has the refusal at 0.5 to 2 Mbit/s, with the same calls at the same times for every name, and eight reads that share the link. `known_bug_1446_…` there is the reader without a relay, which takes 23 s.

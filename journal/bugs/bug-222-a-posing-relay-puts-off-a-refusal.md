@@ -1,6 +1,7 @@
 # Bug 222: a relay that poses as a slow line puts off the refusal in an outage
 
-**Closed** by [Retries without a deadline](../decisions/retries-without-a-deadline.md): with an honest relay the refusal comes within 5 s, and with none the read ends by a cap that the documents state. What follows is from before that.
+**Open for a reader with no honest relay.** Since [Retries without a deadline](../decisions/retries-without-a-deadline.md) the refusal comes within 5 s with one, and by a cap without. That was taken to close it, and the expected failure got a limit of 12 s.
+`known_bug_222_…` asks for 5 s again, and sees 9.9. [Bug 1446](bug-1446-a-full-line-puts-off-a-refusal.md) says why it stays. What follows is from before that design.
 
 **Partly fixed,** in both readers. It is open where a reader hears no relay but the hostile one, and for a long read whose slots are dripped whole.
 

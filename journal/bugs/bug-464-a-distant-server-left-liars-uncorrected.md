@@ -30,3 +30,4 @@ One silent server cannot be told from one that has stopped, but it can be told f
 That holds at every read, whatever the decoding would find. It costs an open reader without a relay up to a second more, just after one server has stopped.
 
 A new process has never heard from that server, and does not wait for its key. There it counts as down, and 39 answers correct two liars. Waiting would cost every `get --direct` seconds while any server is cut off, so that stays.
+`known_bug_464_…` shows it for a server that is 1.2 s away. At 0.45 s a new reader corrects all three.

@@ -1,6 +1,6 @@
 # Bug 860: a read that had pinned once was not refused within 5 s
 
-**Partly fixed.** It is also listed as bug 1152. Found by three fresh seeds of [a long search](../measurements/a-long-search.md#after-the-redesign), after the product had been frozen for its last checks. No answer was wrong,
+**Fixed.** It is also listed as bug 1152. Found by three fresh seeds of [a long search](../measurements/a-long-search.md#after-the-redesign), after the product had been frozen for its last checks. No answer was wrong,
 and each read ended within the reader's cap.
 
 | Seed | Commit | The read took | What happened |
@@ -22,7 +22,11 @@ The word of servers that the reader has itself heard ends the read by 4.8 s, tho
 
 **Tests.** The case `1152-…`, and `a_read_under_way_is_refused_in_time_when_every_server_restarts`, which allows 5 s with none to two relays.
 
-**What is left.** The other two seeds belong to earlier commits, and were not replayed. By the limits, a read whose only relay comes and goes in an outage can still take 6 s.
+**The other two.** Their seeds tell other stories at later commits, so `stalls.rs` has each as a story, at 36 timings. Where the only relay pinned late and then answered nothing, 10 of those were refused after 5.0 to 6.4 s.
+The servers took 2 s to count as lost, and only then were the relays given 1.5 s to contradict them. They are now asked as soon as too many servers are doubtful, so the two waits overlap and a relay has as long as before.
+All the timings then end within 5 s. It costs each relay a pin, from a reader that has turned to the servers and hears too few. `a_slow_relay_that_has_servers_enough_is_still_waited_for` guards the other side.
+
+A relay that sends filler is [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md), and hostile servers that stall are [bug 1760](bug-1760-nodes-that-never-answer-hold-a-read.md).
 
 **A read that succeeded.** Once the case's read completed although every server had restarted. The case then stopped its reader by the time, and took a process that still ran for one that still fetched.
 But that read fetches for 8 s on busy cores, and decodes for 11. Stopped on purpose just after its last range, it again exited with 0. The case now goes by the bytes, and counts a success as the bug.

@@ -12,7 +12,7 @@ use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::attacks::holds_once;
 use crate::collections::{A, add, create, person};
@@ -109,16 +109,18 @@ fn a_slow_long_read_outlasts_a_run_of_deletions_alike_for_every_name() {
         for other in &others {
             put(&writer, other, 16).await;
         }
-        let free_at = Mutex::new(BTreeMap::new());
-        // Each node is asked for one range a second.
+        let lines = Mutex::new(BTreeMap::<_, Arc<tokio::sync::Mutex<()>>>::new());
+        // Each node is asked for one range at a time, and needs 14 s for all.
         let device = Device::new(load, move |node, request, reply| {
-            let (now, mut free_at) = (Instant::now(), free_at.lock());
-            let turn = free_at.entry(node.key).or_insert(now);
-            match range_of(&request) {
-                Some(_) => *turn = now.max(*turn) + SECOND,
-                None => return reply,
-            }
-            sleep_until(*turn).then(|()| reply).boxed()
+            let line = lines.lock().entry(node.key).or_default().clone();
+            let slowly = async move {
+                if range_of(&request).is_some() {
+                    let _turn = line.lock().await;
+                    sleep(SECOND * 14 / 16).await;
+                }
+                reply.await
+            };
+            slowly.boxed()
         });
         let delete = async {
             for other in &others {
