@@ -35,6 +35,8 @@ A lone relay's refusal waited behind the folds that it had already sent. Once th
 The status and the roll call go by [a second link](../../crates/protocol/src/link.rs) while the first is busy on a full line. A device has one such link for a relay, however many reads it makes.
 A relay that is blocked by full disks [refuses no read](bug-1761-full-disks-refused-a-slow-read.md). Nothing changes for a reader without a relay.
 
+On real processes and busy cores, the case `1445-long-…` with `prompt 2000` was refused after 4 s, and after 11 before. At 10 Mbit/s it was 3 and 4. Those are single runs. The cases `1153-…` still pass.
+
 **Cost.** One more connection, and a status each second for each slow read.
 
 **Tests.** The simulation's `stalls.rs` has the refusal at 0.5 to 2 Mbit/s, with the same calls at the same times for every name, and eight reads that share the link. `known_bug_1446_…` there is the reader without a relay, which takes 23 s.
