@@ -1,11 +1,14 @@
 //! The patterns of `sync --exclude`.
 
-use std::path::{MAIN_SEPARATOR, Path};
+use std::path::{MAIN_SEPARATOR, Path, PathBuf};
 
 use anyhow::Result;
 use globset::GlobBuilder;
 use lanternfold_client::Name;
+use lanternfold_node::{bad_input, require};
 use regex::{Captures, Regex};
+
+use super::folder::{slashed, way_to};
 
 /// One pattern, as it was typed and [in one case](folded). It matches letter by letter, in either case.
 /// Brackets and braces also stand for themselves, as in a folder `Doe [sealed]`.
@@ -13,12 +16,35 @@ use regex::{Captures, Regex};
 pub struct Pattern(Vec<Regex>, Vec<Regex>);
 
 impl Pattern {
-    pub fn new(text: &str) -> Result<Self> {
-        let text = Name::composed(text.trim_end_matches('/'));
-        let rooted = match text.contains('/') {
-            true => text.trim_start_matches("./").trim_start_matches('/'),
-            false => &format!("**/{text}"),
-        };
+    /// All that `typed` may mean in a sync of `folder`. To miss its meaning would publish what was to be kept back, so one that
+    /// can match nothing is refused.
+    pub fn all_of(typed: &str, folder: &Path, prefix: &str) -> Result<Vec<Self>> {
+        let refusal = |why: &dyn std::fmt::Display| bad_input!("--exclude {typed:?}: {why}");
+        let (mut patterns, mut mistake) = (Vec::new(), None);
+        for text in &spellings(typed) {
+            let (parts, mut globs) = (parts(text), Vec::new());
+            let from_top = parts.join("/");
+            if !from_top.trim().is_empty() && !parts.contains(&"..") {
+                globs.push(if text.trim_end_matches('/').contains('/') { from_top } else { format!("**/{from_top}") });
+            }
+            let plain = PathBuf::from_iter(parts.iter().take_while(|part| !is_wild(part)));
+            if globs.is_empty() || plain.as_os_str().is_empty() || !folder.join(plain).exists() {
+                globs.extend(by_way_of(text, folder, prefix).map_err(|why| refusal(&why))?);
+            }
+            for glob in globs {
+                Self::new(&glob).map(|pattern| patterns.push(pattern)).unwrap_or_else(|why| mistake = Some(why));
+            }
+        }
+        match mistake {
+            _ if !patterns.is_empty() => Ok(patterns),
+            Some(why) => Err(refusal(&why).into()),
+            None => Err(refusal(&"it can match nothing in the folder; give a name, or a path below the folder").into()),
+        }
+    }
+
+    /// For paths as [`way_to`] gives them.
+    fn new(rooted: &str) -> Result<Self> {
+        let rooted = &*Name::composed(rooted);
         let as_itself =
             |found: &Captures| if found[0].len() == 1 { format!("[{}]", &found[0]) } else { found[0].into() };
         let mut readings = vec![rooted.to_owned()];
@@ -31,6 +57,71 @@ impl Pattern {
         // Folding may turn a range around, and a range needs none.
         Ok(Self(typed, readings.iter().filter_map(|reading| by_letters(&folded(reading)).ok()).collect()))
     }
+}
+
+/// As it is, and as a line of a file from Windows means it. Beside a wildcard, a space or a backslash is meant.
+fn spellings(typed: &str) -> Vec<String> {
+    let line = typed.trim_end_matches(['\r', '\n']);
+    let line = Some(line.trim_end()).filter(|it| it.ends_with(char::is_alphanumeric)).unwrap_or(line);
+    let parts_folders = |(at, _): (usize, &str)| {
+        let (before, after) = (&line[..at], &line[at + 1..]);
+        after.starts_with(char::is_alphanumeric) || before.ends_with(char::is_alphanumeric) && after.starts_with('*')
+    };
+    let mut all = vec![typed.to_owned(), line.into()];
+    all.extend(line.match_indices('\\').all(parts_folders).then(|| line.replace('\\', "/")));
+    all.dedup();
+    all
+}
+
+fn parts(text: &str) -> Vec<&str> {
+    text.split('/').filter(|part| !["", "."].contains(part)).collect()
+}
+
+fn is_wild(part: &str) -> bool {
+    part.contains(['*', '?'])
+}
+
+/// The pattern from the folder's top, if `text` begins with a way to the folder, the end of its path, or the prefix. One from the
+/// disk's root may also lead into the folder by a link, or to what a link in the folder leads to.
+fn by_way_of(text: &str, folder: &Path, prefix: &str) -> Result<Vec<String>> {
+    let home = text.strip_prefix("~/").zip(std::env::home_dir());
+    let text = home.map_or(text.into(), |(rest, home)| slashed(&home.join(rest)));
+    let (text, real_folder) = (text.trim_end_matches('/'), folder.canonicalize()?);
+    let is_absolute = Path::new(text).is_absolute();
+    let paths = [&real_folder, &PathBuf::from_iter(std::path::absolute(folder)?.components())].map(|it| slashed(it));
+    let mut globs = Vec::new();
+    for end in text.match_indices('/').map(|(at, _)| at).chain([text.len()]).filter(|&end| end > 0) {
+        let (start, mut rest) = (&text[..end], parts(&text[end..]));
+        let (own, real) = (parts(start), Path::new(start).canonicalize().ok());
+        let matches = |glob: &str, path: &str| {
+            !own.iter().all(|part| is_wild(part)) && by_letters(glob).is_ok_and(|it| it.is_match(&Name::composed(path)))
+        };
+        let glob = if is_absolute { start.into() } else { format!("**/{}", own.join("/")) };
+        let is_the_folder = real.as_ref() == Some(&real_folder) || paths.iter().any(|path| matches(&glob, path));
+        let is_the_prefix = prefix.strip_suffix('/').is_some_and(|prefix| matches(&own.join("/"), prefix));
+        let is_all = rest.iter().all(|part| part.trim_matches('*').is_empty());
+        let way = match real {
+            _ if rest.contains(&"..") => continue,
+            // `build/*` is in many lists, and is not meant for a folder that happens to be called so.
+            _ if (is_the_folder || is_the_prefix) && is_all => {
+                require!(!(is_the_folder && is_absolute), "that is the whole folder");
+                continue;
+            }
+            _ if is_the_folder || is_the_prefix => {
+                // Those may be folders below it too.
+                if own.last() == Some(&"**") {
+                    rest.insert(0, "**");
+                }
+                String::new()
+            }
+            Some(real) if (is_absolute || own.contains(&"..")) && !real_folder.starts_with(&real) => {
+                globset::escape(&slashed(&way_to(&real_folder, &real)))
+            }
+            _ => continue,
+        };
+        globs.push(Vec::from_iter([&*way].into_iter().filter(|way| !way.is_empty()).chain(rest)).join("/"));
+    }
+    Ok(globs)
 }
 
 /// Whether a path below the folder, or a folder that it is in, matches.
@@ -72,7 +163,9 @@ mod tests {
 
     #[test]
     fn a_pattern_matches_letters_of_any_alphabet_in_either_case_however_they_are_spelled() {
-        let matches = |pattern, path: &str| is_excluded(&[Pattern::new(pattern).unwrap()], path.as_ref());
+        let folder = tempfile::tempdir().unwrap();
+        let matches =
+            |pattern, path: &str| is_excluded(&Pattern::all_of(pattern, folder.path(), "").unwrap(), path.as_ref());
         for (pattern, path, other) in [
             ("muñoz", "a/MUN\u{303}OZ/b.txt", "a/munoz/b.txt"),
             ("E\u{301}bauches/", "ébauches/plea.txt", "ébauches.txt"),
@@ -91,6 +184,53 @@ mod tests {
             (r"a\\xe9", r"a\xe9", "aé"),
         ] {
             assert!(matches(pattern, path) && !matches(pattern, other), "{pattern}");
+        }
+    }
+
+    #[test]
+    fn a_pattern_means_its_folder_however_the_way_there_is_written_or_else_is_refused() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = top.path().join("office [1]");
+        std::fs::create_dir_all(folder.join("2019/sealed")).unwrap();
+        std::os::unix::fs::symlink("office [1]/2019", top.path().join("short")).unwrap();
+        let patterns = |typed: &str| Pattern::all_of(&typed.replace('@', &slashed(top.path())), &folder, "briefs/");
+        for typed in [
+            "@/office [1]/2019/sealed",
+            "@/office [1]/*/seal?d/",
+            "@/off*/2019/sealed",
+            "@/short/sealed",
+            "@/short/../2019/sealed",
+            "briefs/2019/sealed",
+            "/Briefs/2019/sealed",
+            "@/**/sealed",
+            "2019//sealed",
+            "2019/./sealed/.",
+            "2019\\sealed",
+            "sealed\r",
+            "/2019/sealed",
+        ] {
+            let matches = |path: &str| is_excluded(&patterns(typed).unwrap(), path.as_ref());
+            assert!(matches("2019/sealed/a") && !matches("2019/open/a"), "{typed}");
+        }
+        for typed in ["", " ", ".", "/", "./", "nowhere/../sealed", "@/office [1]", "[a"] {
+            assert!(patterns(typed).is_err(), "{typed}");
+        }
+        assert!(!is_excluded(&patterns("/tmp").unwrap(), "2019".as_ref()));
+    }
+
+    #[test]
+    fn a_pattern_may_begin_with_the_folders_own_name_and_no_such_meaning_takes_all_of_it() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = top.path().join("srv/matters");
+        std::fs::create_dir_all(folder.join("archive")).unwrap();
+        let matches =
+            |typed, path: &str| is_excluded(&Pattern::all_of(typed, &folder, "archive/").unwrap(), path.as_ref());
+        for typed in ["matters/sealed", "Matters/sealed", "**/matters/sealed", "srv/*/sealed"] {
+            assert!(matches(typed, "sealed/a") && !matches(typed, "open/a"), "{typed}");
+        }
+        for typed in [r"*\?*", r"*\**", "* ", " *", "matters/*", "**/matters/**", "archive/**", "archive/o*", "*/open"]
+        {
+            assert!(!matches(typed, "open/a"), "{typed}");
         }
     }
 }

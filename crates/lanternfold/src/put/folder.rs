@@ -78,14 +78,14 @@ impl Walk {
         }
         if !kind.is_symlink() {
             let may_be_excluded = self.walks.len() > 1 && !self.excluded.is_empty();
-            if may_be_excluded && is_excluded(&self.excluded, &self.way_to(&path.canonicalize()?)) {
+            if may_be_excluded && is_excluded(&self.excluded, &way_to(&self.real_root, &path.canonicalize()?)) {
                 self.pass_over(entry);
                 return Ok(Some(Met::LeftOut("a link leads to it, and it is excluded where it lies")));
             }
             return Ok(kind.is_file().then_some(Met::File));
         }
         let real = path.canonicalize()?;
-        let from_root = self.way_to(&real);
+        let from_root = way_to(&self.real_root, &real);
         if is_excluded(&self.excluded, &from_root) || self.leads_through_an_excluded_link(path)? {
             return Ok(Some(Met::LeftOut("it is a link to what is excluded")));
         }
@@ -113,7 +113,7 @@ impl Walk {
             }
             let place = next.with_file_name(".").canonicalize()?.join(next.file_name().unwrap_or_default());
             let below = target.strip_prefix(next).unwrap_or(Path::new(""));
-            if is_excluded(&self.excluded, &self.way_to(&place.join(below)))
+            if is_excluded(&self.excluded, &way_to(&self.real_root, &place.join(below)))
                 || self.leads_through_an_excluded_link(&place)?
             {
                 return Ok(true);
@@ -121,16 +121,15 @@ impl Walk {
         }
         Ok(false)
     }
+}
 
-    /// A real path as it is judged. For one outside the root, the folders that hold the root too do not count.
-    fn way_to(&self, real: &Path) -> PathBuf {
-        let mut below =
-            self.real_root.ancestors().enumerate().filter_map(|(up, it)| Some((up, real.strip_prefix(it).ok()?)));
-        match below.next() {
-            Some((0, inside)) => inside.into(),
-            // No pattern from the top matches this.
-            outside => Path::new("/").join(outside.map_or(real, |(_, below)| below)),
-        }
+/// A real path as it is judged. For one outside the root, the folders that hold the root too do not count.
+pub fn way_to(real_root: &Path, real: &Path) -> PathBuf {
+    let mut below = real_root.ancestors().enumerate().filter_map(|(up, it)| Some((up, real.strip_prefix(it).ok()?)));
+    match below.next() {
+        Some((0, inside)) => inside.into(),
+        // No pattern from the top matches this.
+        outside => Path::new("/").join(outside.map_or(real, |(_, below)| below)),
     }
 }
 
@@ -164,7 +163,7 @@ pub fn own_name(root: &Path, path: &Path) -> Option<String> {
     own.to_str().map(|_| slashed(own))
 }
 
-fn slashed(path: &Path) -> String {
+pub fn slashed(path: &Path) -> String {
     path.to_string_lossy().replace(MAIN_SEPARATOR, "/")
 }
 
@@ -195,12 +194,13 @@ mod tests {
         for (link, target) in [("sealed", "../vault"), ("b", "sealed/okafor/"), ("c", "b"), ("d", "./c/a")] {
             std::os::unix::fs::symlink(target, root.join(link)).unwrap();
         }
-        let files = |pattern| {
-            Walk::sorted(&root, None, &[Pattern::new(pattern).unwrap()])
+        let files = |pattern: &str| {
+            Walk::sorted(&root, None, &Pattern::all_of(pattern, &root, "").unwrap())
                 .filter(|(_, met)| matches!(met, Met::File))
                 .count()
         };
         assert_eq!(["sealed", "/sealed/okafor", "other"].map(files), [0, 0, 4]);
+        assert_eq!(files(top.path().join("vault/okafor").to_str().unwrap()), 0);
     }
 
     #[test]
@@ -223,7 +223,7 @@ mod tests {
         ] {
             std::os::unix::fs::symlink(target, root.join(link)).unwrap();
         }
-        let patterns = ["drafts", "*.bak", "/outside"].map(|it| Pattern::new(it).unwrap());
+        let patterns = ["drafts", "*.bak", "/outside"].map(|it| Pattern::all_of(it, &root, "").unwrap()).concat();
         let met = Walk::sorted(&root, None, &patterns).map(|(path, met)| {
             let kind = match met {
                 Met::File => "",

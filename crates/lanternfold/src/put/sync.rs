@@ -41,8 +41,8 @@ pub struct Sync {
     #[arg(long)]
     delete_most: bool,
     /// Neither upload nor delete what matches, such as '*.bak', drafts or '2019/**/*.eml'. It may be repeated
-    #[arg(long, value_name = "PATTERN", value_parser = Pattern::new)]
-    exclude: Vec<Pattern>,
+    #[arg(long, value_name = "PATTERN")]
+    exclude: Vec<String>,
     /// Only say what would be done
     #[arg(long)]
     dry_run: bool,
@@ -95,7 +95,11 @@ impl Sync {
         anyhow::ensure!(client.can_write() || self.dry_run, refusal);
         let mut prefix = Name::composed(&self.prefix).into_owned();
         prefix.extend(prefix.ends_with(char::is_alphanumeric).then_some('/'));
-        let put = Put { paths: vec![self.folder.clone()], prefix, excluded: self.exclude.clone(), ..Put::default() };
+        let mut excluded = Vec::new();
+        for typed in &self.exclude {
+            excluded.extend(Pattern::all_of(typed, &self.folder, &prefix)?);
+        }
+        let put = Put { paths: vec![self.folder.clone()], prefix, excluded, ..Put::default() };
 
         // Before the folder is read, so that what others write meanwhile does not seem to have left it.
         let before = listing(&client)?;

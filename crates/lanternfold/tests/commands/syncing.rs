@@ -156,8 +156,19 @@ fn the_same_bytes_do_not_bring_back_a_guess_that_was_taken_off() {
 
 #[test]
 fn what_comes_back_or_is_corrected_while_it_runs_is_not_deleted() {
+    assert_eq!(kept_beside_a_put_of("theirs/again"), ["again", "back", "corrected"]);
+}
+
+#[test]
+#[should_panic = "it is deleted"]
+fn known_bug_1821_an_unchanged_file_of_a_folder_that_is_put_while_it_runs_is_not_deleted() {
+    assert!(kept_beside_a_put_of("theirs").contains(&"again".into()), "it is deleted");
+}
+
+/// Of four documents whose files are gone when a sync begins.
+fn kept_beside_a_put_of(path: &str) -> Vec<String> {
     let user = User::with_library(0);
-    let names = ["back", "corrected", "gone"];
+    let names = ["again", "back", "corrected", "gone"];
     names.iter().for_each(|name| user.write(&format!("in/{name}"), name));
     user.sync(&[]);
     names.iter().for_each(|name| fs::remove_file(user.path(&format!("in/{name}"))).unwrap());
@@ -170,9 +181,11 @@ fn what_comes_back_or_is_corrected_while_it_runs_is_not_deleted() {
     said.read_exact(&mut [0]).unwrap();
     user.write("in/back", "back");
     user.retitle("corrected", "Ash v. Elm");
+    user.write("theirs/again", "again");
+    user.run(&["put", path]).succeeds();
     said.read_to_end(&mut Vec::new()).unwrap();
     assert!(sync.0.wait().unwrap().success());
-    assert_eq!(Vec::from_iter(user.run(&["ls"]).lines().into_iter().filter(|it| it.len() < 10)), names[..2]);
+    user.run(&["ls"]).lines().into_iter().filter(|it| it.len() < 10).collect()
 }
 
 #[test]
