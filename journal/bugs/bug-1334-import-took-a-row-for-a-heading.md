@@ -10,4 +10,7 @@
 
 **The tests.** `a_row_with_the_words_of_a_heading_is_a_row`, and `1334-import-takes-a-row-for-a-heading.py`.
 
-**The cost.** A table cannot say which it is. A lone row such as `Court,file,text,Notes` still reads as a heading, unless a neighbour has `file` or `text` there too. The same bytes are two joined tables, so no reader could get both right.
+**Then.** A lone row such as `Court,file,text,Title` still read as a heading, in silence. If it could be a row, and has no title for a name or a text where rows have those, it now puts the columns in doubt, and a message says so.
+So does `file,scan,text,Affirmed.`, whose text is a sentence. The test is `a_row_that_could_as_well_be_a_heading_…`.
+
+**The limit.** A document that is called `name` and reads `text` is the very bytes of a joined table's heading, so no reader could get both right.

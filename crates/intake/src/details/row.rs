@@ -1,6 +1,7 @@
 //! What one entry of a list says: which document is meant, and its details.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -12,6 +13,9 @@ use serde_json::Value;
 use unicode_normalization::UnicodeNormalization;
 
 use super::table::{Column, Entry};
+
+/// A spreadsheet counts days from 1900, so 7306 is the first day of 1920.
+const DAYS_AND_NO_YEARS: Range<f64> = 2101.0..100_000.0;
 
 /// What a list says of one document.
 pub struct Row {
@@ -51,6 +55,10 @@ pub enum EntryError {
     TwoFiles,
     #[error("the date {0:?} {1}")]
     Date(String, DateError),
+    #[error(
+        "the date {0:?} is no year, and may be a spreadsheet's count of days; format the column as dates, and save it again"
+    )]
+    DateAsNumber(String),
     #[error(
         "the docket number {0:?} is a date or number that a spreadsheet has made of it; format the column as text, and type it again"
     )]
@@ -124,7 +132,12 @@ pub fn fields(entry: &Entry, habits: DateHabits) -> Result<Fields, EntryError> {
     }
     let cells = cells(entry);
     let text = |wanted| text_in(&cells, wanted);
-    let date = |text: String| Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why));
+    let date = |text: String| match text.trim().replace(',', ".").parse::<f64>() {
+        Ok(days) if DAYS_AND_NO_YEARS.contains(&days) && !entry.contains_key("stripes") => {
+            Err(EntryError::DateAsNumber(text))
+        }
+        _ => Date::as_written(&text, habits).map_err(|why| EntryError::Date(text, why)),
+    };
     let citations = cells.iter().filter(|(column, _)| *column == Column::Citations).flat_map(|(_, value)| {
         // A citation that a library holds may have commas and semicolons in it.
         let as_they_are = value.as_array().map(|citations| citations.iter().filter_map(text_of).collect());

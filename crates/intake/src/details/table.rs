@@ -212,6 +212,13 @@ pub fn stands_for_nothing(cell: &str) -> bool {
     NOTHING.iter().any(|word| word.eq_ignore_ascii_case(cell.trim()))
 }
 
+/// Whether an apostrophe before this is for a spreadsheet. That of `'76` or `'76 Corp. v. Ash` is a part of a name or a title.
+fn is_guarded(rest: &str, column: Option<Column>) -> bool {
+    let is_a_number = rest.len() > 2 && rest.chars().all(|sign| sign.is_ascii_digit() || "-/.:E+".contains(sign));
+    rest.starts_with(|first: char| first.is_ascii_digit())
+        && (is_a_number || matches!(column, Some(Column::Docket | Column::Date | Column::Citations | Column::Sha256)))
+}
+
 pub fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryError> {
     static RETYPED: LazyLock<Regex> = LazyLock::new(|| {
         let month = "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)";
@@ -228,9 +235,9 @@ pub fn entry(headings: &[String], cells: Vec<String>) -> Result<Entry, EntryErro
     for (heading, cell) in headings.iter().zip(cells).filter(|(heading, _)| !heading.is_empty()) {
         // That is how a spreadsheet is told to leave a number alone.
         let bare = cell.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
-        let bare = bare.or(cell.strip_prefix('\'').filter(|rest| rest.starts_with(|c: char| c.is_ascii_digit())));
-        let cell = bare.unwrap_or(&cell);
-        let value = match Column::headed(heading).map(|(column, _)| column) {
+        let column = Column::headed(heading).map(|(column, _)| column);
+        let cell = bare.or(cell.strip_prefix('\'').filter(|rest| is_guarded(rest, column))).unwrap_or(&cell);
+        let value = match column {
             Some(Column::Name) => cell.replace('\\', "/"),
             Some(column) if column.tells_the_document() => cell.into(),
             Some(Column::Docket) if RETYPED.is_match(cell) => return Err(EntryError::DocketAsDate(cell.into())),

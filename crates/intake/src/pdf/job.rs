@@ -14,6 +14,8 @@ const LONGEST_SIDE_PIXELS: f32 = 4200.0;
 
 /// It is printed before the document is touched. A process that ends without it has said nothing of the document.
 pub(super) const GREETING: &[u8] = b"ready\n";
+/// It is printed last, for a parent that ignores `SIGCHLD` and so is not told how the process ended.
+pub(super) const FAREWELL: &[u8] = b"\nended\n";
 
 /// It comes as a line of JSON, before the document.
 #[derive(Serialize, Deserialize)]
@@ -38,8 +40,10 @@ pub fn run_job() -> io::Result<()> {
         }
         Job::Draw(page) => draw(file, page),
     };
-    io::stdout().write_all(&output.ok_or_else(|| io::Error::other("the document cannot be read"))?)?;
-    io::stdout().flush()
+    io::stdout().write_all(output.as_deref().unwrap_or_default())?;
+    io::stdout().write_all(FAREWELL)?;
+    io::stdout().flush()?;
+    output.map(drop).ok_or_else(|| io::Error::other("the document cannot be read"))
 }
 
 fn inspect(file: Vec<u8>, most_pages: usize, from: Progress) -> Option<(Inspection, Option<Progress>)> {

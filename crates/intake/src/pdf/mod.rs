@@ -82,23 +82,26 @@ impl Sandbox {
         let Some((program, arguments)) = self.command.split_first() else { return Ok(None) };
         let (status, output) =
             run(program, arguments, |_| {}, &(serde_json::to_string(&job)? + "\n"), document).await?;
-        match output.strip_prefix(job::GREETING) {
-            None if status.code().is_some() => {
+        let output = output.strip_prefix(job::GREETING);
+        match (output.and_then(|output| output.strip_suffix(job::FAREWELL)), status) {
+            (Some(whole), _) => Ok(Some(whole.into())),
+            (None, None) => Err(io::Error::other("it ended early, and SIGCHLD is ignored, which hides why")),
+            (None, Some(status)) if output.is_none() && status.code().is_some() => {
                 Err(io::Error::other(format!("it could not start, and ended with {status}")))
             }
-            output => Ok(output.filter(|_| status.success()).map(Vec::from)),
+            (None, Some(status)) => Ok(output.filter(|_| status.success()).map(Vec::from)),
         }
     }
 }
 
-/// How a command ends, and what it prints for this input.
+/// How a command ends, unless something else has reaped it, and what it prints for this input.
 async fn run(
     program: &OsStr,
     arguments: &[OsString],
     confine: fn(&Child),
     header: &str,
     body: &[u8],
-) -> io::Result<(ExitStatus, Vec<u8>)> {
+) -> io::Result<(Option<ExitStatus>, Vec<u8>)> {
     let mut child = Command::new(program)
         .args(arguments)
         .env_clear()
@@ -119,8 +122,8 @@ async fn run(
         drop(stdin);
         let mut output = Vec::new();
         stdout.take(OUTPUT_LIMIT_BYTES).read_to_end(&mut output).await?;
-        let status = child.wait().await?;
-        if limits::was_killed(status) {
+        let status = child.wait().await.ok();
+        if let Some(status) = status.filter(|&status| limits::was_killed(status)) {
             return Err(io::Error::other(format!("it ended with {status}")));
         }
         Ok((status, output))

@@ -94,7 +94,11 @@ async fn recognise(tesseract: &Path, width: usize, pixels: &[u8]) -> io::Result<
     // Written here, so that a sandbox that was taken over cannot choose the format.
     let header = format!("P5\n{width} {}\n255\n", pixels.len() / width);
     let arguments = ["stdin".into(), "stdout".into()];
+    // Only its status tells whether it has failed, and none is kept while `SIGCHLD` is ignored, as it may be by inheritance.
+    #[cfg(unix)]
+    tokio::signal::unix::signal(tokio::signal::unix::SignalKind::child()).map(drop)?;
     let (status, words) = super::run(tesseract.as_ref(), &arguments, limits::confine, &header, pixels).await?;
+    let status = status.ok_or_else(|| io::Error::other("how tesseract ended is not known"))?;
     Ok(match status.success() {
         true => Ok(String::from_utf8_lossy(&words).replace('\x0c', "\n")),
         false => Err(io::Error::other(format!("tesseract ended with {status}"))),

@@ -36,6 +36,14 @@ impl Signs {
         if quoted.clone().all(|(title, cell)| title.used == Use::None && !breaks(cell)) {
             return false;
         }
+        // Two stray quotes enclose the rows between them, so nothing in those can show that the table quotes.
+        let lines = row.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
+        let rows = lines.clone().filter(|line| is_a_row(line)).count();
+        let has_a_quotation = quoted.clone().any(|(_, cell)| memchr::memchr_iter(b'"', &cell.bytes).count() > 1);
+        let may_enclose_rows = rows > 1 && lines.clone().next_back().is_some_and(is_a_row);
+        if may_enclose_rows && (2 * rows > lines.count() && !has_a_quotation || self.has_bare_quote) {
+            return self.has_bare_quote || !self.quotes;
+        }
         if quoted.clone().any(|(title, cell)| title.used == Use::Name || cell.bytes.contains(&b'"'))
             || !row.split(|byte| b"\r\n".contains(byte)).all(is_a_row)
         {

@@ -33,8 +33,8 @@ pub struct Entries<R> {
     was_all_quoted: Option<bool>,
     /// How it began.
     above: Vec<u8>,
-    /// The line that may have been another heading.
-    doubt: Option<u64>,
+    /// The line that may have been another heading, and whether that was stuck to a row.
+    doubt: Option<(u64, bool)>,
     /// Of this table's cells that are not UTF-8.
     code_page: Option<&'static str>,
     is_in_an_array: bool,
@@ -72,7 +72,11 @@ impl<R: Read> Entries<R> {
             return Ok(Some(match read {
                 None => continue,
                 Some(Ok(entry)) => (Lines(first, self.input.line), entry),
-                Some(Err(why)) if self.heading.is_some() => (Lines(first, self.pass_bad_row()?), Err(why)),
+                Some(Err(why)) if self.heading.is_some() => {
+                    let (last, end) = self.pass_bad_row()?;
+                    let stuck = self.note_a_stuck_heading(layout, &end, last);
+                    (Lines(first, last), Err(stuck.unwrap_or(why)))
+                }
                 Some(Err(why)) if self.is_in_an_array => {
                     (Lines(first, self.pass_bad_object()?), Err(RecordError::WithItsLine(why.into())))
                 }
@@ -115,9 +119,9 @@ impl<R: Read> Entries<R> {
             (self.above, self.code_page, self.doubt) = Default::default();
             match join {
                 Join::Heading(next) => self.heading = Some(next),
-                Join::Perhaps => self.doubt = Some(self.input.line),
+                Join::Perhaps => self.doubt = Some((self.input.line, false)),
             }
-            return Ok(self.doubt.map(|line| Ok(Err(RecordError::Join(line)))));
+            return Ok(self.doubted().map(|why| Ok(Err(why))));
         }
         let cells = match self.input.parse(|ahead, is_all| self.tally.read(ahead, is_all, heading.separator))? {
             Ok(cells) => cells,
@@ -133,24 +137,44 @@ impl<R: Read> Entries<R> {
         self.input.ahead()[..cells.bytes.min(Heading::MOST_BYTES)].clone_into(&mut self.above);
         let (signs, row) = (self.signs.entry(self.table).or_default(), &self.input.ahead()[..cells.bytes]);
         let may_mean_its_quotes = self.tally.given.is_none() && signs.is_in_doubt(heading, row, &cells);
+        let end =
+            (!heading.fits(cells.values.len()) || cells.values.len() > heading.columns.len()).then(|| end_of(row));
         self.input.pass(cells.bytes);
         if may_mean_its_quotes {
             return Ok(Some(Ok(Err(RecordError::Quotes))));
         }
         let is_broken_off = self.is_piped && self.was_unended;
         let entry = heading.entry(cells.values, self.code_page).transpose();
-        let entry = entry.map(|entry| self.doubt.map_or(entry, |line| Err(RecordError::Join(line))));
+        if let (Some(Err(_)), Some(end)) = (&entry, end) {
+            self.note_a_stuck_heading(layout, &end, self.input.line);
+        }
+        let entry = entry.map(|entry| self.doubted().map_or(entry, Err));
         Ok(entry.map(|entry| Ok(if is_broken_off { Err(RecordError::Unended) } else { entry })))
     }
 
-    /// Returns its last line.
-    fn pass_bad_row(&mut self) -> io::Result<u64> {
+    /// Why no row can be read from here on.
+    fn doubted(&self) -> Option<RecordError> {
+        self.doubt.map(|(line, is_stuck)| if is_stuck { RecordError::Stuck(line) } else { RecordError::Join(line) })
+    }
+
+    /// For the end of a bad row.
+    fn note_a_stuck_heading(&mut self, layout: &Layout, end: &[u8], line: u64) -> Option<RecordError> {
+        self.heading.as_ref().filter(|heading| joins::ends_in_another_heading(layout, heading, end))?;
+        self.doubt = Some((line, true));
+        self.doubted()
+    }
+
+    /// Returns the number of its last line, and its end.
+    fn pass_bad_row(&mut self) -> io::Result<(u64, Vec<u8>)> {
         let quotes_all = self.was_all_quoted == Some(true) && self.input.ahead().starts_with(b"\"");
         let has_figures = [&self.above[..], self.input.ahead()].into_iter().any(begins_with_a_figure);
+        let mut end = Vec::new();
         loop {
+            let line = self.input.ahead().split(|byte| b"\r\n".contains(byte)).next();
+            end = line.filter(|line| !line.is_empty()).map_or(end, end_of);
             self.input.pass_line()?;
             let last = self.input.line;
-            let (true, Some(heading)) = (self.pass_gap()?, &self.heading) else { return Ok(last) };
+            let (true, Some(heading)) = (self.pass_gap()?, &self.heading) else { return Ok((last, end)) };
             let recovery = Recovery { heading, tally: self.tally, quotes_all, has_figures };
             self.input.look_ahead(WEIGHED_BYTES)?;
             let next = self.input.parse(|ahead, is_all| match recovery.next_row(ahead, is_all) {
@@ -160,10 +184,11 @@ impl<R: Read> Entries<R> {
             // A row that is too long to be judged is reported in its turn.
             let next @ (Ok(bytes) | Err(bytes)) = next.unwrap_or(Ok(0));
             let own = self.input.ahead()[..bytes].iter().rposition(|byte| !b"\r\n".contains(byte));
-            let Some(own) = own else { return Ok(last) };
+            let Some(own) = own else { return Ok((last, end)) };
+            end = end_of(&self.input.ahead()[..=own]);
             self.input.pass(own + 1);
             if next.is_ok() {
-                return Ok(self.input.line);
+                return Ok((self.input.line, end));
             }
         }
     }
@@ -183,6 +208,12 @@ impl<R: Read> Entries<R> {
             }
         }
     }
+}
+
+/// As much as could be a heading, after the row's start, which has its first cells.
+fn end_of(row: &[u8]) -> Vec<u8> {
+    let start = row.len().saturating_sub(Heading::MOST_BYTES);
+    [&row[..start.min(Heading::MOST_BYTES)], &row[start..]].concat()
 }
 
 /// One cell is too short to tell by, so this goes by many of its table's lines that are not UTF-8.

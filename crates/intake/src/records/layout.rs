@@ -83,11 +83,17 @@ impl Layout {
         Err(StreamError::NoHeading(self.names.join(", "), self.texts.join(", ")))
     }
 
-    pub(super) fn is_a_name(&self, title: &str) -> bool {
-        self.names.iter().any(|name| is_same(name, title))
+    pub(super) fn is_a_name_or_a_text(&self, title: &str) -> bool {
+        self.names.iter().chain(&self.texts).any(|field| is_same(field, title))
     }
 
     pub(super) fn heading(&self, line: &[u8], separator: u8) -> Option<Heading> {
+        let has = |heading: &Heading, wanted| heading.columns.iter().any(|title| title.used == wanted);
+        self.as_titles(line, separator).filter(|heading| has(heading, Use::Name) && has(heading, Use::Text))
+    }
+
+    /// Any line, as if it were a heading.
+    pub(super) fn as_titles(&self, line: &[u8], separator: u8) -> Option<Heading> {
         let title = |Cell { bytes, is_quoted }: &Cell| {
             let words = String::from_utf8_lossy(bytes).trim().to_owned();
             let is_padding = |byte: &&u8| **byte == b' ' && !is_quoted;
@@ -98,8 +104,7 @@ impl Layout {
         let cells = Cells::read(line, true, separator, Quoting::Doubled).ok()?.values;
         let mut columns = Vec::from_iter(cells.iter().map(title));
         columns.truncate(1 + columns.iter().rposition(|title| !title.words.is_empty())?);
-        let has = |wanted| columns.iter().any(|title| title.used == wanted);
-        (has(Use::Name) && has(Use::Text)).then_some(Heading {
+        Some(Heading {
             separator,
             columns,
             cells: cells.len(),
@@ -239,7 +244,7 @@ fn text(cell: Vec<u8>, code_page: Option<&'static str>) -> Result<String, Record
     })
 }
 
-fn is_same(one: &str, other: &str) -> bool {
+pub fn is_same(one: &str, other: &str) -> bool {
     let [one, other] = [one, other].map(|it| it.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase));
     one.eq(other)
 }

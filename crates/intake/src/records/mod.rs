@@ -114,6 +114,11 @@ pub enum RecordError {
          table by itself, or use JSON lines"
     )]
     Join(u64),
+    #[error(
+        "line {0} seems to end in the heading of another table, so the columns from there on are in doubt; put a line break \
+         between files that are joined, or import each by itself"
+    )]
+    Stuck(u64),
     #[error("{0}. Any further records on that line were not read")]
     WithItsLine(Box<Self>),
     #[error("it is not a sound JSON object: {0}")]

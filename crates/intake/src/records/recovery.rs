@@ -71,7 +71,13 @@ impl Recovery<'_> {
         let mut cells = line.split(|&byte| byte == self.heading.separator).map(<[u8]>::trim_ascii_end);
         let is_odd = line.iter().filter(|&&byte| byte == b'"').count() % 2 == 1;
         let opens = |cell: &[u8]| cell.len() > 1 && cell.starts_with(b"\"") && !cell.starts_with(b"\"\"");
-        is_odd && cells.find(|cell| opens(cell) || cell.ends_with(b"\"")).is_some_and(|cell| !opens(cell))
+        // The next table's heading may be stuck to that quote.
+        let mut words = cells.clone().filter_map(|cell| cell.rsplit(|&byte| byte == b'"').next());
+        let has_a_title = words.any(|word| {
+            !word.is_empty() && self.heading.columns.iter().any(|it| word.eq_ignore_ascii_case(it.words.as_bytes()))
+        });
+        let closes = |cell: &[u8]| cell.ends_with(b"\"") || has_a_title && cell.contains(&b'"');
+        is_odd && cells.find(|cell| opens(cell) || closes(cell)).is_some_and(|cell| !opens(cell))
     }
 }
 

@@ -274,3 +274,58 @@ fn only_like_dates_of_its_own_table_tell_which_number_is_the_month() {
     let far = table(&format!("21/3/2012\n1,{},\n2,y,3/21/2012\n3,z,4/5/2012", "x".repeat(9 << 20)));
     assert_eq!(far[2..], ["line 4", "line 5"]);
 }
+
+#[test]
+fn a_heading_that_is_stuck_to_a_row_or_has_its_own_word_for_the_text_makes_no_title_a_text() {
+    let joined = |last: &str, second: &str| read(format!("name,title,text\na,A,x\nb,B,{last}{second}\nc,y,C\nd,z,D\n"));
+    for last in ["Lost.", "\"Lost, sadly.\"", "\"Lost.\"\u{feff}"] {
+        for second in ["name,text,title", "\"name\",\"text\",\"title\"", "ID,Body,Judge", "name,opinion,title"] {
+            assert_eq!(joined(last, second), ["a=x", "line 3", "line 4", "line 5"], "{last}{second}");
+        }
+        for unchanged in ["name,title,text", "\"Name\",\"Title\",\"Text\""] {
+            assert_eq!(joined(last, unchanged), ["a=x", "line 3", "c=C", "d=D"], "{last}{unchanged}");
+        }
+    }
+    assert_eq!(joined("\"Lost,\nsadly.\"", "name,text,title"), ["a=x", "lines 3 to 4", "line 5", "line 6"]);
+    assert_eq!(joined("\"Lost,\nsadly.\"", "name,date,body"), ["a=x", "lines 3 to 4", "line 5", "line 6"]);
+    for second in ["name,opinion,title", "number,text,title", "id,opinion,Title"] {
+        assert_eq!(joined("w\n", second), ["a=x", "b=w", "line 4", "line 5", "line 6"], "{second}");
+    }
+    assert_eq!(read("name,text\na,x\nopinion,name\ny,b\nname,text\nc,z\n"), ["a=x", "line 3", "line 4", "c=z"]);
+    assert_eq!(joined("State your name", ", title, text"), ["a=x", "line 3", "c=C", "d=D"]);
+    assert_eq!(read("name,format,text\nCourt,text,Affirmed.\nb,pdf,y\n"), ["Court=Affirmed.", "b=y"]);
+}
+
+#[test]
+fn a_row_that_could_as_well_be_a_heading_is_not_passed_over_in_silence() {
+    for row in ["Court,file,text,Title", "file,scan,text,Affirmed."] {
+        let table = format!("name,type,format,text\na,scan,pdf,x\n{row}\nb,scan,pdf,y\n");
+        assert_eq!(read(table), ["a=x", "line 3", "line 4"], "{row}");
+    }
+}
+
+#[test]
+fn stray_quotes_in_a_table_of_tabs_swallow_no_rows() {
+    for between in ["b\tAn empty \"\" one.", "b", "\tNameless."] {
+        let table = format!("name\ttext\na\t\"We hold\n{between}\nc\tthat it is void.\"\nd\tx\n");
+        assert_eq!(read(table), ["lines 2 to 4", "d=x"], "{between}");
+    }
+    for text in ["ORDER\n1.\tGranted.\n2.\tDenied.\nSo ordered.", "ORDER\n1.\tHe said \"no\".\n2.\tDenied."] {
+        assert_eq!(read(format!("name\ttext\na\t\"{}\"\n", text.replace('"', "\"\""))), [format!("a={text}")]);
+    }
+    assert_eq!(read("name\ttext\na\t\"Rent\nMay\t500\"\nb\t\"5\"\"\"\n"), ["a=Rent\nMay\t500", "b=5\""]);
+}
+
+#[test]
+fn an_apostrophe_goes_only_where_it_guards_a_number() {
+    let table = "name,title,docket,text\n'76,'76 Corp. v. Ash,'76,x\n76,,,y\n'007,,,z\n";
+    assert_eq!(read(table), ["'76=x", "76=y", "007=z"]);
+    let fields = records(table.as_bytes(), None).unwrap().remove(0).1.unwrap().details.view().fields();
+    assert_eq!([fields.title.unwrap(), fields.docket.unwrap()], ["'76 Corp. v. Ash", "76"]);
+}
+
+#[test]
+fn a_spreadsheets_count_of_days_is_no_year() {
+    let table = "id,text,date\n0,x,7306\n1,x,7306.5\n2,x,40989\n3,x,2012\n4,x,20120321\n";
+    assert_eq!(read(table), ["line 2", "line 3", "line 4", "3=x", "4=x"]);
+}
