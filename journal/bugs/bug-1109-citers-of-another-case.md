@@ -11,7 +11,7 @@
 
 **What is left:**
 
-- The parties are not compared if a search has no block left, or the title has over 300 bytes. The filters err about one document in some hundreds.
+- The parties are not compared if a search has no block left, or the title has over 300 bytes, as `known_bug_1109_…` shows. The filters err about one document in some hundreds.
 - The page still reads a running head as the parties of a link across a page's end.
 
 The tests are `citers_are_those_of_the_case_…` and `a_shelf_that_does_not_know_a_case_doubts_…` in `crates/text/tests/shelves.rs`, `a_page_of_a_table_that_nothing_marks_…` in `searching.rs` there, and `citers_are_those_of_the_corrected_details_…`.

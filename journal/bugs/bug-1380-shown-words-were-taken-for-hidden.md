@@ -13,6 +13,9 @@ Servo's `selectors` was weighed. It wants a whole tree in the viewer's fixed mem
 
 **Cost.** A page whose sheet looks ahead, as `:last-child` and `:empty` do, is read twice.
 
-**What is left:** words stay, with no mark, that are hidden by `:has()` or the like, or otherwise than by a plain `display` or `visibility`, as by being moved off the screen. That takes laying the page out.
+**Then.** `:has()` and the places from the last of a name are worked out. The first reading notes 64 bits for each element, and one pass from the page's end joins them, so no tree is needed.
+With those known, an unknown test marks its words again, if it picks its elements by a name or an attribute. Words far beyond the left edge, or clipped to nothing, are left out, unless another offset or a margin may bring them back, which a review found to lose shown words (bug 1873). A few words of no size or opacity are marked.
 
-**Tests.** `selectors_and_queries_hide_and_show_…`, whose sheets were checked in Chromium, `words_stay_that_a_sheet_…`, `words_say_so_where_…`, `known_bug_1380_…` and the case `1380-…`.
+**What is left:** words stay, with no mark, in a box that has no room for them, under another box, or in a whole block of no opacity, which a script may fade in. That takes laying the page out.
+
+**Tests.** `selectors_and_queries_hide_and_show_…`, whose sheets were checked in Chromium, `words_stay_that_a_sheet_…`, `words_say_so_where_…`, `words_are_hidden_by_…`, `known_bug_1380_…` and the case `1380-…`.

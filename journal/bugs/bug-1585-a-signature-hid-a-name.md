@@ -18,3 +18,4 @@ We tried a model of the rule on 100 random curves of each kind, drawn right acro
 **Test.** `a_signatures_flourish_does_not_hide_…`.
 
 **What is left.** Close loops of a thick pen are a scribble, whoever meant them. `known_bug_1585_…` shows it.
+Its strokes are those of a scribble, which must hide its words. Ink's colour was weighed as a sign, and rejected: people scribble in blue too, and the worse mistake is to publish what was struck out.

@@ -2,6 +2,8 @@
 
 **Fixed** by [one graph of readings, and near misses for the rest](../decisions/readings-and-serials.md). What follows is the story until then.
 
+A note that goes on over the page with no rule above it is now followed, if its rest begins in small letters after a full stop. A bare number whose note is not on its page still gives only a near miss, as `known_bug_400_…` shows: `counsel 2 at` is spelled as `paid 2 at` is.
+
 **Partly fixed.** Several causes each hid a document, with no warning. What is left is at the end.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. `"rational-basis"` missed an opinion that has `rational-` at a line's end and `basis` on the next, as did 5 more of 174 such

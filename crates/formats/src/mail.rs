@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use lanternfold_pdf::{Inspection, Pdf};
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::decoders::quoted_printable::quoted_printable_decode;
-use mail_parser::{Address, Encoding, Message, MessageParser, MessagePart, MimeHeaders, PartType};
+use mail_parser::{Address, Encoding, HeaderName, Message, MessageParser, MessagePart, MimeHeaders, PartType};
 
 use crate::prose::{Gap, Prose};
 use crate::{html, pictures};
@@ -62,7 +62,7 @@ pub fn read(file: &[u8], prose: &mut Prose) -> Option<()> {
     }
     while !rest.is_empty() {
         let is_next =
-            |&at: &usize| rest[at..].starts_with(b"\nFrom ") && has_header(after_first_line(&rest[at + 1..]), "from:");
+            |&at: &usize| rest[at..].starts_with(b"\nFrom ") && begins_a_message(after_first_line(&rest[at + 1..]));
         let end = if is_mailbox { (0..rest.len()).find(is_next) } else { None };
         let (message, later) = rest.split_at(end.map_or(rest.len(), |end| end + 1));
         read_message(&MessageParser::default().parse(message)?, prose);
@@ -71,14 +71,23 @@ pub fn read(file: &[u8], prose: &mut Prose) -> Option<()> {
     Some(())
 }
 
+fn begins_a_message(start: &[u8]) -> bool {
+    has_header(start, "from:") || has_headers(start) || has_header(start, "to:") && has_header(start, "subject:")
+}
+
 fn read_message(message: &Message, prose: &mut Prose) {
     let Some(root) = message.parts.first() else { return prose.unread("attachment") };
     with_headers(message, root, prose, |own, prose| {
+        let all = |name: HeaderName<'static>| {
+            let lines = own.headers().iter().filter(|line| line.name == name);
+            let lines = Vec::from_iter(lines.filter_map(|line| line.value.as_address()).map(people));
+            (!lines.is_empty()).then(|| lines.join(", "))
+        };
         let headers = [
-            ("From", own.from().map(people)),
-            ("To", own.to().map(people)),
-            ("Cc", own.cc().map(people)),
-            ("Bcc", own.bcc().map(people)),
+            ("From", all(HeaderName::From)),
+            ("To", all(HeaderName::To)),
+            ("Cc", all(HeaderName::Cc)),
+            ("Bcc", all(HeaderName::Bcc)),
             // As it is written, since programs write it in many ways that a parser gets wrong.
             ("Date", own.header_raw("Date").map(|date| date.replace(['\r', '\n'], ""))),
             ("Subject", own.subject().map(String::from)),
@@ -88,7 +97,11 @@ fn read_message(message: &Message, prose: &mut Prose) {
         }
     });
     // Where a body is there twice, mail programs show its HTML, and the other may be only a stub.
+    let before = prose.bytes();
     message.html_bodies().filter(|part| part.is_text()).for_each(|part| read_part(message, part, prose));
+    if prose.bytes() == before {
+        message.text_bodies().filter(|part| part.is_text()).for_each(|part| read_part(message, part, prose));
+    }
     for part in message.attachments().filter(|part| !is_trimming(message, part)) {
         prose.paragraph("");
         prose.words("Attachment: ");

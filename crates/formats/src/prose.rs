@@ -41,10 +41,17 @@ pub struct Look {
     pub is_struck: bool,
     /// A footnote's mark must not lengthen the number before it, though `9th` is one word.
     pub is_raised: bool,
+    /// They are moved up. That raises them only close after others, since whole lines and cells are moved so too.
+    pub is_lifted: bool,
     pub font: Option<SignFont>,
 }
 
 impl Look {
+    /// Whether letters that are moved up by so much are lifted. Less only evens out a line.
+    pub fn lifts(points: f64) -> bool {
+        points >= 2.5
+    }
+
     /// What opens the brackets that such letters stand in, if they do.
     fn remark(self) -> Option<&'static str> {
         match (self.is_struck, self.may_be_hidden) {
@@ -100,6 +107,10 @@ impl Prose {
         // A letter that could not be read speaks for itself, if it is shown at all.
         self.is_guessed |= decoded.assumed.is_some_and(|assumed| assumed != "UTF-8");
         Some(decoded.text)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.text.len()
     }
 
     /// Text that keeps its lines.
@@ -226,6 +237,9 @@ impl Prose {
         if self.text.len() >= MAX_BYTES {
             return self.is_partial = true;
         }
+        let follows_closely = self.gap == Gap::None && !self.text.is_empty();
+        self.look.is_raised |=
+            self.look.is_lifted && follows_closely && (self.last_look.is_raised || !self.last_look.is_lifted);
         let (look, last) = (self.look, std::mem::replace(&mut self.last_look, self.look));
         self.is_partial |= letter == char::REPLACEMENT_CHARACTER || look.may_be_hidden;
         if look.is_raised != last.is_raised && self.is_parted(letter) {

@@ -210,6 +210,9 @@ impl Reader {
             "tab" => self.write(|prose| prose.gap(Gap::Tab)),
             "emspace" | "enspace" | "qmspace" => self.write(|prose| prose.gap(Gap::Space)),
             "super" | "sub" | "nosupersub" => self.group.look.is_raised = word == "super" && is_on,
+            "up" | "dn" => {
+                self.group.look.is_lifted = word == "up" && Look::lifts(f64::from(number.unwrap_or(6)) / 2.0)
+            }
             "strike" | "striked" => self.group.look.is_struck = is_on,
             "cell" | "nestcell" => self.write(Prose::break_cell),
             "trowd" | "row" | "nestrow" => self.write(Prose::break_row),

@@ -7,6 +7,8 @@ use unicode_normalization::char::is_combining_mark;
 use crate::glyphs::{Glyph, WORD_GAP};
 
 const ARABIC_MARK: char = '\u{61c}';
+/// Words that a number follows, such as section, page, article and annex.
+const NUMBERED: &str = "סעיף סעיפים תקנה עמוד פרק פסקה נספח מספר תיק טופס مادة فقرة صفحة فصل بند رقم ملحق";
 const BRACKETS: [[&str; 2]; 4] = [["(", ")"], ["[", "]"], ["{", "}"], ["«", "»"]];
 
 pub fn runs_leftwards(text: &str) -> bool {
@@ -39,7 +41,8 @@ pub fn for_reading(line: Vec<Glyph>, is_page_leftwards: bool) -> Vec<Glyph> {
     let is_arabic = base.is_rtl() && seen.iter().any(|glyph| bidi_class(sign(glyph)) == BidiClass::AL);
     let signs = String::from_iter([if is_arabic { ARABIC_MARK } else { ' ' }].into_iter().chain(seen.iter().map(sign)));
     let by_byte = BidiInfo::new(&signs, Some(base)).levels;
-    let levels = Vec::from_iter(signs.char_indices().skip(1).map(|(at, _)| by_byte[at]));
+    let mut levels = Vec::from_iter(signs.char_indices().skip(1).map(|(at, _)| by_byte[at]));
+    join_numbers_to_their_words(&seen, &mut levels);
     let leftwards = seen.iter_mut().zip(&levels).filter(|(_, level)| level.is_rtl());
     mirror_brackets(leftwards.map(|(glyph, _)| &mut glyph.text).collect());
     let placed = BidiInfo::reorder_visual(&levels).into_iter().map(|at| {
@@ -50,6 +53,26 @@ pub fn for_reading(line: Vec<Glyph>, is_page_leftwards: bool) -> Vec<Glyph> {
         Glyph { text, start, end: next, ..*glyph }
     });
     placed.collect()
+}
+
+/// A number between a Latin word and such a one is printed alike whichever it goes with, so the word's meaning decides.
+fn join_numbers_to_their_words(seen: &[Glyph], levels: &mut [Level]) {
+    let is_of_a_number = |glyph: &Glyph| glyph.text.chars().all(|sign| sign.is_ascii_digit() || ".,".contains(sign));
+    for space in (1..seen.len()).filter(|&at| seen[at].text == " ") {
+        let start = space - seen[..space].iter().rev().take_while(|glyph| is_of_a_number(glyph)).count();
+        let is_figure = |at: usize| seen[at].text.starts_with(|first: char| first.is_ascii_digit());
+        if start == space || !is_figure(start) || !is_figure(space - 1) || levels[start] != Level::ltr() {
+            continue;
+        }
+        let letters = Vec::from_iter(seen[space + 1..].iter().take_while(|glyph| runs_leftwards(&glyph.text)));
+        let word = String::from_iter(letters.iter().rev().flat_map(|glyph| glyph.text.nfkc()));
+        // With an article or a preposition before it.
+        let is_it = |numbered| word.strip_suffix(numbered).is_some_and(|before| before.chars().count() <= 2);
+        if NUMBERED.split(' ').any(is_it) && (start == 0 || seen[start - 1].text == " ") {
+            levels[start..space].fill(Level::rtl().new_explicit_next_ltr().expect("it is the third level"));
+            levels[space] = Level::rtl();
+        }
+    }
 }
 
 /// With each vowel sign in its letter, and a space for each gap.

@@ -116,6 +116,7 @@ pub fn strike(glyphs: &mut [Glyph], rule: Rect) {
         (0.18..0.45).contains(&((glyph.start.y - rule.center().y) / glyph.size))
             && (rule.x0..rule.x1).contains(&glyph.middle().x)
             && glyph.direction.x > 0.99
+            && rule.height() <= (glyph.size / 9.0).max(2.0)
     };
     let crossed = Vec::from_iter(glyphs.iter_mut().filter(|glyph| is_crossed(glyph)));
     let begins = crossed.iter().any(|glyph| (glyph.start.x - rule.x0).abs() < glyph.size / 2.0);

@@ -31,7 +31,8 @@ const GLYPH_UNITS: f64 = 1000.0;
 const SHORTEST_COAT: f64 = 3.0;
 /// In points. Words can be read across a thinner line, such as a stamp's frame.
 const THINNEST_PEN: f64 = 5.0;
-const THICKEST_RULE: f64 = 2.0;
+/// That of letters of 72 points. A thicker one is a bar.
+const THICKEST_RULE: f64 = 7.2;
 /// A path with more steps is a drawing, whose strokes would take long to outline.
 const MOST_STROKES: usize = 2000;
 /// So often on a page is a thin stroke held against a letter. A page full of scribbles takes a tenth.

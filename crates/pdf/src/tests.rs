@@ -342,6 +342,8 @@ fn words_that_are_scribbled_out_with_a_thin_pen_are_left_out_and_those_that_can_
 fn words_that_run_from_right_to_left_are_read_so_in_whatever_order_they_are_drawn() {
     for (seen, meant) in [
         (".ברהב 5,100 םליש )רכושה(", "(השוכר) שילם 5,100 בהרב."),
+        ("The court cited 12 ףיעס in its ruling.", "The court cited סעיף 12 in its ruling."),
+        ("The court heard 12 םידע in all that week.", "The court heard 12 עדים in all that week."),
         ("םליש (רכושה)", "(השוכר) שילם"),
         ("They call it ןיד תיב in court.", "They call it בית דין in court."),
         ("רכושה תא Acme Inc העבת", "תבעה Acme Inc את השוכר"),
@@ -355,7 +357,7 @@ fn words_that_run_from_right_to_left_are_read_so_in_whatever_order_they_are_draw
 #[test]
 #[should_panic(expected = "left == right")]
 fn known_bug_1586_a_number_follows_hebrew_words_in_an_english_line() {
-    check_order("The court cited 12 ףיעס in its ruling.", "The court cited סעיף 12 in its ruling.");
+    check_order("The tenant lives at 12 לצרה in that town.", "The tenant lives at הרצל 12 in that town.");
 }
 
 fn check_order(seen: &str, meant: &str) {
@@ -415,6 +417,8 @@ fn words_with_a_line_through_them_say_so() {
     for pages in ruled.into_iter().chain([annotated("StrikeOut").pages]) {
         assert_eq!(pages, ["The [struck out: secret] is out.\n"]);
     }
+    let large = format!("2.5 0 0 2.5 -100 -1200 cm {SENTENCE} 94 702.5 30 1.1 re f");
+    assert_eq!(read(&large, 0), ["The [struck out: secret] is out.\n"]);
 }
 
 #[test]

@@ -98,9 +98,9 @@ impl Case {
 impl Key {
     /// Those under which the cases are that a mention may mean by their parties.
     pub fn named_by(mention: &Mention, citing: &Known) -> impl Iterator<Item = Self> {
-        let years = match mention.citation {
-            Some(_) => mention.year.map(|year| year..=year),
-            None => citing.year.map(|year| year.saturating_sub(1)..=year + 1),
+        let years = match mention.is_of_a_companion() {
+            false => mention.year.map(|year| year..=year),
+            true => citing.year.map(|year| year.saturating_sub(1)..=year + 1),
         };
         let years = years.into_iter().flatten();
         mention.caption.iter().cartesian_product(years).map(|(caption, year)| Self::Named(caption.clone(), year))
@@ -119,7 +119,7 @@ impl Cases {
         let named = Key::named_by(mention, citing).filter_map(|key| self.0.get(&key));
         let named = named.filter(|all| all.len() <= MOST_NAMESAKES).flatten();
         let mut meant = Meant { surely: self.in_table(mention, caption, citing), perhaps: Vec::new() };
-        if mention.citation.is_none() {
+        if mention.is_of_a_companion() {
             meant.surely.extend(named.filter(|case| case.shares_volume_with(citing)));
         } else if meant.surely.is_empty() {
             for case in named {

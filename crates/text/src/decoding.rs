@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::Encoding;
+use encoding_rs::{Encoding, WINDOWS_1252};
+use itertools::Itertools;
 
 use crate::garbled;
 
@@ -36,6 +37,14 @@ pub fn decode_declared<'a>(file: &'a [u8], name: Option<&str>) -> Option<Decoded
         None if str::from_utf8(file).is_ok() => encoding_rs::UTF_8,
         // No byte becomes more than three.
         None if !has_few_controls(file, 3 * file.len()) => return None,
+        None if is_a_mixture(file) => {
+            let runs = file
+                .utf8_chunks()
+                .map(|run| run.valid().to_owned() + &WINDOWS_1252.decode_without_bom_handling(run.invalid()).0);
+            let text = String::from_iter(runs);
+            let assumed = Some(WINDOWS_1252.name());
+            return has_few_controls(text.as_bytes(), text.len()).then(|| Decoded { text: text.into(), assumed });
+        }
         None => {
             let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
             detector.feed(file, true);
@@ -49,6 +58,20 @@ pub fn decode_declared<'a>(file: &'a [u8], name: Option<&str>) -> Option<Decoded
     has_few_controls(text.as_bytes(), text.len()).then_some(Decoded { text, assumed })
 }
 
+/// Whether it is Western text in UTF-8 with bytes of Windows text among it. A code page can look like UTF-8 here and there, as
+/// `É’` does, but not like its small accented letters or its punctuation.
+fn is_a_mixture(file: &[u8]) -> bool {
+    let wide = || file.utf8_chunks().flat_map(|run| run.valid().chars()).filter(|sign| !sign.is_ascii());
+    let strays: usize = file.utf8_chunks().map(|run| run.invalid().len()).sum();
+    // `IRMÃ»` would read `IRMû`.
+    let is_sure = |(before, sign, after): (char, char, char)| {
+        matches!(sign, '‐'..='…') || matches!(sign, 'à'..='ÿ') && (before.is_lowercase() || after.is_lowercase())
+    };
+    file.utf8_chunks().any(|run| [' '].into_iter().chain(run.valid().chars()).chain([' ']).tuple_windows().any(is_sure))
+        && (wide().all(|sign| matches!(sign, '\u{a0}'..='ſ' | '‐'..='™')) || wide().count() > 4 * strays)
+        && file.iter().filter(|byte| byte.is_ascii_alphabetic()).count() > strays
+}
+
 fn has_few_controls(bytes: &[u8], length: usize) -> bool {
     bytes.iter().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).nth(length / 100).is_none()
 }
@@ -58,8 +81,10 @@ impl Decoded<'_> {
     pub fn garbled_word(&self) -> Option<(usize, &str)> {
         self.assumed?;
         let opens_no_quote = !self.text.contains(['‘', '`', '\'']);
-        let is_garbled =
-            |word: &&str| garbled::is_misspelt(word) || opens_no_quote && garbled::must_close_a_quote(word);
+        let may_open_alike = self.text.contains(" ’");
+        let is_garbled = |word: &&str| {
+            garbled::is_misspelt(word) || opens_no_quote && garbled::must_close_a_quote(word, may_open_alike)
+        };
         let mut lines = (1..).zip(self.text.lines().flat_map(|line| line.split('\r')));
         lines.find_map(|(number, line)| Some((number, line.split([' ', '\t', ',', ';', '|', '"']).find(is_garbled)?)))
     }
@@ -86,6 +111,22 @@ mod tests {
     }
 
     #[test]
+    fn stray_bytes_of_windows_text_do_not_spoil_utf8() {
+        for (file, text) in [
+            (&b"Pe\xc3\xb1a \xa7 1"[..], "Peña § 1"),
+            (b"Dale\xe2\x80\x99s \xa7\xa7 1", "Dale’s §§ 1"),
+            (b"Jos\xc3\xa9 Pe\xf1a", "José Peña"),
+            (b"it\xe2\x80\x99s \xa7 5", "it’s § 5"),
+            (b"\xab\xa0lou\xe9\xa0\xbb", "«\u{a0}loué\u{a0}»"),
+            (b"A IRM\xc3\x92S de Jo\xe3o", "A IRMÃ’S de João"),
+            (b"\xabA minha IRM\xc3\xbb fez a a\xe7\xe3o", "«A minha IRMÃ» fez a ação"),
+        ] {
+            let decoded = decode(file).unwrap();
+            assert_eq!((&*decoded.text, decoded.garbled_word()), (text, None));
+        }
+    }
+
+    #[test]
     fn a_code_page_that_no_browser_knows_and_a_mixture_show_in_a_garbled_word() {
         let names = "José|Muñoz|Peña|García|López|Ramón|Rodríguez|O’Hare|Müller|François|Sánchez|Émile|“The end”|§ 5|\
             Martín|Joaquín|Víctor|Raúl|Jesús|Björn|Noël|Zoë|señor|acción";
@@ -100,7 +141,7 @@ mod tests {
             b"S\xa0nchez",
             b"Tom\xa0s",
         ];
-        let mixed = [&b"Jos\xc3\xa9 Pe\xf1a"[..], b"it\xe2\x80\x99s \xa7 5"];
+        let mixed = [&b"Jos\xc3\xa9 Pe\x96a"[..], b"it\xe2\x80\x99s Mu\xa4oz"];
         for name in macintosh.chain(dos.into_iter().chain(mixed).map(Vec::from)) {
             let file = [b"name,title\ra.txt,", &name[..], b" v. Ash\r"].concat();
             let decoded = decode(&file).unwrap();

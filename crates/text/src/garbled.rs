@@ -95,10 +95,18 @@ pub fn is_misspelt(word: &str) -> bool {
 }
 
 /// Whether it ends in a `’` that can be no apostrophe, as those of `tenants’`, `goin’` and `po’` are. A Macintosh has its í there.
-pub fn must_close_a_quote(word: &str) -> bool {
+/// In a text whose quotes `may_open_alike`, an English word may well have it.
+pub fn must_close_a_quote(word: &str, may_open_alike: bool) -> bool {
     let stem = word.trim_end_matches(['.', ':', '?', '!', ')']).strip_suffix('’');
     stem.is_some_and(|stem| {
-        stem.len() > 2 && stem.ends_with("qu") || ["all", "ah"].iter().any(|it| stem.eq_ignore_ascii_case(it))
+        let stem = stem.trim_start_matches(['(', '¿', '¡', 'À', 'Á']);
+        // A verb, such as `recibí`. `Tver’` and `mat’` are Russian.
+        let is_a_verb =
+            stem.len() > 2 && stem.ends_with(['b', 'c', 'd', 'g', 'v']) && stem.chars().all(char::is_lowercase);
+        let is_among = |words: &str| words.split(' ').any(|it| stem.eq_ignore_ascii_case(it));
+        stem.len() > 2 && stem.ends_with("qu")
+            || is_among("all ah")
+            || !may_open_alike && (is_a_verb || is_among("as s sal le cre"))
     })
 }
 

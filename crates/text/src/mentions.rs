@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::citations::{Citation, Cited, Volume, find_citations};
+use crate::citations::{Citation, Cited, Volume, find_citations, find_unreported};
 use crate::courts::Forum;
 use crate::words::{self, Word};
 
@@ -27,7 +27,7 @@ const MOST_WORDS_OF_A_PERSON: usize = 5;
 /// A place where a document cites a case.
 #[derive(Serialize, Deserialize)]
 pub struct Mention {
-    /// `None` for a companion case, which is cited as `ante` or `post`.
+    /// `None` for a companion case, which is cited as `ante` or `post`, and for one that is cited by its docket number.
     pub citation: Option<Citation>,
     pub caption: Option<Caption>,
     pub year: Option<u16>,
@@ -45,6 +45,13 @@ pub struct Mention {
 pub struct Caption {
     before: String,
     after: String,
+}
+
+impl Mention {
+    /// Whether it has only the citing ruling to tell its court and its year by.
+    pub fn is_of_a_companion(&self) -> bool {
+        self.citation.is_none() && (self.year.is_none() || self.forum == Forum::default())
+    }
 }
 
 impl Caption {
@@ -123,6 +130,7 @@ pub fn read(
     let (own, others): (Vec<_>, Vec<_>) = find_citations(text).into_iter().partition(|cited| cited.is_own);
     let (inner, outer): (Vec<_>, Vec<_>) = others.into_iter().partition(is_within);
     let mut mentions = of(&inner, false);
+    mentions.extend(of(&find_unreported(text).into_iter().filter(is_within).collect_vec(), false));
     let forms = |it: &Mention| {
         [None, it.caption.clone().map(|name| (name, it.year, it.forum.clone()))]
             .map(|named| (it.citation.clone(), named))

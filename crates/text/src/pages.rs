@@ -22,7 +22,7 @@ pub fn seams(words: &[Word]) -> Vec<(usize, usize)> {
         let heads = margins(next.split_inclusive(Word::ends_line).take(HEAD_LINES));
         let (feet, heads) = (feet.collect_vec(), heads.collect_vec());
         let of_body = feet.iter().copied().chain(footnote_starts(page)).cartesian_product(heads);
-        let of_notes = feet.iter().copied().cartesian_product(ruled(next));
+        let of_notes = feet.iter().copied().cartesian_product(rests_of_a_note(page, next));
         let within = of_body.chain(of_notes).filter(|&(end, start)| end > 0 && start < next.len());
         seams.extend(within.map(|(end, start)| (first + end - 1, first + page.len() + start)));
         first += page.len();
@@ -51,6 +51,19 @@ fn footnote_starts(page: &[Word]) -> Vec<usize> {
     };
     let ruled = ruled(page);
     if ruled.is_empty() { last_lines(page).filter(is_numbered).take(FOOTNOTE_STARTS).collect() } else { ruled }
+}
+
+/// After a rule, or else where a line takes up a sentence though the line above has ended one.
+fn rests_of_a_note(page: &[Word], next: &[Word]) -> Vec<usize> {
+    let ruled = ruled(next);
+    if !ruled.is_empty() || footnote_starts(page).is_empty() {
+        return ruled;
+    }
+    let takes_up = |&at: &usize| {
+        let (above, first) = (&next[at - 1], &next[at]);
+        above.gap.starts_with('.') && above.text.len() > 3 && first.is_letters() && !first.is_capitalised()
+    };
+    last_lines(next).filter(takes_up).take(FOOTNOTE_STARTS).collect()
 }
 
 fn ruled(page: &[Word]) -> Vec<usize> {

@@ -189,10 +189,27 @@ fn break_between([word, next]: &[Word; 2]) -> Option<Break> {
     }
 }
 
+/// The words after which a remark such as `[struck out: he]` begins or ends. Its brackets are not a quotation's, and join nothing.
+fn edges_of_remarks(words: &[Word]) -> Vec<usize> {
+    let (mut edges, mut open) = (Vec::new(), 0_usize);
+    for (at, [word, next]) in words.array_windows().enumerate() {
+        let is_remark = matches!((&*word.text, &*next.text), ("struck", "out") | ("perhaps", "hidden"));
+        if is_remark && word.before.ends_with('[') && next.gap.starts_with(':') {
+            edges.extend(at.checked_sub(1));
+            open = 1;
+        } else if open > 0 {
+            open = (open + word.gap.matches('[').count()).saturating_sub(word.gap.matches(']').count());
+            edges.extend((open == 0).then_some(at));
+        }
+    }
+    edges
+}
+
 /// A document's other words decide whether a line's end broke one, as in `ob-` `tained`, or lies between two, as in
 /// `well-` `known`.
 fn joins(words: &[Word]) -> Vec<Join> {
-    let breaks: Vec<_> = words.array_windows().map(break_between).chain([None]).collect();
+    let mut breaks: Vec<_> = words.array_windows().map(break_between).chain([None]).collect();
+    edges_of_remarks(words).into_iter().for_each(|at| breaks[at] = None);
     let ends = |at: usize| breaks[at].is_none() || words[at + 1].is_capitalised();
     let is_whole = |at: usize| ends(at) && at.checked_sub(1).is_none_or(ends);
     let whole: HashSet<&str> = (0..words.len()).filter(|&at| is_whole(at)).map(|at| &*words[at].text).collect();

@@ -322,21 +322,38 @@ fn a_phrase_is_found_across_a_mark_after_a_space_and_in_a_footnote_that_goes_on(
             "We\nagree.\n——————\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\n——————\nrule, see above.",
             "hearsay rule",
         ),
+        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\nrule, see above.", "hearsay rule"),
     ]);
     assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
+#[should_panic = "it is no match"]
+fn known_bug_400_a_phrase_is_found_across_a_mark_whose_note_is_not_there() {
+    assert!(missed(&[("He had counsel 2 at trial.", "counsel at trial")]).is_empty(), "it is no match");
 }
 
 #[test]
 fn a_phrase_that_no_reading_has_in_a_row_is_a_near_miss_and_is_not_denied() {
     for (text, phrase) in [
         ("He had counsel 2 at trial.", "\"counsel at trial\""),
-        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\nrule, see above.", "\"hearsay rule\""),
+        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere\nrule, see above.", "\"hearsay rule\""),
     ] {
         let mut shelf = opinions();
         shelf.put("paper", text);
         let (near, _) = shelf.ask_for(&shelf.index(LAYOUT), &Question::typed(phrase), Some(Doubt::Apart));
         assert_eq!(Vec::from_iter(near.iter().map(|hit| hit.0)), ["paper"], "{phrase}");
     }
+}
+
+#[test]
+fn a_word_is_found_that_touches_a_struck_one() {
+    let missed = missed(&[
+        ("Then [struck out: he]Okafor shall pay.", "Okafor shall pay"),
+        ("It is due to Ms. Wu[struck out: Smith] today.", "due to Ms. Wu"),
+        ("Then [struck out: [t]hey or I]Ng signs, and [r]etaliates.", "Ng signs and retaliates"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
 }
 
 #[test]
@@ -526,6 +543,23 @@ fn citing<'a>(shelf: &'a Shelf, name: &str, doubt: Option<Doubt>) -> Vec<&'a str
 }
 
 #[test]
+fn a_slip_opinion_is_cited_by_its_docket_number_and_any_across_a_mails_quoted_line() {
+    for (cited, is_match) in [
+        ("Alder v. Reyes, No. 08-1 (U.S. Mar. 31, 2010).", true),
+        ("“So.” Alder v. Reyes, No. 08-1, slip op. at 7–8 n.6 (U.S. Mar. 31, 2010) [page 1]", true),
+        ("> It is that of Alder v. Reyes, 559\n> U.S. 356 (2010), which binds.", true),
+        ("> It is that of Alder v.\n> Reyes, 559 U.S. 356\n> (2010), which binds.", true),
+        ("Alder v. Reyes, No. 07-55 (9th Cir. Jan. 4, 2010).", false),
+        ("Alder v. Reyes, No. 08-1 (U.S. Mar. 31, 2009).", false),
+    ] {
+        let mut shelf = Shelf::default();
+        shelf.put_case("ruling", "Alder v. Reyes", 2010, &[], "Affirmed.");
+        shelf.put("brief", cited);
+        assert_eq!(citing(&shelf, "ruling", None) == ["brief"], is_match, "{cited}");
+    }
+}
+
+#[test]
 fn each_copy_of_a_ruling_is_cited_and_two_rulings_of_one_name_are_only_near_misses() {
     let case = |docket, day| Case {
         title: Some("Orr v. Lunt".into()),
@@ -634,14 +668,17 @@ fn a_macintosh_text_with_one_accent_is_read_or_called_garbled() {
 fn a_macintosh_accent_does_not_pass_for_the_end_of_a_quote_that_never_began() {
     let is_garbled = |file: &[u8]| lanternfold_text::decode(file).unwrap().garbled_word().is_some();
     assert!(is_garbled(b"Firme aqu\x92\r") && is_garbled(b"Vive all\x92.\r"));
+    assert!(is_garbled(b"Firme as\x92\r") && is_garbled(b"S\x92, lo recib\x92.\r") && is_garbled(b"Yo lo ped\x92\r"));
+    assert!(!is_garbled(b"He said \x92good\x92.\r") && !is_garbled(b"Goin\x92 to Tver\x92 for Rios\x92 ol\x92 car\r"));
+    assert!(is_garbled(b"El \x92ndice, aqu\x92\r") && !is_garbled(b"Kovac\x92 lease with Acme Inc\x92\r"));
     assert!(!is_garbled(b"He said \x91that is all\x92.\r") && !is_garbled(b"The tenants\x92 rent\r"));
 }
 
 #[test]
 #[should_panic = "it was misread in silence"]
 fn known_bug_1118_a_macintosh_accent_passes_for_an_apostrophe() {
-    let decoded = lanternfold_text::decode(b"Firme as\x92\r").unwrap();
-    assert!(decoded.text.contains("así") || decoded.garbled_word().is_some(), "it was misread in silence");
+    let decoded = lanternfold_text::decode(b"Vive en Par\x92s\r").unwrap();
+    assert!(decoded.text.contains("París") || decoded.garbled_word().is_some(), "it was misread in silence");
 }
 
 #[test]

@@ -192,3 +192,15 @@ fn documents_are_counted_until_they_have_been_read() {
     add(&mut index, Scratch::MEMORY, [document(0, 1, "one", "A lease.")], &[(0, "two")]);
     assert_eq!(count(&index), 1);
 }
+
+#[test]
+#[should_panic = "it is taken for a citer"]
+fn known_bug_1109_the_parties_of_a_long_title_are_compared() {
+    let mut index = index_of([document(EVERYBODY, 1, "brief", "See Kemp v. Lusk, 900 F.2d 250 (1990).")]);
+    let mut ruling = document(EVERYBODY, 2, "ruling", "Affirmed.");
+    let (title, citations) = (Some(format!("Vale v. Orr{}", ", Orr".repeat(70))), vec!["900 F.2d 250".into()]);
+    ruling.case = Case { title, year: Some(1990), citations, ..ruling.case };
+    add(&mut index, Scratch::MEMORY, [ruling], &[]);
+    let plan = SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, "ruling", &[], 24);
+    assert!(answer(&index, &plan).0.is_empty(), "it is taken for a citer");
+}

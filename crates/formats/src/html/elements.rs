@@ -8,6 +8,7 @@ use simplecss::Declaration;
 use super::selectors::{Children, Family, Passed};
 use super::sheets::{Sheets, declarations, hides};
 use super::{BLOCKS, is_one_of};
+use crate::pictures;
 use crate::prose::Look;
 use crate::signs::SignFont;
 
@@ -38,6 +39,8 @@ pub struct Element {
     may_be_hidden: bool,
     /// Neither it nor anything within it is laid out.
     pub is_gone: bool,
+    /// It is a box of its own, whose words do not run into its neighbours'.
+    pub is_apart: bool,
     pub look: Look,
     /// The colour of its letters, as it is written.
     ink: Option<String>,
@@ -56,6 +59,8 @@ pub struct Elements<'a> {
     /// What the page and each of its elements has in it, as far as this reading or an earlier one has come.
     pub families: Vec<Family>,
     begun: usize,
+    /// A number for each name.
+    names: BTreeMap<String, u32>,
     /// The outermost first.
     pub open: Vec<Element>,
 }
@@ -73,13 +78,32 @@ impl Element {
         is_one_of(EMPTY, &self.name)
     }
 
+    /// By how many points it is moved up within its line.
+    fn lift(&self) -> Option<f64> {
+        let length = |name| self.style(name).and_then(pictures::points);
+        let shift = length("top").map(|top| -top).or(length("bottom"));
+        length("vertical-align").or(shift.filter(|_| self.style("position") == Some("relative")))
+    }
+
     fn inherit(&mut self, parent: Option<&Self>) {
         let (is_outer_gone, outer) = parent.map(|parent| (parent.is_gone, parent.look)).unwrap_or_default();
         // A page that hides all of itself shows it by a script.
         let can_hide = !is_one_of("html body", &self.name);
         let is_closed = self.get("hidden").is_some() || self.name == "dialog" && self.get("open").is_none();
-        let is_gone = self.style("display").map_or(is_closed, |display| display == "none");
+        let is_gone = self.style("display").map_or(is_closed, |display| display == "none") || is_put_away(&self.style);
         self.is_gone = is_outer_gone || is_one_of(UNSEEN, &self.name) || is_gone && can_hide;
+        let display = self.style("display").unwrap_or_default();
+        let is_an_item = parent
+            .and_then(|it| it.style("display"))
+            .is_some_and(|it| is_one_of("flex grid inline-flex inline-grid", it));
+        // Without a width it may be one letter of a word, as a large first one is.
+        let is_wider = |least| {
+            let width = self.style("width").filter(|&width| width != "auto");
+            width.is_some_and(|width| pictures::points(width).is_none_or(|points| points > least))
+        };
+        let is_a_box =
+            display.starts_with("inline-") && is_wider(24.0) || self.style("float") == Some("left") && is_wider(96.0);
+        self.is_apart = display == "table-cell" || is_an_item || is_a_box || self.style("float") == Some("right");
         let is_invisible = self.style("visibility").filter(|_| can_hide).map(|it| is_one_of("hidden collapse", it));
         // Only for a highlight on a few words. What is within a block may well have another colour.
         let inherited = parent.filter(|it| is_one_of("font span", &it.name)).and_then(|it| it.ink.as_deref());
@@ -88,14 +112,18 @@ impl Element {
             .ink
             .as_deref()
             .filter(|ink| is_one_of("font mark span", &self.name) && !is_one_of("inherit initial unset", ink));
+        // A script may fade it in, or what is within it have a size of its own, as is usual for a block.
+        let is_nought = |name| self.style(name).and_then(pictures::points) == Some(0.0);
+        let is_faded = is_one_of("font span", &self.name) && (is_nought("opacity") || is_nought("font-size"));
         let has_line = self.style("text-decoration").map(|lines| lines.split(' ').any(|line| line == "line-through"));
         self.look = Look {
             is_hidden: self.is_gone
                 || is_invisible.unwrap_or(outer.is_hidden)
                 || ink.is_some() && ink == self.style("background"),
-            may_be_hidden: outer.may_be_hidden || self.may_be_hidden && can_hide,
+            may_be_hidden: outer.may_be_hidden || self.may_be_hidden && can_hide || is_faded,
             is_struck: outer.is_struck || has_line.unwrap_or(is_one_of("del s strike", &self.name)),
             is_raised: outer.is_raised || self.name == "sup" || self.style("vertical-align") == Some("super"),
+            is_lifted: outer.is_lifted || self.lift().is_some_and(Look::lifts),
             font: self.style("font-family").or(self.get("face")).map_or(outer.font, SignFont::named),
         };
     }
@@ -103,7 +131,8 @@ impl Element {
 
 impl<'a> Elements<'a> {
     pub fn new(sheets: &'a Sheets, families: Vec<Family>) -> Self {
-        Self { sheets, outermost: Children::of(families.first().copied()), families, begun: 0, open: Vec::new() }
+        let outermost = Children::of(families.first().copied());
+        Self { sheets, outermost, families, begun: 0, names: BTreeMap::new(), open: Vec::new() }
     }
 
     /// How many stay open when this tag comes.
@@ -151,12 +180,15 @@ impl<'a> Elements<'a> {
         self.families.resize(self.families.len().max(number + 1), Family::default());
         self.families[self.open.last().map_or(0, |parent| parent.number)].children = siblings.count as u32;
         *self.siblings() = siblings;
+        let (count, family) = (self.names.len() as u32, &mut self.families[number]);
+        family.namesakes = *self.names.entry(element.name.clone()).or_insert(count);
+        (family.depth, family.links) = (self.open.len() as u16, self.sheets.selectors.links_of(&passed));
 
         let (style, hiding) = (self.style(&element, &passed, true), self.style(&element, &passed, false));
         let may_be_hidden = ["display", "visibility"].into_iter().any(|name| {
             let is_closed = name == "display" && element.get("hidden").is_some();
-            hiding.get(name) != style.get(name) && hiding.get(name).map_or(is_closed, |value| hides(value))
-        });
+            hiding.get(name) != style.get(name) && hiding.get(name).map_or(is_closed, |value| hides(name, value))
+        }) || is_put_away(&hiding) && !is_put_away(&style);
         self.reopen([Element { style, may_be_hidden, passed, ..element }].into_iter());
     }
 
@@ -188,4 +220,20 @@ impl<'a> Elements<'a> {
     fn siblings(&mut self) -> &mut Children {
         self.open.last_mut().map_or(&mut self.outermost, |parent| &mut parent.children)
     }
+}
+
+/// Whether it lies far beyond the screen's left edge, or is clipped to nothing, as words for the blind are.
+fn is_put_away(style: &BTreeMap<String, String>) -> bool {
+    let [is_placed, is_far, is_clipped] =
+        ["position", "left", "clip"].map(|name| style.get(name).is_some_and(|value| hides(name, value)));
+    let points = |name| style.get(name).map(|length: &String| pictures::points(length));
+    // A strip of slides reaches back onto the screen.
+    let ends_there = match (points("left").flatten(), points("width")) {
+        (Some(left), Some(Some(width))) => left + width <= 0.0,
+        (_, width) => width.is_none() || style["width"] == "auto",
+    };
+    let is_set = |name: &&str| style.get(*name).is_some_and(|value| !is_one_of("auto none", value));
+    let may_come_back = ["right", "inset", "transform"].iter().any(is_set)
+        || ["margin-left", "padding-left"].into_iter().filter(is_set).any(|name| points(name) != Some(Some(0.0)));
+    is_placed && (is_far && ends_there && !may_come_back || is_clipped)
 }

@@ -4,6 +4,8 @@ mod elements;
 mod selectors;
 mod sheets;
 
+use std::borrow::Cow;
+
 use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 use mail_parser::decoders::base64::base64_decode;
 
@@ -18,6 +20,8 @@ const BLOCKS: &str = "address article aside blockquote body caption center dd de
     figure footer form h1 h2 h3 h4 h5 h6 header hr html legend li main nav ol p pre section summary table ul";
 /// A page may begin with one of these too.
 const OTHER_STARTS: &str = "a b br em font head i img link meta script span strong style title u";
+/// What is in these is not read for tags.
+const RAW: &str = "iframe noscript script style textarea title";
 /// A picture of unknown size is taken for an ornament if it is called one of these.
 const ORNAMENTS: &str = "arrow avatar badge banner bullet button crest icon logo pixel seal signature spacer .svg";
 
@@ -42,14 +46,16 @@ pub fn begins(start: &[u8]) -> bool {
     if !matches!(start, [b'<', ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
         return false;
     }
-    let start = encoding_rs::UTF_8.decode(&start[..start.len().min(4096)]).0.to_ascii_lowercase();
+    let start = encoding_rs::UTF_8.decode(start).0.to_ascii_lowercase();
     let mut rest = start.trim_start();
     while let Some((_, end)) = [("<?", "?>"), ("<!--", "-->")].iter().find(|(opening, _)| rest.starts_with(opening)) {
         rest = rest.split_once(end).map_or("", |(_, after)| after.trim_start());
     }
     let mut words = rest.strip_prefix('<').unwrap_or_default().split([' ', '\t', '\r', '\n', '/', '>']);
     match words.next().unwrap_or_default() {
-        "!doctype" => words.next() == Some("html"),
+        "!doctype" => words.find(|word| !word.is_empty()) == Some("html"),
+        // The SEC wraps its filings so.
+        "document" | "sec-document" => rest.contains("\n<html"),
         name => is_one_of(BLOCKS, name) || is_one_of(OTHER_STARTS, name),
     }
 }
@@ -81,6 +87,31 @@ fn tokens(page: &str) -> impl Iterator<Item = Token> {
     Tokenizer::new_with_emitter(page, emitter).flatten()
 }
 
+/// In XHTML `<title/>` is empty. The tokenizer would take all that follows for its text.
+fn with_ends(page: &str) -> Cow<'_, str> {
+    let (small, mut ends) = (page.to_ascii_lowercase(), Vec::new());
+    for name in RAW.split(' ') {
+        let tags = small.match_indices(name).map(|(at, _)| at);
+        let mut tags = tags.filter(|&at| small[..at].ends_with('<') || small[..at].ends_with("</")).peekable();
+        while let Some(at) = tags.next() {
+            let next = tags.peek().copied().unwrap_or(small.len());
+            let end = small[at..next].find('>').map(|end| at + end + 1);
+            let is_unended = |&end: &usize| small[..end].ends_with("/>") && !small[..next].ends_with("</");
+            ends.extend(end.filter(is_unended).map(|end| (end, name)));
+        }
+    }
+    if ends.is_empty() {
+        return page.into();
+    }
+    ends.sort_unstable();
+    let (mut whole, mut start) = (String::new(), 0);
+    for (end, name) in ends {
+        whole.extend([&page[start..end], "</", name, ">"]);
+        start = end;
+    }
+    (whole + &page[start..]).into()
+}
+
 /// All of them, wherever they stand.
 fn sheets_of(page: &str) -> Sheets {
     let (mut sheets, mut holds, mut templates) = (Sheets::default(), Truth::No, 0_usize);
@@ -101,9 +132,11 @@ fn sheets_of(page: &str) -> Sheets {
 }
 
 pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
+    let page = &*with_ends(page);
     let (sheets, mut families) = (sheets_of(page), Vec::new());
     if sheets.selectors.looks_ahead() {
-        families = read_with(Elements::new(&Sheets::default(), families), page, &mut Prose::default(), is_mail);
+        families = read_with(Elements::new(&sheets, families), page, &mut Prose::default(), is_mail);
+        sheets.selectors.settle(&mut families);
     }
     read_with(Elements::new(&sheets, families), page, prose, is_mail);
 }
@@ -167,7 +200,8 @@ impl Reader<'_> {
         if !self.elements.is_gone() {
             self.show(depth);
         }
-        if tag.self_closing || self.elements.open[depth].is_empty() {
+        let element = &self.elements.open[depth];
+        if tag.self_closing && !is_one_of(RAW, &element.name) || element.is_empty() {
             self.close_to(depth);
         }
     }
@@ -175,6 +209,9 @@ impl Reader<'_> {
     /// Whatever the element at this place shows of its own.
     fn show(&mut self, at: usize) {
         let element = &self.elements.open[at];
+        if element.is_apart {
+            self.prose.gap(Gap::Space);
+        }
         match &*element.name {
             "br" => self.prose.break_line(),
             "tr" => self.prose.break_row(),
@@ -265,6 +302,9 @@ impl Reader<'_> {
         let is_cell = closed.iter().any(|it| is_one_of("td th", &it.name));
         for element in closed.iter().rev().filter(|element| !element.is_gone) {
             self.prose.look = element.look;
+            if element.is_apart {
+                self.prose.gap(Gap::Space);
+            }
             match &*element.name {
                 "tr" => self.prose.break_row(),
                 "rt" | "textarea" | "button" => self.prose.gap(Gap::Space),
@@ -291,5 +331,8 @@ impl Reader<'_> {
 }
 
 fn is_block(element: &Element) -> bool {
-    is_one_of(BLOCKS, &element.name) || element.style("display") == Some("block")
+    is_one_of(BLOCKS, &element.name)
+        || element
+            .style("display")
+            .is_some_and(|display| is_one_of("block flex grid flow-root list-item table table-row", display))
 }

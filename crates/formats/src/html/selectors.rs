@@ -1,7 +1,8 @@
 //! Which selectors match each element of a page, worked out as its start tag goes by.
 //!
 //! A selector is a chain of steps, each of which tests one element. An element notes the steps that it has passed, and
-//! later ones look those up. So no selector is ever tried again from its start.
+//! later ones look those up. So no selector is ever tried again from its start. What a test must know of later elements comes
+//! from an earlier reading of the page, as a [`Family`].
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,8 @@ use super::is_one_of;
 /// Of functions within functions.
 const MOST_NESTING: usize = 8;
 /// Nobody has touched the page, and no rule for a part of an element is one for the element.
-const NEVER: &str = "hover active focus focus-within focus-visible target visited before after first-line first-letter";
+const NEVER: &str = "hover active focus focus-within focus-visible target visited before after first-line first-letter \
+    host host-context fullscreen modal popover-open autofill user-invalid user-valid";
 /// The specificity of one id, one class and one name.
 const WEIGHTS: [u64; 3] = [1 << 40, 1 << 20, 1];
 
@@ -26,13 +28,26 @@ pub enum Truth {
 
 /// The steps of all of a page's selectors, each after those that it refers to.
 #[derive(Default)]
-pub struct Selectors(Vec<Vec<Test>>);
+pub struct Selectors {
+    steps: Vec<Vec<Test>>,
+    /// The steps within `:has()`, in the order in which they are written. Each has a bit in [`Family::links`].
+    links: Vec<Link>,
+}
+
+/// Some relative of this kind must pass this step, and then have the next link too, unless this is the last.
+struct Link {
+    sign: char,
+    step: usize,
+    is_last: bool,
+}
 
 /// One of them.
 #[derive(Clone, Copy)]
 pub struct Selector {
     last_step: usize,
     pub specificity: u64,
+    /// It picks its elements by a name or an attribute, and so not all of a page.
+    pub is_narrow: bool,
 }
 
 /// The steps that some elements have passed.
@@ -54,6 +69,12 @@ pub struct Children {
 pub struct Family {
     pub children: u32,
     pub has_text: bool,
+    /// How many elements it is within.
+    pub depth: u16,
+    /// A number for its name. Once [settled](Selectors::settle), its place from the last of that name.
+    pub namesakes: u32,
+    /// The links whose steps it passes. Once settled, those that it has.
+    pub links: u64,
 }
 
 enum Test {
@@ -66,7 +87,10 @@ enum Test {
     /// Its place is `a n + b` for some n.
     Place(Counting, i64, i64),
     OnlyChild,
+    OnlyOfItsName,
     Empty,
+    /// Any of these links.
+    Has(u64),
     Any(Vec<Selector>),
     None(Vec<Selector>),
 }
@@ -76,6 +100,7 @@ enum Counting {
     FromFirst,
     FromLast,
     OfItsName,
+    FromLastOfItsName,
 }
 
 impl Truth {
@@ -113,10 +138,36 @@ impl Selectors {
 
     /// Whether any needs to know what an element has in it in the end.
     pub fn looks_ahead(&self) -> bool {
-        self.0
-            .iter()
-            .flatten()
-            .any(|test| matches!(test, Test::Place(Counting::FromLast, ..) | Test::OnlyChild | Test::Empty))
+        self.steps.iter().flatten().any(Test::looks_ahead)
+    }
+
+    /// For [`Family::links`].
+    pub fn links_of(&self, passed: &Passed) -> u64 {
+        self.mask(|link| passed.step(link.step) == Truth::Yes)
+    }
+
+    fn mask(&self, is_in: impl Fn(&Link) -> bool) -> u64 {
+        self.links.iter().enumerate().map(|(at, link)| u64::from(is_in(link)) << at).sum()
+    }
+
+    /// Works out what follows each element of a whole page, from the last to the first.
+    pub fn settle(&self, families: &mut [Family]) {
+        /// Of the later siblings, the links that the next one completes, that any does, and that any or one within it does.
+        #[derive(Default)]
+        struct Later(u64, u64, u64, BTreeMap<u32, u32>);
+        let [within, child, next, sibling] = [' ', '>', '+', '~'].map(|sign| self.mask(|link| link.sign == sign));
+        let (last, mut by_depth) = (self.mask(|link| link.is_last), Vec::<Later>::new());
+        for family in families.iter_mut().skip(1).rev() {
+            by_depth.resize_with(usize::from(family.depth) + 2, Later::default);
+            let Later(_, children, descendants, _) = by_depth.pop().unwrap_or_default();
+            let later = &mut by_depth[usize::from(family.depth)];
+            let has = descendants & within | children & child | later.0 & next | later.1 & sibling;
+            let completed = family.links & (has >> 1 | last);
+            (later.0, later.1, later.2) = (completed, later.1 | completed, later.2 | completed | descendants);
+            let namesakes = later.3.entry(family.namesakes).or_default();
+            *namesakes += 1;
+            (family.links, family.namesakes) = (has, *namesakes);
+        }
     }
 
     /// Tests an element within the `outer` ones, and adds it to its `siblings`.
@@ -124,7 +175,7 @@ impl Selectors {
         siblings.count += 1;
         *siblings.by_name.entry(element.name.clone()).or_default() += 1;
         let mut passed = Passed::default();
-        for (step, tests) in self.0.iter().enumerate() {
+        for (step, tests) in self.steps.iter().enumerate() {
             let mut each = tests.iter().map(|test| test.of(element, &passed, outer, siblings));
             let least = each.try_fold(Truth::Yes, |least, truth| (truth > Truth::No).then(|| least.min(truth)));
             passed.0.extend(least.map(|truth| (step, truth)));
@@ -147,24 +198,58 @@ impl Selectors {
     fn chain(&mut self, rest: &mut &str, nesting: usize) -> Option<Selector> {
         let (mut relative, mut specificity) = (None, 0_u64);
         loop {
-            *rest = rest.trim_start();
-            let mut tests = Vec::new();
-            while rest.starts_with(|sign: char| !sign.is_whitespace() && !",)>+~".contains(sign)) {
-                let (test, weight) = self.test_in(rest, nesting)?;
-                tests.push(test);
-                specificity = specificity.saturating_add(weight);
-            }
-            tests.first()?;
-            tests.extend(relative);
-            self.0.push(tests);
-            let last_step = self.0.len() - 1;
-            *rest = rest.trim_start();
+            let selector = self.step(rest, nesting, relative)?;
+            specificity = specificity.saturating_add(selector.specificity);
             if rest.is_empty() || rest.starts_with([',', ')']) {
-                return Some(Selector { last_step, specificity });
+                return Some(Selector { specificity, ..selector });
             }
-            let sign = ['>', '+', '~'].into_iter().find(|sign| take(rest, sign.encode_utf8(&mut [0])));
-            relative = Some(Test::Relative(sign.unwrap_or(' '), last_step));
+            relative = Some(Test::Relative(sign(rest), selector.last_step));
         }
+    }
+
+    /// The tests of one element.
+    fn step(&mut self, rest: &mut &str, nesting: usize, relative: Option<Test>) -> Option<Selector> {
+        *rest = rest.trim_start();
+        let (mut tests, mut specificity) = (Vec::new(), 0_u64);
+        while rest.starts_with(|sign: char| !sign.is_whitespace() && !",)>+~".contains(sign)) {
+            let (test, weight) = self.test_in(rest, nesting)?;
+            tests.push(test);
+            specificity = specificity.saturating_add(weight);
+        }
+        tests.first()?;
+        let is_narrow = tests.iter().any(|test| matches!(test, Test::Name(_) | Test::Attribute(..)));
+        tests.extend(relative);
+        self.steps.push(tests);
+        *rest = rest.trim_start();
+        Some(Selector { last_step: self.steps.len() - 1, specificity, is_narrow })
+    }
+
+    /// What follows `:has(`, and its specificity.
+    fn has(&mut self, rest: &mut &str, nesting: usize) -> Option<(Test, u64)> {
+        let (first_step, mut links, mut firsts, mut weight, mut most) =
+            (self.steps.len(), Vec::new(), vec![0], 0_u64, 0);
+        loop {
+            *rest = rest.trim_start();
+            let (sign, selector) = (sign(rest), self.step(rest, nesting, None)?);
+            links.push(Link { sign, step: selector.last_step, is_last: rest.starts_with([',', ')']) });
+            weight = weight.saturating_add(selector.specificity);
+            most = most.max(weight);
+            if take(rest, ")") {
+                break;
+            } else if take(rest, ",") {
+                firsts.push(links.len());
+                weight = 0;
+            }
+        }
+        let is_unknown = |test: &Test| test.looks_ahead() || matches!(test, Test::Fixed(Truth::Perhaps));
+        if self.steps[first_step..].iter().flatten().any(is_unknown)
+            || self.links.len() + links.len() > u64::BITS as usize
+        {
+            return Some((Test::Fixed(Truth::Perhaps), most));
+        }
+        let mask = firsts.iter().map(|first| 1 << (self.links.len() + first)).sum();
+        self.links.append(&mut links);
+        Some((Test::Has(mask), most))
     }
 
     /// The next test, and its specificity.
@@ -180,13 +265,20 @@ impl Selectors {
             (attribute(rest)?, of_class)
         } else if take(rest, ":") {
             let (is_part, name) = (take(rest, ":"), word(rest)?.to_ascii_lowercase());
+            if name == "has" && nesting < MOST_NESTING && take(rest, "(") {
+                return self.has(rest, nesting + 1);
+            }
             if is_one_of("not is where", &name) && nesting < MOST_NESTING && take(rest, "(") {
                 let list = self.list(rest, nesting + 1).filter(|_| take(rest, ")"))?;
                 let weight = list.iter().map(|it| it.specificity).max().filter(|_| name != "where");
                 return Some((if name == "not" { Test::None(list) } else { Test::Any(list) }, weight.unwrap_or(0)));
             }
             let argument = bracketed(rest)?;
-            let test = if is_part || is_one_of(NEVER, &name) { Test::Fixed(Truth::No) } else { state(&name, argument) };
+            let test = if is_part || name.starts_with('-') || is_one_of(NEVER, &name) {
+                Test::Fixed(Truth::No)
+            } else {
+                state(&name, argument)
+            };
             (test, of_class)
         } else {
             (Test::Name(word(rest)?), of_name)
@@ -195,6 +287,17 @@ impl Selectors {
 }
 
 impl Test {
+    fn looks_ahead(&self) -> bool {
+        matches!(
+            self,
+            Self::Place(Counting::FromLast | Counting::FromLastOfItsName, ..)
+                | Self::OnlyChild
+                | Self::OnlyOfItsName
+                | Self::Empty
+                | Self::Has(_)
+        )
+    }
+
     fn of(&self, element: &Element, passed: &Passed, outer: &[Element], siblings: &Children) -> Truth {
         let any = |list: &[Selector]| list.iter().map(|&it| passed.has(it)).max().unwrap_or_default();
         match *self {
@@ -216,11 +319,16 @@ impl Test {
                         siblings.total.and_then(|total| (total.children as usize + 1).checked_sub(siblings.count))
                     }
                     Counting::OfItsName => siblings.by_name.get(&element.name).copied(),
+                    Counting::FromLastOfItsName => element.children.total.map(|own| own.namesakes as usize),
                 };
                 let is_reached = |gap: i64| gap == 0 || gap.signum() == a.signum() && gap % a == 0;
                 place.map_or(Truth::Perhaps, |place| Truth::of(is_reached(place as i64 - b)))
             }
             Self::OnlyChild => siblings.total.map_or(Truth::Perhaps, |total| Truth::of(total.children == 1)),
+            Self::OnlyOfItsName => element.children.total.map_or(Truth::Perhaps, |own| {
+                Truth::of(own.namesakes == 1 && siblings.by_name.get(&element.name) == Some(&1))
+            }),
+            Self::Has(links) => element.children.total.map_or(Truth::Perhaps, |own| Truth::of(own.links & links != 0)),
             Self::Empty => {
                 element.children.total.map_or(Truth::Perhaps, |it| Truth::of(it.children == 0 && !it.has_text))
             }
@@ -254,6 +362,11 @@ fn state(name: &str, argument: &str) -> Test {
         "only-child" => Test::OnlyChild,
         "empty" => Test::Empty,
         "first-of-type" => Test::Place(Counting::OfItsName, 0, 1),
+        "last-of-type" => Test::Place(Counting::FromLastOfItsName, 0, 1),
+        "only-of-type" => Test::OnlyOfItsName,
+        "nth-last-of-type" => place(Counting::FromLastOfItsName),
+        // As it is once the page's scripts have run.
+        "defined" => Test::Fixed(Truth::Yes),
         "nth-child" => place(Counting::FromFirst),
         "nth-last-child" => place(Counting::FromLast),
         "nth-of-type" => place(Counting::OfItsName),
@@ -326,6 +439,11 @@ fn bracketed<'a>(rest: &mut &'a str) -> Option<&'a str> {
         open == 0
     })?;
     Some(inner)
+}
+
+/// The sign between two steps.
+fn sign(rest: &mut &str) -> char {
+    ['>', '+', '~'].into_iter().find(|sign| take(rest, sign.encode_utf8(&mut [0]))).unwrap_or(' ')
 }
 
 fn take(rest: &mut &str, start: &str) -> bool {

@@ -9,7 +9,8 @@ use super::selectors::{Passed, Selector, Selectors, Truth};
 use crate::pictures;
 
 const PROPERTIES: &str = "display visibility text-decoration text-decoration-line vertical-align font-family \
-    list-style list-style-type width height color background background-color";
+    list-style list-style-type width height color background background-color position left clip opacity top bottom float \
+    right inset transform margin-left padding-left";
 /// The screen, in pixels.
 const SIDES: [(&str, f64); 2] = [("width", 1280.0), ("height", 800.0)];
 const OF_THE_SCREEN: &str =
@@ -18,6 +19,8 @@ const OF_OTHERS: &str =
     "print speech handheld hover:none pointer:coarse orientation:portrait prefers-color-scheme:dark";
 /// Whether a rule within one of these holds is not worked out, nor whether one in a layer's layer wins.
 const UNWEIGHED: [&str; 3] = ["@layer", "@supports", "@container"];
+/// That is 999 pixels.
+const OFF_THE_SCREEN_POINTS: f64 = -749.0;
 /// Each level of rules within rules can multiply the length of their selectors.
 const MOST_NESTED_BYTES: usize = 4096;
 
@@ -115,12 +118,14 @@ impl Sheets {
     /// taken as shown, and otherwise only what hides them.
     pub fn declarations(&self, passed: &Passed, is_shown: bool) -> impl Iterator<Item = Declaration<'_>> {
         let applying = self.rules.iter().filter_map(|rule| {
-            let (truth, specificity) = rule.selectors.iter().map(|&it| (passed.has(it), it.specificity)).max()?;
+            let each = rule.selectors.iter().map(|&it| (passed.has(it), it.specificity, it.is_narrow));
+            let (truth, specificity, is_narrow) = each.max()?;
             // A test that is not known may pass for every element of a page, which must not all be in doubt.
-            let is_shown = is_shown || truth == Truth::Perhaps;
+            let is_shown = is_shown || truth == Truth::Perhaps && !is_narrow;
             let counts = move |it: &Declaration| {
                 truth.min(rule.holds) == Truth::Yes
-                    || is_one_of("display visibility", it.name) && hides(it.value) != is_shown
+                    || is_one_of("display visibility position left clip", it.name)
+                        && hides(it.name, it.value) != is_shown
             };
             // Among important ones, the order of the layers is reversed.
             let weight = move |is_important: bool| (if is_important { !rule.layer } else { rule.layer }, specificity);
@@ -133,9 +138,17 @@ impl Sheets {
     }
 }
 
-/// For a value of `display` or `visibility`.
-pub fn hides(value: &str) -> bool {
-    is_one_of("none hidden collapse", value)
+/// Whether a declaration hides its element. `left` and `clip` do so only together with such a `position`.
+pub fn hides(name: &str, value: &str) -> bool {
+    match &*name.to_ascii_lowercase() {
+        "position" => is_one_of("absolute fixed", value),
+        "left" => pictures::points(value).is_some_and(|points| points <= OFF_THE_SCREEN_POINTS),
+        "clip" => value.strip_prefix("rect(").is_some_and(|sides| {
+            let mut sides = sides.split([',', ' ', ')']).filter(|side| !side.is_empty());
+            sides.all(|side| pictures::points(side).is_some_and(|points| points <= 1.0))
+        }),
+        _ => is_one_of("none hidden collapse", value),
+    }
 }
 
 /// The selectors of a rule within a rule for `parents`.

@@ -55,6 +55,7 @@ impl Styles {
             may_be_hidden: false,
             is_struck: get("text-line-through-style").map_or(outer.is_struck, |line| line != "none"),
             is_raised: get("text-position").map_or(outer.is_raised, is_raised),
+            is_lifted: false,
             font: font.map_or(outer.font, SignFont::named),
         }
     }

@@ -1,6 +1,7 @@
 mod choices;
 mod letters;
 mod numbers;
+mod shown;
 mod unread;
 mod unseen;
 

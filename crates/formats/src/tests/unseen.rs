@@ -134,6 +134,18 @@ fn selectors_and_queries_hide_and_show_what_a_browser_does() {
         ("p:empty, :empty + p{display:none}", "one two three four"),
         ("p:not(:empty){display:none}", "three"),
         ("p:only-child, div:only-child h4{display:none}", "one two four"),
+        ("p{display:none} div:has(h4) p{display:block}", "one two three four"),
+        ("p{display:none} div:has(> b, h5) p{display:block}", "three"),
+        ("p:has(+ h4){display:none}", "one three four"),
+        ("p:has(~ h4){display:none}", "three four"),
+        ("p:has(+ p ~ [title]){display:none}", "two three four"),
+        ("body:has(> p) p, body:has(div > .a) h4{display:none}", "one two four"),
+        ("div > :not(:has(+ p)){display:none}", "one three"),
+        ("p:last-of-type, h4:only-of-type{display:none}", "one two"),
+        ("p:nth-last-of-type(2), p:only-of-type{display:none}", "one three four"),
+        (".a{position:absolute;left:-9999px} h4{left:-9999px}", "two three four"),
+        ("p{position:absolute;clip:rect(0 0 0 0)} .a{position:static}", "one three"),
+        ("div{position:absolute;left:-1000px;width:3000px;padding-left:1000px}", "one two three four"),
         ("p{display:none} [name='x[]'], .a{display:block}", "one three"),
     ] {
         let text = crate::read(format!("<html><style>{sheet}</style><body>{body}").as_bytes()).unwrap().text;
@@ -148,10 +160,15 @@ fn words_say_so_where_it_cannot_be_worked_out_whether_a_sheet_hides_them() {
         ("p:has(>.ad){display:none} :not(:defined){visibility:hidden}", plain),
         ("@supports (display:grid){i{display:none}}", doubted),
         ("i{display:none} p:has(b) i{display:inline}", plain),
+        ("i:lang(en){display:none}", doubted),
+        ("i:has(b:last-child){visibility:hidden}", doubted),
+        ("i{display:none} p:lang(en) i{display:inline}", doubted),
+        (":lang(fr){display:none}", plain),
+        ("i{position:absolute;left:-999em} @supports (display:grid){i{left:0}}", doubted),
         ("i{display:none} @media (min-width:60ch){i{display:inline}}", doubted),
         ("@media not (min-resolution:1dppx){i{display:none}}", doubted),
         ("i:has(b){display:none} i{display:inline!important}", plain),
-        ("i:has(b){display:flex} u:has(b), body:has(b){display:none}", plain),
+        ("i:has(b){display:inline-block} u:has(b), body:has(b){display:none}", plain),
     ] {
         let read =
             crate::read(format!("<style>{sheet}</style><body><p>Granted <i>in <b>part</b></i> today").as_bytes());
@@ -160,16 +177,30 @@ fn words_say_so_where_it_cannot_be_worked_out_whether_a_sheet_hides_them() {
 }
 
 #[test]
-#[should_panic = "they are shown"]
-fn known_bug_1380_words_are_hidden_by_being_moved_off_the_screen() {
+fn words_are_hidden_by_being_moved_off_the_screen() {
     let page = "<html><p>Granted<p style='position:absolute;left:-999em'>Denied</p>";
     let read = crate::read(page.as_bytes()).unwrap();
-    assert!(read.text == "Granted\n" || read.is_partial, "they are shown");
+    assert_eq!(read.text, "Granted\n", "they are shown");
+}
+
+#[test]
+fn words_are_hidden_by_what_their_element_has() {
+    let page = "<html><style>p:has(b){display:none}</style><p>Granted<p><b>Denied</b></p>";
+    assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Granted\n", "they are shown");
+}
+
+#[test]
+fn a_few_words_of_no_size_or_opacity_are_marked() {
+    for style in ["opacity:0", "font-size:0pt"] {
+        let read = crate::read(format!("<p style='{style}'>Granted <span style='{style}'>in part</span>").as_bytes());
+        assert_eq!(read.unwrap().text, "Granted [perhaps hidden: in part]\n");
+    }
 }
 
 #[test]
 #[should_panic = "they are shown"]
-fn known_bug_1380_words_are_hidden_by_what_their_element_has() {
-    let page = "<html><style>p:has(b){display:none}</style><p>Granted<p><b>Denied</b></p>";
-    assert_eq!(crate::read(page.as_bytes()).unwrap().text, "Granted\n", "they are shown");
+fn known_bug_1380_words_are_hidden_by_a_box_that_has_no_room() {
+    let page = "<html><p>Granted<div style='height:0;overflow:hidden'>Denied</div>";
+    let read = crate::read(page.as_bytes()).unwrap();
+    assert!(read.text == "Granted\n" || read.is_partial, "they are shown");
 }

@@ -18,6 +18,8 @@ struct Story<'a> {
     /// Where the open text boxes are anchored.
     anchors: Vec<Place>,
     table_styles: Vec<Option<String>>,
+    /// The shading of the open cell.
+    cell_ground: Traits,
     /// Each that is open, with whether its code has ended.
     fields: Vec<(Field, bool)>,
     formula: Formula,
@@ -35,6 +37,7 @@ struct Place {
     is_in_paragraph_properties: bool,
     is_in_run_properties: bool,
     is_in_row_properties: bool,
+    is_in_cell_properties: bool,
     /// Whether the paragraph had its number when a text box came.
     was_begun: bool,
     traits: Traits,
@@ -50,6 +53,9 @@ struct Paragraph {
     /// Of the mark at its end, which its number takes after.
     mark: Traits,
     is_mark_deleted: bool,
+    /// Its own shading, which comes before what is said of its mark.
+    ground: Traits,
+    is_at_mark: bool,
     /// It is only the large first letter of the next one.
     is_dropped_capital: bool,
     ends_section: bool,
@@ -58,8 +64,20 @@ struct Paragraph {
 /// Returns the name of its root element.
 pub fn read(package: &mut Package, part: &str, prose: &mut Prose, document: &mut Document) -> Option<String> {
     let (root, place, anchors, table_styles, fields, formula, deleted, is_begun, is_in_text) = Default::default();
-    let mut story =
-        Story { prose, document, root, place, anchors, table_styles, fields, formula, deleted, is_begun, is_in_text };
+    let mut story = Story {
+        prose,
+        document,
+        root,
+        place,
+        anchors,
+        table_styles,
+        fields,
+        formula,
+        deleted,
+        is_begun,
+        is_in_text,
+        cell_ground: Traits::default(),
+    };
     package.walk(part, |step| story.take(step))?;
     story.prose.look = Look::default();
     if story.is_in_code() {
@@ -125,11 +143,16 @@ impl Story<'_> {
                 let code = u32::from_str_radix(&element.text("char"), 16).ok();
                 self.result(&signs::picked(&element.text("font"), code), Prose::plain_words);
             }
+            "tc" => self.cell_ground = Traits::default(),
+            "tcPr" => self.place.is_in_cell_properties = true,
+            "shd" if self.place.is_in_cell_properties => self.cell_ground.note(name, element),
             "tbl" => self.table_styles.push(None),
             "tblStyle" => self.table_styles.last_mut().into_iter().for_each(|style| *style = element.get("val")),
             "tr" => self.prose.break_row(),
             "txbxContent" if self.look().is_hidden => return Then::Skip,
             "txbxContent" => {
+                // A box may have a fill of its own.
+                self.cell_ground = Traits::default();
                 self.place.was_begun = std::mem::take(&mut self.is_begun);
                 self.anchors.push(std::mem::take(&mut self.place));
                 self.prose.gap(Gap::Paragraph);
@@ -183,7 +206,11 @@ impl Story<'_> {
                 }
             }
             "tr" => self.end(Prose::break_row),
-            "tc" => self.end(Prose::break_cell),
+            "tcPr" => self.place.is_in_cell_properties = false,
+            "tc" => {
+                self.cell_ground = Traits::default();
+                self.end(Prose::break_cell);
+            }
             "tbl" => _ = self.table_styles.pop(),
             "footnote" | "endnote" | "comment" => self.end(|prose| prose.gap(Gap::Paragraph)),
             "txbxContent" => {
@@ -262,7 +289,11 @@ impl Story<'_> {
 
     fn look_of(&self, traits: Traits, run_style: Option<&str>) -> Look {
         let table_style = self.table_styles.last().and_then(Option::as_deref);
-        self.document.styles.look(traits, [run_style, self.paragraph_style(), table_style])
+        self.document.styles.look(
+            traits,
+            [run_style, self.paragraph_style(), table_style],
+            [self.place.paragraph.ground, self.cell_ground],
+        )
     }
 
     fn look(&self) -> Look {
@@ -310,6 +341,8 @@ impl Story<'_> {
 impl Paragraph {
     fn note(&mut self, name: &str, element: &Element) -> Then {
         match name {
+            "rPr" => self.is_at_mark = true,
+            "shd" if !self.is_at_mark => self.ground.note(name, element),
             "pStyle" => self.style = element.get("val"),
             "del" | "moveFrom" => self.is_mark_deleted = true,
             "framePr" => self.is_dropped_capital = matches!(&*element.text("dropCap"), "drop" | "margin"),

@@ -341,6 +341,7 @@ fn pages_of_a_search_of_the_text_neither_skip_nor_repeat_a_document_while_others
 fn a_file_is_found_by_its_words_whatever_its_encoding() {
     let user = User::with_library(0);
     user.write("cases/windows", b"NESTL\xc9\x92S brand and Mu\xf1oz.");
+    user.write("cases/strays", b"Pe\xc3\xb1a sued under \xa7\xa7 1983.");
     user.write(
         "cases/wide",
         Vec::from_iter("\u{feff}Peña sued under §§ 1983.".encode_utf16().flat_map(u16::to_le_bytes)),
@@ -348,7 +349,7 @@ fn a_file_is_found_by_its_words_whatever_its_encoding() {
     user.run(&["put", "cases"]).succeeds();
     user.run(&["index", "--profile", &user.library("admin.toml"), "--state", "indexer"]).succeeds();
     let found = ["Nestlé", "\"Peña sued\""].map(|words| user.run(&["search", "--text", words]).lines());
-    assert_eq!(found, [["windows"], ["wide"]]);
+    assert_eq!(found, [&["windows"][..], &["strays", "wide"]]);
 }
 
 #[test]

@@ -8,6 +8,8 @@ use crate::courts::Forum;
 /// A name begins no further before its citation, and a parenthesis with the year is no longer.
 const MOST_NAME_BYTES: usize = 240;
 const MOST_PARENTHESIS_BYTES: usize = 60;
+const MOST_DOCKET_BYTES: usize = 80;
+const BESIDE_A_DOCKET: [&str; 8] = ["slip", "op.", "at", "and", "&", "n.", "Civ.", ">"];
 const CONNECTIVES: [&str; 14] =
     ["of", "the", "and", "for", "de", "del", "van", "von", "ex", "rel.", "&", "et", "al.", "al.,"];
 const VERSUS: [&str; 4] = ["v.", "v", "vs.", "vs"];
@@ -61,6 +63,36 @@ pub fn add(text: &str, found: &mut Vec<Cited>) {
     found.retain(|cited| cited.citation.is_some() || cited.parties.is_some());
 }
 
+/// The cases that are cited by their parties, a docket number, a court and a year, as a slip opinion is.
+pub fn find_unreported(text: &str) -> Vec<Cited> {
+    let at_number = |start: usize| {
+        let rest = &text[start..text.floor_char_boundary(start + MOST_DOCKET_BYTES)];
+        let (number, _) = rest.strip_prefix("No.").or(rest.strip_prefix("Nos."))?.split_once('(')?;
+        let is_of_it = |word: &str| word.contains(char::is_numeric) || BESIDE_A_DOCKET.contains(&word);
+        number.split_whitespace().all(is_of_it).then_some(())?;
+        let end = start + rest.find('(')?;
+        let (year, inside) = (year_after(&text[end..])?, parenthesis(&text[end..])?);
+        let from = text.ceil_char_boundary(start.saturating_sub(MOST_NAME_BYTES));
+        let before = year_ending(&text[from..start]).0;
+        let (at, (court, day)) = (parties_ending(before)?, court_and_day(inside));
+        Some(Cited {
+            range: start..end,
+            pinned_end: end,
+            written: tidy(&text[start..end]),
+            citation: None,
+            other_half: None,
+            suffix: None,
+            parties: Some(Parties { range: from + at..from + before.len(), text: tidy(&before[at..]) }),
+            year: Some(year as u16),
+            day,
+            forum: Some(Forum::of([], court)).filter(|forum| *forum != Forum::default())?,
+            is_in_table: false,
+            is_own: false,
+        })
+    };
+    text.match_indices("No").filter_map(|(start, _)| at_number(start)).collect()
+}
+
 fn is_year(number: u32) -> bool {
     (1750..2100).contains(&number)
 }
@@ -70,7 +102,7 @@ fn words(text: &str) -> impl DoubleEndedIterator<Item = (usize, &str)> {
     let words = text.split(|one: char| one.is_whitespace() || "([—“\"".contains(one)).filter(|word| !word.is_empty());
     words.map(|word| (word.as_ptr().addr() - text.as_ptr().addr(), word)).filter(|&(at, word)| {
         let is_aside = word.starts_with('*') || word.len() <= 2 && text[..at].trim_end_matches(' ').ends_with('\n');
-        !(is_aside && word.trim_matches([']', '*']).parse::<u32>().is_ok())
+        !(word.bytes().all(|sign| sign == b'>') || is_aside && word.trim_matches([']', '*']).parse::<u32>().is_ok())
     })
 }
 

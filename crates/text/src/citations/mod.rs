@@ -16,6 +16,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::context::find_unreported;
 pub use self::dockets::{Docket, find_dockets};
 use self::forms::{Parser, Style};
 use crate::courts::Forum;

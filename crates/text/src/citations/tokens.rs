@@ -146,5 +146,9 @@ fn is_letter(one: char) -> bool {
 
 /// Whether a gap has only spaces and these signs.
 pub fn has_only(gap: &str, signs: &str) -> bool {
-    gap.chars().all(|one| one.is_whitespace() || UNSEEN.contains(&one) || signs.chars().any(|sign| sign == one))
+    // A mail puts `>` before each line that it quotes.
+    let is_quoting = |one: char| one == '>' && (gap.contains("\n>") || gap.contains("\n >"));
+    gap.chars().all(|one| {
+        one.is_whitespace() || is_quoting(one) || UNSEEN.contains(&one) || signs.chars().any(|sign| sign == one)
+    })
 }

@@ -1,0 +1,11 @@
+# Bug 1730: Cited by missed the usual citation of a slip opinion
+
+**Fixed.** A review of search, made within the project, found it. `Alder v. Reyes, No. 08-1 (U.S. Mar. 31, 2010)`, which Quote itself makes, cited nothing. Nor did a citation across a line that a mail quotes with `>`.
+
+**Cause.** Parties were read only before a report, and `>` ended a citation.
+
+**Fix.** The index also takes parties before a docket number with a court and a year, and compares them as any others. The number itself is not compared. A `>` that begins a line is passed over.
+
+**Limit.** The page makes no link of such a citation.
+
+**Test.** `a_slip_opinion_is_cited_by_its_docket_number_…`.
