@@ -7,4 +7,4 @@ Now it fails too, and names the option, unless `citations` are given to search b
 
 Meaning the collection's document by default, as the command does, was rejected: it would break programs that ask for the citers of one of everybody's.
 
-The case `1409-…` shows it. As first written it demanded the citers, and it now also takes that error.
+The case `1409-…` shows it. It demands that error, and the citers once its advice is followed.

@@ -75,7 +75,6 @@ test("another upload that takes the name of a long PDF's text is not shown as th
 
 test("a search sends the same whether it finds much, nothing, or answers that do not verify", async () => {
   const page = await enter(library.page("reader"), { isNew: true });
-  await settled(page);
   await search(page, "brief", "1 document found");
   const records = [];
   for (const [typed, outcome] of [["lease", "Cut short"], ["quagga", "Nothing matches"], ["lafler", "was not searched"]]) {

@@ -1,5 +1,6 @@
-"""A Node program chooses Housing, and asks what cites a ruling there, as the package's README shows. With `misspelled` the
-library has no such document, which must not read as "nothing cites it". control: it adds `inCollection`, which only a type names."""
+"""A Node program chooses Housing, and asks what cites a ruling there. That takes `inCollection`, so the error must name it, and the
+same search with it must find the citer. With `misspelled` the library has no such document, which must not read as "nothing cites
+it". control: it adds `inCollection` from the start."""
 
 import json
 
@@ -21,14 +22,21 @@ records = [
 ]
 clerk.must("import", write("records.json", json.dumps(records)), "--collection", "Housing")
 library.admin.must("index")
-is_misspelled = "misspelled" in sys.argv and not CONTROL
-subject = {"citing": "laffler.txt" if is_misspelled else "lafler.txt"}
-if CONTROL or is_misspelled:
-    subject["inCollection"] = True
 source = """await reader.choose("Housing");
 const listing = Listing.empty.updated(await reader.updateListing());
-console.log(JSON.stringify(await reader.searchText(JSON.parse(words[0]), listing).catch(({ kind }) => ({ kind }))));"""
-found = in_node(clerk, source, json.dumps(subject))
-if is_misspelled:
-    verdict(any(value for key, value in found.items() if key != "indexed"), "an error, or a mark", found)
-verdict(found.get("total") == 1 or (not CONTROL and found == {"kind": "input"}), "brief.txt, or an error", found)
+const citers = ({ documents }) => documents.map(({ name }) => name);
+const outcome = await reader.searchText(JSON.parse(words[0]), listing).then(citers, (it) => `${it.kind}: ${it.message}`);
+console.log(JSON.stringify(outcome));"""
+
+
+def citers(name, **options):
+    return in_node(clerk, source, json.dumps({"citing": name, **options}))
+
+
+if "misspelled" in sys.argv and not CONTROL:
+    found = citers("laffler.txt", inCollection=True)
+    verdict(found == "input: the chosen collection has no such document", "that error", found)
+first = "input: `inCollection: true`" if CONTROL else str(citers("lafler.txt"))
+second = citers("lafler.txt", inCollection=True)
+is_advised = first.startswith("input: ") and "`inCollection: true`" in first
+verdict(is_advised and second == ["brief.txt"], "advice, and with it brief.txt", f"{first}, and then {second}")

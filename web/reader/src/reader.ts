@@ -5,7 +5,7 @@ import type { Bytes } from "./bytes.ts";
 import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import { BLOCKS_IN_A_SEARCH, HEADING_BYTES, RESULTS_LOCATED } from "./limits.ts";
-import type { Listing, ListingUpdate } from "./listing.ts";
+import { Listing, type ListingUpdate } from "./listing.ts";
 import { inModule, loadModule, type ModuleSource, wasm } from "./module.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import { sleep, withinPause } from "./network/waiting.ts";
@@ -236,6 +236,7 @@ export class Reader {
    * nothing else. The promise settles as that of `get` does.
    */
   async locate(names: string[], options: InCollection = {}): Promise<Hint[]> {
+    if (!Array.isArray(names)) throw new ReaderError("input", "names are given as an array");
     return this.#locate(names, Array(names.length).fill(this.#collectionIn(checkOptions(options, ["collection"]))));
   }
 
@@ -282,6 +283,7 @@ export class Reader {
    * `filter` is asked about every document of the listing. A large library needs no listing, so there `Listing.empty` will do.
    */
   async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
+    if (!(listing instanceof Listing)) throw new ReaderError("input", "a search takes a listing, or `Listing.empty`");
     const delivery = await this.fetchText(subject);
     // Step 6 of a search.
     return withinPause(...ranking(delivery, listing, filter));
@@ -454,8 +456,8 @@ export class Reader {
     const title = heading?.pdfTitle && startOf(heading.pdfTitle);
     const write = {
       ...rest,
-      details: given(details),
-      heading: heading && { pdf_title: title, text: startOf(heading.text) },
+      details: given(details === undefined ? {} : details),
+      heading: heading && { pdf_title: title, text: startOf(heading.text ?? "") },
     };
     const [number, thrown] = [this.#puts++, [] as unknown[]];
     const readText = async () => ({ text: await text!() });
@@ -492,6 +494,7 @@ export class Reader {
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
   async describe(name: string, details: Details, options: DescribeOptions = {}): Promise<Receipt> {
     const write = this.#checkWrite(name, checkOptions(options, [...WRITE_OPTIONS, "guessed"]));
+    if (details === undefined) throw new ReaderError("input", "give the details, or {} to remove them all");
     return this.#write(() => this.#network.describe(name, { ...write, details: given(details) }));
   }
 
@@ -529,7 +532,7 @@ export class Reader {
   }
 }
 
-function given(details: Details = {}): Details {
+function given(details: Details): Details {
   checkOptions(details, ["title", "date", "docket", "court", "citations", "custom", "guessed"]);
   // An empty field of a form is no date.
   return { ...details, date: details.date || undefined };
@@ -537,6 +540,7 @@ function given(details: Details = {}): Details {
 
 /** As much of a heading as a librarian reads. */
 function startOf(text: string): string {
+  if (typeof text !== "string") throw new ReaderError("input", "a heading's text and title are strings");
   const { read } = new TextEncoder().encodeInto(text, new Uint8Array(HEADING_BYTES));
   return text.slice(0, read).toWellFormed();
 }

@@ -7,7 +7,7 @@ import { counted, make } from "./dom.ts";
 const OFFERED_FIRST = 16;
 
 export function classChooser(classes: LongClass[]) {
-  const select = make("select", { name: "class" });
+  const select = make("select", { name: "class", autocomplete: "off" });
   for (const { slots, documents } of classes) {
     const words = `Up to ${slots / 4} MiB, like ${counted(documents, "document")}`;
     select.add(new Option(words, String(slots), false, slots === OFFERED_FIRST));

@@ -53,7 +53,7 @@ export function summary(isSearch: boolean, { total, found, documents }: Page): s
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
 }
 
-function textSummary(query: string, { hasIndex, total, found, leftOut, withoutText }: TextPage): string {
+function textSummary(query: string, { hasIndex, total, found }: TextPage): string {
   if (!hasIndex) return "This library’s text has not been indexed yet.";
   // A document needs only one of the words that are not in quotation marks.
   const where = /\S\s+\S/.test(query.replace(/(?:["“][^"”]*["”]?\s*)+/g, "phrase "))
@@ -61,10 +61,16 @@ function textSummary(query: string, { hasIndex, total, found, leftOut, withoutTe
     : `Found in the text of ${counted(found, "document")}.`;
   const sure = found === 0 ? "No document’s text matches." : where;
   const near = total > found && `The words stand apart in ${counted(total - found, "document")}, or in other forms.`;
+  return [sure, near].filter(Boolean).join(" ");
+}
+
+/** All that a search has not looked at. Every answer ends with it. */
+function warningsOf(page: Page | TextPage): string {
+  const { leftOut = [], withoutText = 0 } = "hasIndex" in page && page.hasIndex ? page : {};
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
   const scans =
     withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
-  return [sure, near, ignored, scans].filter(Boolean).join(" ");
+  return [ignored, scans].map((warning) => (warning ? ` ${warning}` : "")).join("") + gapsOf(page);
 }
 
 /** A search that was asked for before it was known how large the library is, and so how it is searched. */
@@ -229,10 +235,13 @@ export function startFinder(library: Library, openings: Openings, early?: EarlyS
     else if (page.total === 0 && filters.length > 0 && !("hasIndex" in page && !page.hasIndex))
       setText(
         "count",
-        `Nothing matches with ${filters.join(" and ")}. Clear ${filters.length > 1 ? "those" : "that"} to look further.`,
+        `Nothing matches with ${filters.join(" and ")}. Clear ${filters.length > 1 ? "those" : "that"} to look further.${warningsOf(page)}`,
       );
     else
-      setText("count", ("hasIndex" in page ? textSummary(query.value, page) : summary(isSearch, page)) + gapsOf(page));
+      setText(
+        "count",
+        ("hasIndex" in page ? textSummary(query.value, page) : summary(isSearch, page)) + warningsOf(page),
+      );
   }
 
   function row(hit: Hit, position: number) {

@@ -52,6 +52,8 @@ export class Batch {
   #lastByName = new Map<string, Promise<unknown>>();
   /** The snapshot of the last that was made at each place. The person knows of it, even before the list does. */
   #madeAt = new Map<string, number>();
+  /** The snapshot of the last version at each place that the person has corrected without having been shown its row. */
+  #unseenAt = new Map<string, number>();
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
   #noteUnfinished = guardUnfinished();
 
@@ -78,6 +80,11 @@ export class Batch {
   /** The snapshot of this person's last change of the place, or 0. */
   madeAt(place: Place) {
     return this.#madeAt.get(keyOf(place)) ?? 0;
+  }
+
+  /** Whether their own changes since may have carried a colleague's bytes along, which they must not lose unasked. */
+  mayHideBytes(shown: Version) {
+    return (this.#unseenAt.get(keyOf(shown)) ?? 0) > shown.snapshot;
   }
 
   /** A version that the person was shown, or the one that they have made of it since. It is never a colleague's. */
@@ -148,6 +155,11 @@ export class Batch {
     this.#report(entry, undefined, ACKNOWLEDGING);
     const [{ former }, noteMade] = [entry, (place: Place, at: number) => this.#madeAt.set(keyOf(place), at)];
     const outcome = await send(this.#library, this.#viewer, entry);
+    if (entry.isOverUnseen) this.#unseenAt.set(keyOf(entry), entry.over!.snapshot);
+    // Those very details may have come with a colleague's file.
+    if (outcome.is === "made" && outcome.isRepeat && !entry.file)
+      this.#unseenAt.set(keyOf(entry), outcome.receipt.snapshot);
+    if (outcome.is === "made" && entry.file) this.#unseenAt.delete(keyOf(entry));
     if (outcome.is === "made") noteMade(entry, outcome.receipt.snapshot);
     if (entry.former && entry.former !== former) noteMade(entry.former, entry.former.snapshot);
     return outcome;

@@ -38,21 +38,27 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
       const held = await batch.afterOwnChanges(version);
       if (press === presses && !document.querySelector("dialog[open]")) submit(await ask(held));
     }
+    const withBytesSeen = (shown: Version, held: Version) => (batch.mayHideBytes(shown) ? shown : held);
     function correct() {
-      // The form shows all details, so a colleague's change to those is seen there.
+      // The form shows all details, so a colleague's change to those is seen there. One to the bytes is not.
       const newest = shown.documents.find((one) => keyOf(one) === keyOf(hit))!;
-      void act(areSame(newest.details, first().details) ? first() : newest, (held) => questions.correction(held));
+      const isOverUnseen = batch.madeAt(hit) <= first().snapshot && !areSame(newest.details, first().details);
+      void act(isOverUnseen ? newest : first(), async (held) => {
+        const change = await questions.correction(held);
+        return change && { ...change, isOverUnseen };
+      });
     }
     function remove() {
       presses++;
-      void questions.deletion({ ...first(), snapshot: Math.max(first().snapshot, batch.madeAt(hit)) }).then(submit);
+      const held = { ...first(), snapshot: Math.max(first().snapshot, batch.madeAt(hit)) };
+      void questions.deletion(withBytesSeen(first(), held)).then(submit);
     }
     function replace() {
       const [picker, version] = [input("replacement"), first()];
       picker.onchange = () => {
         const [file] = picker.files!;
         picker.value = "";
-        void act(version, (held) => questions.replacement(held, file));
+        void act(version, (held) => questions.replacement(withBytesSeen(version, held), file));
       };
       picker.click();
     }

@@ -14,6 +14,8 @@ const HEADING_PAGES = 4;
 export interface Change extends Place {
   /** What the person was shown at this place. Without it the place must be free. */
   over?: Version;
+  /** For a correction: they were shown only the details of `over`, and its bytes may be a colleague's newer ones. */
+  isOverUnseen?: boolean;
   file?: File;
   /** The folder that the file came in, which is no part of its name. */
   folder?: string;

@@ -1,0 +1,34 @@
+"""Clara finds plea.txt and opens Correct…. Dan replaces the file, and gives it the docket number that she is typing. She is told that it is
+already corrected, and then replaces it by her copy. Dan's version must not go without a word. control: she cancels the form."""
+
+import json
+
+from harness.browser import in_page
+from harness.local import Up
+from harness.scene import CONTROL, WORK, text_of, verdict, write
+
+library = Up()
+library.writer.store("plea.txt", "First draft.", "--details", write("one.csv", "name,title\nplea.txt,State v. Ash\n"))
+write("two.csv", "name,title,docket\nplea.txt,State v. Ash,24-117\n")
+dan = library.writer.on("dan").words("put", write("dan/plea.txt", "Dan's signed version."), "--details", "two.csv")
+given = {"dan": dan, "hers": write(f"{WORK}/clara/plea.txt", "Clara's old draft."), "corrects": not CONTROL}
+said = in_page(
+    text_of("library/writer-page.url"),
+    f"const {{ dan, hers, corrects }} = {json.dumps(given)};"
+    + """await click(page, "Add or delete");
+await fill(page, "#change-query", "plea");
+await sees(page, "#changeable", "State v. Ash");
+await click(page, "Correct plea.txt");
+await page.waitForSelector("#correcting[open]");
+(await import("node:child_process")).execFileSync(dan[0], dan.slice(1));
+await fill(page, "#correct-docket", "24-117");
+await page.keyboard.press(corrects ? "Enter" : "Escape");
+if (corrects) await outcomes(1);
+const [chooser] = await Promise.all([page.waitForFileChooser(), click(page, "Replace plea.txt")]);
+await chooser.accept([hers]);
+await page.waitForSelector("#replacing[open]");
+await click(page, "Replace");
+console.log(JSON.stringify((await outcomes(corrects ? 2 : 1)).reverse()));""",
+)
+held = library.get("plea.txt")
+verdict(held == b"Dan's signed version.", "Dan's version, and a warning", (held, said))
