@@ -28,6 +28,7 @@ paths:
         unless that is large: then each call is one private search, and gives at most 12 results.
         Here as on every route, a parameter that is not listed gives 400.
         To list the whole library, leave out `q` and pass each page's `next` as `after` until it is null.
+        In a large library those pages are in no order, and end with `cut_short` after about 1,000 documents. Use `lanternfold ls` there.
       parameters:
         - { name: q, in: query, schema: { type: string }, description: "Without it every document matches, in name order." }
         - { name: court, in: query, schema: { type: string }, description: "Only courts with these words, such as `9th Cir.`" }

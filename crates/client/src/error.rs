@@ -59,6 +59,10 @@ pub enum Mistake {
     TooManyNames,
     #[error("an index has at most {} generations", TextIndex::MOST_GENERATIONS)]
     TooManyGenerations,
+    #[error(
+        "this is not the `next` of a page of this search, or the library has become large since; begin the search again"
+    )]
+    OtherCursor,
     #[error("no version is kept under that entry; it may have expired or been purged")]
     NoSuchVersion,
     /// A node has found it, and says what in its own words.

@@ -17,7 +17,7 @@ use lanternfold_text::{Address, Case, Directory, Found, Header, Keys, Question, 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::shortlist::{RECORDS, Shortlist, question_by_name};
+use super::shortlist::{RECORDS, Shortlist, can_go_on_by_name, question_by_name};
 use super::{Near, Page, Record, SearchRequest, TextPage, page_of};
 use crate::{Blocks, Error, Hint, Outage};
 
@@ -297,6 +297,9 @@ impl TextSearch {
         hints: &[Hint],
     ) -> Result<(TextPage, Vec<usize>), Error> {
         self.check()?;
+        if self.is_by_name() && !can_go_on_by_name(&self.subject.query) {
+            return Err(crate::Mistake::OtherCursor.into());
+        }
         let (all, mut each, cited) = (self.names(), hints.iter(), self.cited().cloned());
         self.records.retain_mut(|(_, name, record)| {
             let Some(hint) = each.next().filter(|hint| hint.exists()) else { return false };

@@ -70,6 +70,18 @@ impl<'a> Progress<'a> {
     }
 }
 
+/// A listing's cursor is a place in another order, so no search by name can go on from it.
+pub fn can_go_on_by_name(query: &SearchRequest) -> bool {
+    let are_marks =
+        |text: &str| text.len().is_multiple_of(MARK_DIGITS) && text.bytes().all(|it| it.is_ascii_hexdigit());
+    query.after.as_ref().is_none_or(|after| {
+        let parts = after.name.split('-').collect_tuple();
+        parts.is_some_and(|(names, places, count)| {
+            are_marks(names) && are_marks(places) && count.parse::<usize>().is_ok()
+        })
+    })
+}
+
 /// What a search by name asks the index.
 pub fn question_by_name(text: &str) -> Question {
     let text = Name::composed(text);
@@ -88,7 +100,10 @@ impl Shortlist {
         let mut has_all = !is_cut_short;
         if is_by_name && typed.terms.is_empty() && typed.references.is_empty() {
             let all = passing.iter().enumerate().flat_map(|(at, numbers)| plan.among(at, numbers));
-            found = all.take(MOST_RESULTS + most + 1).collect();
+            // A name may have no word in it, and must still find its document.
+            found.retain(|found| found.identity.is_some());
+            let named = found.iter().map(|found| (found.shelf, found.number)).collect_vec();
+            found.extend(all.take(MOST_RESULTS + most + 1).filter(|it| !named.contains(&(it.shelf, it.number))));
         } else if is_by_name {
             // Of a thousand cases called State v. Smith, those of the typed year are the ones to fetch.
             let year = typed.references.iter().find(|reference| reference.kinds == [marker::YEAR]);
