@@ -4,7 +4,7 @@
 
 **Cause.** Parties were read only before a report, and `>` ended a citation.
 
-**Fix.** The index also takes parties before a docket number with a court and a year, and compares them as any others. The number itself is not compared. A `>` that begins a line is passed over.
+**Fix.** The index also takes parties before a docket number with a court and a year, and compares them as any others. The number itself is not kept, so it is a match only if the day agrees, and otherwise a near miss. At first the year sufficed, and a review found a namesake listed (bug 1877). A `>` that begins a line is passed over.
 
 **Limit.** The page makes no link of such a citation.
 

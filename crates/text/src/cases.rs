@@ -212,6 +212,9 @@ impl Known {
             Some(false)
         } else if pairs.any(|(own, cited)| own.page.is_some() && own == cited) {
             Some(true)
+        } else if mention.citation.is_none() && same(self.day, mention.day).is_none() {
+            // It is cited by a docket number, which is not kept, and a court has many such cases of one name in a year.
+            self.forum.is_same(&mention.forum).filter(|&is_same| !is_same)
         } else {
             // A court may rule twice in a year on one case. But a ruling may also be filed a day after it is signed.
             self.forum.is_same(&mention.forum).filter(|&is_same| !is_same || same(self.day, mention.day) != Some(false))

@@ -549,11 +549,18 @@ fn a_slip_opinion_is_cited_by_its_docket_number_and_any_across_a_mails_quoted_li
         ("“So.” Alder v. Reyes, No. 08-1, slip op. at 7–8 n.6 (U.S. Mar. 31, 2010) [page 1]", true),
         ("> It is that of Alder v. Reyes, 559\n> U.S. 356 (2010), which binds.", true),
         ("> It is that of Alder v.\n> Reyes, 559 U.S. 356\n> (2010), which binds.", true),
+        ("Alder v. Reyes, No. 09-7 (U.S. 2010).", false),
+        ("Alder v. Reyes, No. 09-7 (U.S. Oct. 4, 2010).", false),
         ("Alder v. Reyes, No. 07-55 (9th Cir. Jan. 4, 2010).", false),
         ("Alder v. Reyes, No. 08-1 (U.S. Mar. 31, 2009).", false),
     ] {
         let mut shelf = Shelf::default();
-        shelf.put_case("ruling", "Alder v. Reyes", 2010, &[], "Affirmed.");
+        let (title, court) = (Some("Alder v. Reyes".into()), Some(SUPREME.into()));
+        shelf.put_as(
+            "ruling",
+            Case { title, court, year: Some(2010), day: Some((3, 31)), ..Case::default() },
+            "Affirmed.",
+        );
         shelf.put("brief", cited);
         assert_eq!(citing(&shelf, "ruling", None) == ["brief"], is_match, "{cited}");
     }
