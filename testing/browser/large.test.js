@@ -5,8 +5,7 @@ import { test } from "node:test";
 import { click, fill, linger, sees, settled } from "./support/browser.js";
 import { choose, clerk, find } from "./support/clerk.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
-import { afterQuestions } from "./support/openings.js";
-import { spoilAnswers } from "./support/proxy.js";
+import { spoilIf } from "./support/openings.js";
 import { suite } from "./support/suite.js";
 
 const CAPTION = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
@@ -74,11 +73,11 @@ test("another upload that takes the name of a long PDF's text is not shown as th
 });
 
 test("a search sends the same whether it finds much, nothing, or answers that do not verify", async () => {
-  const page = await enter(library.page("reader"), { isNew: true });
+  const page = await enter(library.page("reader"), { isNew: true, isPatient: true });
   await search(page, "brief", "1 document found");
   const records = [];
   for (const [typed, outcome] of [["lease", "Cut short"], ["quagga", "Nothing matches"], ["lafler", "was not searched"]]) {
-    proxy.meddle = afterQuestions(outcome.includes("not searched") ? spoilAnswers : undefined);
+    proxy.meddle = spoilIf(outcome.includes("not searched"));
     const sent = await proxy.during(async () => (await search(page, typed, outcome), linger()));
     records.push(sent.filter(({ isRetrieval }) => isRetrieval).length);
   }

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
+import { makePatient } from "./clock.js";
 
 /** Only so that a hang ends: no test measures speed. */
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
@@ -39,9 +40,10 @@ export async function launch(folder, { proxy, args = [], preferences, acceptInse
 
 /**
  * Opens the page. `page.surprises` gathers script errors, breaches of the policy, dialogs and new windows. Unless it
- * `catchesUp`, its list is not refreshed by the clock, so that a test can tell what caused each request.
+ * `catchesUp`, its list is not refreshed by the clock, so that a test can tell what caused each request. If it
+ * `isPatient`, no reply seems late to it.
  */
-export async function visit(browser, address, { catchesUp = false } = {}) {
+export async function visit(browser, address, { catchesUp = false, isPatient = false } = {}) {
   const page = await browser.newPage();
   page.setDefaultTimeout(PATIENCE_MS);
   page.surprises = [];
@@ -59,6 +61,7 @@ export async function visit(browser, address, { catchesUp = false } = {}) {
       return this.url.endsWith("/config.json") && !catchesUp && !(value.refreshSeconds < 60) ? { ...value, refreshSeconds: 86_400 } : value;
     };
   }, catchesUp);
+  if (isPatient) await makePatient(page);
   await page.goto(address);
   return page;
 }
@@ -108,13 +111,11 @@ export async function fill(page, selector, text) {
   await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));
 }
 
-/** Types and presses Enter, and resolves to the moment before it did. */
+/** Types and presses Enter. */
 export async function open(page, typed) {
   await sees(page, "#count", /document|match|empty/);
   await fill(page, "#query", typed);
-  const askedAt = performance.now();
   await page.keyboard.press("Enter");
-  return askedAt;
 }
 
 /** A page first shows the list that the device has kept, which lacks a name that was added since. */

@@ -1,10 +1,8 @@
 // Every way in which an opening can go. None of them may show in what the page sends.
 
-import assert from "node:assert/strict";
-import { setTimeout as sleep } from "node:timers/promises";
-import { isDeepStrictEqual } from "node:util";
 import { click, fill, sees, until } from "./browser.js";
 import { RULINGS, bombPdf, demandingPdf, hostile, lengthened, rulingPdf } from "./documents.js";
+import { spoilAnswers } from "./proxy.js";
 
 export const DOCUMENTS = {
   ...RULINGS,
@@ -35,52 +33,14 @@ export const OPENINGS = [
 /** All but the random bytes. A reply's length is the relay's choice, and follows from which servers were quick. */
 export const shape = ({ method, url, headers, body, isCut }) => ({ method, url, headers, bytes: body?.length, isCut });
 
-/** A page that has waited this long for a reply asks for a sign of life (front.ts). */
-const DOUBTFUL_MS = 300;
-const signsOfLife = new Map();
-
-/**
- * Such a question tells only how busy this machine is. It is left out if a slow reply can explain it, if it is like every
- * other, and if it comes before the last answers, until which nothing is decoded. Any other counts.
- */
-export function shapes(sent, askedAt) {
-  const answeredAt = Math.max(...sent.filter(({ isRetrieval }) => isRetrieval).map(({ ended }) => ended));
-  const isExcused = (exchange) => {
-    const { url, began } = exchange;
-    if (!(url.endsWith("/v1/alive") && began > askedAt + DOUBTFUL_MS && began < answeredAt)) return false;
-    if (!signsOfLife.has(url)) signsOfLife.set(url, shape(exchange));
-    return isDeepStrictEqual(shape(exchange), signsOfLife.get(url));
-  };
-  // The request for a certificate leaves together with the queries, so either may arrive first.
+/** The request for a certificate leaves together with the queries, so either may arrive first. */
+export function shapes(sent) {
   const isCertify = ({ kind }) => kind === "Certify";
-  const ordered = [...sent.filter(isCertify), ...sent.filter((exchange) => !isCertify(exchange))];
-  return ordered.filter((exchange) => !isExcused(exchange)).map(shape);
+  return [...sent.filter(isCertify), ...sent.filter((exchange) => !isCertify(exchange))].map(shape);
 }
 
-/**
- * For `proxy.meddle`. A question that a slow reply has caused may still be on its way, and would seem to follow the
- * decoding. So such a reply is held, with the proxy's beats, for that question to arrive. It is not excused: see below.
- */
-export const afterQuestions = (meddle) => async (exchange, reply) => {
-  exchange.ready = performance.now();
-  if (exchange.isRetrieval && performance.now() - exchange.began > DOUBTFUL_MS / 2) {
-    for (let beat = 0; beat < 4; beat++) await sleep(100);
-  }
-  return meddle?.(exchange, reply);
-};
-
-/**
- * A question that came while the last answers were held may have crossed them, or may have no such cause. So that visit
- * does not count, though the rest of it was compared, and another is made. `visit` resolves to what was sent.
- */
-export async function untilNoneIsInDoubt(what, visit) {
-  for (let earlier = 0; earlier < 4; earlier++) {
-    const sent = await visit(earlier);
-    const readyAt = Math.max(...sent.filter(({ isRetrieval }) => isRetrieval).map(({ ready }) => ready));
-    if (!sent.some(({ url, began }) => url.endsWith("/v1/alive") && began >= readyAt)) return;
-  }
-  assert.fail(`${what}: the page keeps asking for a sign of life once its answers are ready`);
-}
+/** For `proxy.meddle`. Replies are held until they are whole, whether or not they are spoiled. */
+export const spoilIf = (isWanted) => (isWanted ? spoilAnswers : () => {});
 
 async function useFully(page) {
   await click(page, "Zoom in");

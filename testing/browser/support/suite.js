@@ -13,7 +13,7 @@ export async function suite(documents, options) {
   const browser = await launch(join(library.dir, "browser"), { proxy });
   const [pages, contexts] = [[], []];
   afterEach(async () => {
-    proxy.meddle = undefined;
+    proxy.meddle = proxy.holdUp = undefined;
     const surprises = pages.flatMap((page) => page.surprises);
     for (const page of pages.splice(0)) if (!page.isClosed()) await page.close();
     for (const context of contexts.splice(0)) await context.close();

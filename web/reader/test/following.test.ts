@@ -34,8 +34,8 @@ async function untilReady(relay: Tap) {
   await until(() => of(relay, "GetNews", from).filter(isNew).length >= 2);
 }
 
-async function openReader(conduct: Tap["conduct"] = {}, deadlineMs?: number) {
-  const { reader, relays } = await library.reader("reader", { deadlineMs });
+async function openReader(conduct: Tap["conduct"] = {}, options: Parameters<Library["reader"]>[1] = {}) {
+  const { reader, relays } = await library.reader("reader", options);
   relays[0].conduct = conduct;
   await reader.follow();
   await reader.refresh();
@@ -55,18 +55,23 @@ test("an open reader's aim leaves before its pin is answered, and its queries ha
 });
 
 async function assertSendsTheSame(always: Tap["conduct"]) {
-  const { reader, relay } = await openReader(always);
+  const { reader, relay } = await openReader(always, { isPatient: true });
   const sent = new Set<string>();
-  for (const [name, conduct] of [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }]] as const) {
+  const visits = [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }], ["full"]] as const;
+  for (const [name, conduct] of visits) {
     const from = relay.seen.length;
     relay.conduct = { ...always, ...conduct };
     await reader.get(name).catch(({ kind }) => assert.ok(conduct && kind === "verification"));
     await untilReady(relay);
-    // A certificate follows from a commit, such as a librarian's tidying, as news does.
-    const calls = relay.seen.slice(from).filter(({ kind }) => !["GetNews", "Certify", "alive"].includes(kind));
+    // A certificate follows from a commit, such as a librarian's tidying, as news does. Those are checked below.
+    const calls = relay.seen.slice(from).filter(({ kind }) => !["GetNews", "Certify"].includes(kind));
     sent.add(String(calls.map(({ kind, body }) => `${kind} ${body.length}`).sort()));
   }
-  assert.equal(sent.size, 1);
+  const certified = of(relay, "Certify").map(({ request }) => hex(request.subarray(1, 33)));
+  const queried = of(relay, "Retrieve").map(({ request }) => hex(request.subarray(1, 33)));
+  // The first may be that of the reader's refresh.
+  assert.deepEqual(certified, [...new Set([certified[0], ...queried])]);
+  assert.equal(sent.size, 1, [...sent].join("\n"));
   assert.match([...sent][0], /^Pin \d+,Prepare \d+,Retrieve \d+$/);
   return relay;
 }
@@ -161,7 +166,7 @@ test("the time that a retrieval says is left does not tell a relay how soon the 
 });
 
 test("once a pin has gone unanswered, no aim leaves before a valid one", async () => {
-  const { reader, relay } = await openReader({}, 4400);
+  const { reader, relay } = await openReader({}, { deadlineMs: 4400 });
   relay.conduct = { Pin: (pin) => pin.hold() };
   await assert.rejects(reader.get("full"));
   await untilReady(relay);

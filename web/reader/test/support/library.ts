@@ -12,6 +12,7 @@ import { Tap } from "./tap.ts";
 
 // Relative to build/, where the tests run.
 const { claimPorts } = await import(new URL("../../../testing/browser/support/ports.js", import.meta.url).href);
+const clock = await import(new URL("../../../testing/browser/support/clock.js", import.meta.url).href);
 
 const PROGRAM = process.env.LANTERNFOLD!;
 
@@ -90,8 +91,11 @@ export class Library {
     await this.command("put", join(this.dir, name));
   }
 
-  /** A reader that tries relay 0 first, with a tap before each relay and librarian. */
-  async reader(role: Role = "reader", options: Partial<Options> = {}) {
+  /** A reader that tries relay 0 first, with a tap before each relay and librarian. No reply seems late to a patient one. */
+  async reader(
+    role: Role = "reader",
+    { isPatient = false, ...options }: Partial<Options & { isPatient: boolean }> = {},
+  ) {
     const tapsOf = (role: Process["role"]) =>
       Promise.all(this.nodes(role).map(({ front }) => Tap.before(`http://${front}`)));
     const [relays, librarians] = await Promise.all([tapsOf("relay"), tapsOf("librarian")]);
@@ -102,7 +106,7 @@ export class Library {
       ...profile,
       home: 0,
       state: null,
-      worker: () => detouredWorker(detours),
+      worker: () => detouredWorker(detours, isPatient),
       ...options,
     });
     this.#closing.push(...[...relays, ...librarians].map((tap) => () => tap.close()), () => reader.close());
@@ -111,12 +115,13 @@ export class Library {
 }
 
 /** The real worker, whose requests for each front go to another address instead. The roster cannot be changed. */
-function detouredWorker(detours: string[][]): Thread {
+function detouredWorker(detours: string[][], isPatient: boolean): Thread {
   const code = `
     const { workerData: { detours, worker } } = require("node:worker_threads");
     const direct = fetch;
     const detour = ({ origin, pathname, search }) => (new Map(detours).get(origin) ?? origin) + pathname + search;
     globalThis.fetch = (url, init) => direct(detour(new URL(url)), init);
+    if (${isPatient}) (${clock.standStillDuringCalls})();
     import(worker);`;
   const worker = new URL("./node-worker.js", import.meta.url).href;
   return new Worker(code, { eval: true, workerData: { detours, worker } }) as unknown as Thread;
