@@ -1,13 +1,18 @@
 """Scenarios in which one relay of three is in trouble. That excuses nothing: every read must complete."""
 import contextlib
+import itertools
 import signal
+import socket
 import threading
 from collections import Counter
+from collections.abc import Iterator
 from time import sleep
 
 from faults import loaded, shuffled
 from library import GROUPS
-from record import Room
+from links import RETRIEVE
+from record import Command, Room
+from tap import BUSY, CALL, HELLO, REFUSAL, Tap, Tls, in_background
 
 THREE = ["--relays", "3"]
 
@@ -54,9 +59,39 @@ def troubled_relay(record, folder):
             library.heal("mend", relays=[relay])
 
 
+@contextlib.contextmanager
+def flood(tap: Tap, port: int) -> Iterator[Counter[bytes]]:
+    """Sends a relay the last retrieval that the tap saw, 300 times a second, and counts its refusals.
+
+    A real reader gives a slow relay up before that has turned it away. This one never does."""
+    request = [what for _, _, what in tap.seen if what[0] == RETRIEVE][-1]
+    line, enough = Tls(socket.create_connection(("127.0.0.1", port)), b"c", tap.caller), threading.Event()
+    refusals: Counter[bytes] = Counter()
+
+    def send() -> None:
+        for call in itertools.count(1):
+            if enough.wait(0.003):
+                return
+            line.send_frame(CALL, call, request)
+
+    def listen() -> None:
+        for kind, _, body in line.frames():
+            refusals[body[:1]] += kind == REFUSAL
+
+    line.connect(tap.version)
+    line.send_frame(HELLO, 0, tap.hello)
+    in_background(send)
+    in_background(listen)
+    yield refusals
+    enough.set()
+    line.close()
+
+
 def full_relay(record, folder):
     """A reader who can reach one relay alone asks far more of it than it can do, while it is short of processor."""
     with loaded(record, folder, options=THREE) as (library, load):
+        tap = Tap(library, library.pick(relays=range(3)), 32000, 1000)
+        model = Command("model", library.profile, folder, group=32000)
         for relay, node in enumerate(library.pick(relays=range(3)) * GROUPS):
             heard, enough = Counter(), threading.Event()
             with library.dropping([f"out meta skgid 30000 tcp dport 7000-7999 tcp dport != {node['port']}"]):
@@ -65,7 +100,8 @@ def full_relay(record, folder):
                 def gorge(room):
                     heard.update(one.get("message", "") for one in room.several(["doc-000001"] * 16))
 
-                with slow(library, relay, rest=0.2):
+                record.call(model, "get", "doc-000001")
+                with flood(tap, node["port"]) as refusals, slow(library, relay, rest=0.2):
                     known = len(load.threads)
                     for room in rooms * 8:
                         load.repeat(gorge, room, 0.1, until=enough)
@@ -75,4 +111,4 @@ def full_relay(record, folder):
                     thread.join()
                 for room in rooms:
                     room.close()
-            record.claim("the relay was full", any("overloaded" in message for message in heard), heard.most_common(4))
+            record.claim("the relay was full", refusals[BUSY], (+refusals, heard.most_common(2)))

@@ -25,7 +25,7 @@ from record import now
 ALPN, KEY_SHARE = 16, 51
 RAW_KEYS = {19: b"\2", 20: b"\2"}
 P_384, ED25519, CIPHER, TLS_1_3 = b"\0\x18", b"\x08\x07", b"\x13\x01", b"\3\4"
-CALL, CANCEL, REPLY, REFUSAL = 1, 2, 3, 4  # kinds of frame
+HELLO, CALL, CANCEL, REPLY, REFUSAL = 0, 1, 2, 3, 4  # kinds of frame
 REFUSED_AT_A_FRONT = 2
 BUSY = b"\5"
 
@@ -201,7 +201,8 @@ class Tap:
         self.note(node, "connect")
         with contextlib.suppress(OSError), connection, socket.create_connection(("127.0.0.1", node["port"])) as onward:
             device, real, plans = Tls(connection, b"s", key), Tls(onward, b"c", self.caller), {}
-            real.connect(device.accept())
+            self.version = device.accept()
+            real.connect(self.version)
 
             def reply():
                 for kind, call, body in real.frames():
@@ -212,6 +213,8 @@ class Tap:
 
             in_background(reply)
             for kind, call, body in device.frames():
+                if kind == HELLO:
+                    self.hello = body
                 if kind in (CALL, CANCEL):
                     self.note(node, body if kind == CALL else "cancel")
                 plans[call] = self.meddle(body) if kind == CALL else None

@@ -115,6 +115,9 @@ class Stories:
             self.told[name] = fate, second
 
     def end(self):
+        # The sixth is the first that is long and kept.
+        while len(self.slots) < 6 and all(thread.is_alive() for thread in self.threads):
+            sleep(0.2)
         self.ended.set()
         for thread in self.threads:
             thread.join()
