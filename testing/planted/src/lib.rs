@@ -135,6 +135,10 @@ pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
 pub const RECORDS_ONLY_IF_FOUND: &str = "records-only-if-found";
 /// It asks for the records with no pause, as soon as it has ranked, which takes 100 ms if it has found anything.
 pub const RECORDS_WHEN_RANKED: &str = "records-when-ranked";
+/// It keeps the pause, and then takes a millisecond more if it has found anything.
+pub const RECORDS_AFTER_THE_PAUSE: &str = "records-after-the-pause";
+/// A reader without a relay gives all of its retrievals one ticket.
+pub const REUSED_TICKET: &str = "reused-ticket";
 /// A long retrieval fetches no ranges for a document that is short or missing.
 pub const RANGES_ONLY_IF_LONG: &str = "ranges-only-if-long";
 /// A long retrieval does not verify the ranges past its document's end.

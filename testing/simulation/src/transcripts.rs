@@ -11,11 +11,9 @@ use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::keyring::{CollectionId, Right};
-use lanternfold_protocol::messages::{Ask, Request};
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::{Node, Role};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::collections::{A, add, create, person};
 use crate::dice;
@@ -26,6 +24,7 @@ use crate::run::run;
 use crate::shape::Shape;
 use crate::tenant::sign_and_publish;
 use crate::wide_rows::{name, put};
+use crate::wiretap::{Sighting, Wiretap};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Nodes would answer these, but only nodes and the tenant have code that sends them. No visit may have one.
@@ -37,8 +36,7 @@ const MISSING: Wanted = (CollectionId::EVERYBODY, "a name that no document has")
 const FORBIDDEN: Wanted = (CollectionId::NONE, "brief");
 
 type Wanted = (CollectionId, &'static str);
-/// When, to whom, what, and how many bytes.
-type Transcript = Vec<(Duration, String, &'static str, usize)>;
+type Transcript = Vec<Sighting>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
@@ -54,7 +52,7 @@ const WAYS: [Way; 5] =
 
 /// The dice fall the same in every visit. Requests of the `leaky` kind leave later once a document has been found.
 fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
-    let seen = Arc::<Mutex<Transcript>>::default();
+    let mut seen = None;
     let usual = Shape { librarians: 3, relays: 1, long_documents: true, ..Shape::small() }.followed();
     let shape = || match way {
         Way::DirectToALargeLibrary => Shape { large_from: Some(0), ..usual },
@@ -63,16 +61,11 @@ fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
     };
     let direct = matches!(way, Way::Direct | Way::DirectToALargeLibrary);
     let report = run(1, shape, async |load| {
-        let (library, began, notes) = (&load.library, Instant::now(), seen.clone());
+        let (library, notes) = (&load.library, seen.insert(Wiretap::start()).clone());
         sleep(SECOND).await;
         let ((profile, network), (other, others)) = (library.network_of(Role::Writer), person(library, Role::Writer));
         let note = move |node: &Node, request: Request, reply| {
-            // A ticket is random, and so is the length of its encoding.
-            let bytes = match &request {
-                Request::Ask(ask) => encode(&Ask { ticket: 0, ..ask.clone() }).len(),
-                request => encode(request).len(),
-            };
-            notes.lock().push((began.elapsed(), node.address.clone(), request.name(), bytes));
+            notes.note(node, &request);
             reply
         };
         let tap = Arc::new(Taps(network, Arc::new(note)));
@@ -136,14 +129,14 @@ fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
         put(&device, "long", 20).await;
     });
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
-    let mut seen = std::mem::take(&mut *seen.lock());
+    let mut seen = seen.expect("the story has begun").take();
     // The long upload has a salt that is not the dice's, so no two visits are alike after its first chunk.
-    seen.truncate(seen.iter().position(|call| call.2 == "StoreChunk").map_or(usize::MAX, |first| first + 1));
+    seen.truncate(seen.iter().position(|call| call.kind == "StoreChunk").map_or(usize::MAX, |first| first + 1));
     seen
 }
 
 fn kinds_in(transcript: &Transcript) -> BTreeSet<&'static str> {
-    transcript.iter().map(|call| call.2).collect()
+    transcript.iter().map(|call| call.kind).collect()
 }
 
 /// From the table of requests itself, so that a new kind cannot be forgotten.

@@ -229,15 +229,22 @@ impl Stage {
         };
         stage.upload(&stage.names.empty)?;
         stage.take_the_free_seats()?;
-        uploads[1..].iter().try_for_each(|(name, _)| stage.upload(name).map(drop))?;
+        stage.upload(&stage.names.neighbour)?;
+        // Before the longer uploads, which may lead to tidying.
+        stage.ensure_neighbours()?;
+        uploads[2..].iter().try_for_each(|(name, _)| stage.upload(name).map(drop))?;
         let importer = stage.writer.importing();
         let import = async |name: &Name| patiently(|| importer.put(name.clone(), stage.documents[name].clone())).await;
         stage.runtime.block_on(try_join_all(sharers.iter().map(import)))?;
-        let catalog = stage.runtime.block_on(patiently(|| stage.writer.admin().catalog(None)))?;
-        let slots = [&stage.names.empty, &stage.names.neighbour].map(|name| catalog.get(name).map(|entry| entry.slot));
-        // Longer uploads may lead to tidying, which parts the two. They are compared only where there are none.
-        ensure!(long_documents || slots[0] == slots[1], "the empty document has its neighbour");
         Ok(stage)
+    }
+
+    /// A librarian's tidying may part the two, and comparing them would then show nothing.
+    pub(crate) fn ensure_neighbours(&self) -> Result<()> {
+        let catalog = self.runtime.block_on(patiently(|| self.writer.admin().catalog(None)))?;
+        let slots = [&self.names.empty, &self.names.neighbour].map(|name| catalog.get(name).map(|entry| entry.slot));
+        ensure!(slots[0] == slots[1], "the empty document has lost its neighbour");
+        Ok(())
     }
 
     /// Those beside the empty document's, which is then the emptiest.

@@ -16,13 +16,13 @@ use crate::greedy;
 use crate::stage::Stage;
 use crate::tap::{Event, What};
 
-const LONGEST_COMPARED: usize = 64;
-/// Two fresh queries of that many bytes agree in this many places less than once in 10^23 times.
+const STRETCH: usize = 64;
+/// Two fresh stretches of that many bytes agree in this many places less than once in 10^23 times.
 const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
 
-pub const FEATURES: [Feature; 24] = [
+pub const FEATURES: [Feature; 26] = [
     ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
     ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
     ("queries", |view| view.queries().count() as f64),
@@ -43,7 +43,10 @@ pub const FEATURES: [Feature; 24] = [
     ("zeros in the aim", |view| view.aims().flatten().filter(|&&byte| byte == 0).count() as f64),
     ("where the aim is least", |view| view.aims().last().and_then(|aim| aim.iter().position_min()).unwrap_or(0) as f64),
     ("agreement between servers", |view| view.agreement_between_servers() as f64),
-    ("agreement between attempts", |view| view.agreements_between_attempts().sum::<usize>() as f64),
+    ("agreement between attempts", |view| view.agreement_between_attempts(usize::MAX) as f64),
+    // In a long query, chance would drown that out.
+    ("agreement at their start", |view| view.agreement_between_attempts(STRETCH) as f64),
+    ("tickets", |view| view.tickets().map(f64::from).sum()),
     ("target by interpolation", View::interpolate),
     ("zeros where masks would cancel", |view| view.zeros_where_masks_would_cancel() as f64),
     // Never on the wire. But a person who meets an error tries again, so the coalition is given it.
@@ -78,7 +81,7 @@ impl View {
 
     /// Reuse is the same for both targets, so comparing them cannot find it. It leaks as soon as the slot moves.
     pub fn reuses_randomness(&self) -> bool {
-        self.agreements_between_attempts().any(|places| places >= SUSPICIOUS_AGREEMENT) || self.reuses_pads()
+        self.attempts_in_pairs().any(|[one, other]| share_randomness(one, other)) || self.reuses_pads()
     }
 
     /// Whether two sets of queries were aimed under the same pads. Fresh aims agree in one place of 256.
@@ -156,10 +159,17 @@ impl View {
         last.array_combinations().map(|[one, other]| agreement(one, other)).sum()
     }
 
-    fn agreements_between_attempts(&self) -> impl Iterator<Item = usize> {
-        let pairs = self.opened.values().flat_map(|queries| queries.iter().array_combinations());
-        // Queries of one axis are so long that they would agree in many places by chance.
-        pairs.map(|[one, other]| agreement(&one[..one.len().min(LONGEST_COMPARED)], other))
+    fn attempts_in_pairs(&self) -> impl Iterator<Item = [&Vec<u8>; 2]> {
+        self.opened.values().flat_map(|queries| queries.iter().array_combinations())
+    }
+
+    fn agreement_between_attempts(&self, most_bytes: usize) -> usize {
+        self.attempts_in_pairs().map(|[one, other]| agreement(&one[..one.len().min(most_bytes)], other)).sum()
+    }
+
+    fn tickets(&self) -> impl Iterator<Item = u32> {
+        self.queries()
+            .filter_map(|event| if let Request::Ask(ask) = event.request()? { Some(ask.ticket) } else { None })
     }
 
     /// The attack that works for 5 servers: the seat at whose points the last queries look most like unit vectors,
@@ -212,4 +222,34 @@ fn gap(from: Option<Instant>, to: Option<Instant>) -> f64 {
 
 fn agreement(one: &[u8], other: &[u8]) -> usize {
     one.iter().zip(other).filter(|(one, other)| one == other).count()
+}
+
+/// Whether they agree too well in any stretch, or all in all. Chance passes the second bound less than once in 10^16 times.
+fn share_randomness(one: &[u8], other: &[u8]) -> bool {
+    let by_chance = one.len().min(other.len()) as f64 / 256.0;
+    let mut stretches = one.chunks(STRETCH).zip(other.chunks(STRETCH));
+    stretches.any(|(one, other)| agreement(one, other) >= SUSPICIOUS_AGREEMENT)
+        || agreement(one, other) as f64 >= by_chance + 12.0 * by_chance.sqrt() + SUSPICIOUS_AGREEMENT as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn reuse_is_found_wherever_it_lies_in_a_long_query() {
+        let mut rng = StdRng::seed_from_u64(0);
+        let mut with_the_same = |is_reused: fn(usize) -> bool| {
+            let (mut one, mut other) = (vec![0; 20_000], vec![0; 20_000]);
+            rng.fill_bytes(&mut one);
+            rng.fill_bytes(&mut other);
+            (0..one.len()).filter(|&at| is_reused(at)).for_each(|at| other[at] = one[at]);
+            share_randomness(&one, &other)
+        };
+        assert!((0..100).all(|_| !with_the_same(|_| false)));
+        assert!(with_the_same(|at| at < 16) && with_the_same(|at| at >= 19_970) && with_the_same(|at| at % 50 == 0));
+    }
 }

@@ -9,10 +9,8 @@ use lanternfold_operations::tenant::People;
 use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::keyring::Right;
-use lanternfold_protocol::messages::{Ask, Request};
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::{Node, PublicKey, Role};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{A, add, create, person, remove};
@@ -22,20 +20,18 @@ use crate::run::run;
 use crate::shape::Shape;
 use crate::tenant::{have_issued, sign_and_publish};
 use crate::wide_rows::name;
+use crate::wiretap::{Sighting, Wiretap};
 
-/// When, to whom, what, and how many bytes.
-type Seen = Vec<(Duration, String, &'static str, usize)>;
+type Seen = Vec<Sighting>;
 
-fn tapped_reader(library: &Arc<Library>, began: Instant, notes: Arc<Mutex<Seen>>) -> (Client, PublicKey) {
+fn tapped_reader(library: &Arc<Library>, notes: Arc<Wiretap>) -> (Client, PublicKey) {
     let (profile, network) = library.network_of(Role::Reader);
     let tap = Taps(
         network,
         Arc::new(move |node: &Node, request: Request, reply| {
-            let (notes, address, is_for_keys) = (notes.clone(), node.address.clone(), request.name() == "GetKeys");
-            let note = move |what, bytes| notes.lock().push((began.elapsed(), address.clone(), what, bytes));
-            // A ticket is random, and so is the length of its encoding.
-            let request = if let Request::Ask(ask) = request { Ask { ticket: 0, ..ask }.into() } else { request };
-            note(request.name(), encode(&request).len());
+            notes.note(node, &request);
+            let (notes, node, is_for_keys) = (notes.clone(), node.clone(), request.name() == "GetKeys");
+            let note = move |what, bytes| notes.note_bytes(&node, what, bytes);
             reply
                 .inspect(move |reply| reply.iter().filter(|_| is_for_keys).for_each(|it| note("keys", it.len())))
                 .boxed()
@@ -48,12 +44,12 @@ fn tapped_reader(library: &Arc<Library>, began: Instant, notes: Arc<Mutex<Seen>>
 /// A reader gets its keys, they are turned, no librarian hands over the new ones, and it twice asks for `wanted` in the
 /// collection. Returns its calls, and whether it read anything. The dice fall the same in every visit.
 fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
-    let (seen, mut has_read) = (Arc::<Mutex<Seen>>::default(), false);
+    let (mut seen, mut has_read) = (None, false);
     let report = run(1, Shape::small, async |load| {
-        let (library, began) = (&load.library, Instant::now());
+        let (library, notes) = (&load.library, seen.insert(Wiretap::start()).clone());
         sleep(Duration::from_secs(1)).await;
         let ((writer, writers), (_, other)) = (person(library, Role::Writer), person(library, Role::Reader));
-        let (reader, readers) = tapped_reader(library, began, seen.clone());
+        let (reader, readers) = tapped_reader(library, notes);
         create(library).await;
         add(library, writers, Right::Write).await;
         let member = if is_member { readers } else { other };
@@ -76,7 +72,7 @@ fn visit(is_member: bool, wanted: &'static str) -> (Seen, bool) {
         }
     });
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
-    (std::mem::take(&mut *seen.lock()), has_read)
+    (seen.expect("the story has begun").take(), has_read)
 }
 
 /// Newer credentials take all the room that a roster has for memberships.
@@ -93,7 +89,7 @@ fn visits() -> Vec<Seen> {
     let (seen, have_read): (Vec<_>, Vec<_>) =
         cases.into_iter().map(|(is_member, wanted)| visit(is_member, wanted)).unzip();
     assert_eq!(have_read, [true, false, false, false]);
-    assert!(seen[0].iter().any(|call| call.2 == "keys"));
+    assert!(seen[0].iter().any(|call| call.kind == "keys"));
     seen
 }
 
@@ -111,6 +107,14 @@ fn keys_that_are_fetched_on_demand_or_not_padded_are_caught() {
     }
 }
 
+#[test]
+#[ignore = "needs the planted build"]
+#[should_panic(expected = "a ticket went with two aims")]
+fn a_ticket_that_is_not_drawn_anew_is_caught() {
+    let _bug = planted::plant(planted::REUSED_TICKET);
+    visit(true, "earlier");
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Who {
     Leaver,
@@ -121,11 +125,11 @@ enum Who {
 /// Somebody leaves the collection while no librarian hands over keys, so the reader goes by the roster's spares. It twice
 /// asks for `wanted` in the collection, and once more when the librarians are back.
 fn visit_after_a_removal(who: Who, wanted: &'static str) -> Seen {
-    let seen = Arc::<Mutex<Seen>>::default();
+    let mut seen = None;
     let report = run(1, Shape::small, async |load| {
-        let (library, began) = (&load.library, Instant::now());
+        let (library, notes) = (&load.library, seen.insert(Wiretap::start()).clone());
         sleep(Duration::from_secs(1)).await;
-        let (reader, readers) = tapped_reader(library, began, seen.clone());
+        let (reader, readers) = tapped_reader(library, notes);
         let (writer, writers) = person(library, Role::Writer);
         let [leaver, stayer] = [Who::Leaver, Who::Stayer].map(|part| {
             let (_, other) = person(library, Role::Reader);
@@ -157,7 +161,7 @@ fn visit_after_a_removal(who: Who, wanted: &'static str) -> Seen {
         }
     });
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
-    std::mem::take(&mut *seen.lock())
+    seen.expect("the story has begun").take()
 }
 
 #[test]
