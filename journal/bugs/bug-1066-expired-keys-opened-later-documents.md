@@ -26,4 +26,7 @@ A profile had the minutes up to the end of its credential, which is at most 26 k
 - A long document's stub then differs each minute, so the same bytes get a second row. The librarian would have to find the earlier stub among the versions.
 - No check in the roster covers the minutes. One stolen librarian could hand out false ones, where today a device passes over false keys.
 
-The case `1066-expired-keys-open-later-documents` shows the bug. `1066-two-tabs-lose-a-group` shows that an unaltered page lets go.
+**No proof that it cannot be fixed.** With keys that change only by roster it cannot: what seals a later document follows from the roster in force, she holds that key, and only the root key signs another. But the attempt shows that keys by the clock
+close it without the root key. So it stays open for their price, which is a new stored format and the three faults above.
+
+The case `1066-expired-keys-open-later-documents` shows the bug, and must. It issues a longer credential if the machine is too slow for a short one. `1066-two-tabs-lose-a-group` shows that an unaltered page lets go.

@@ -9,4 +9,5 @@
 **Why the refusal stays.** The proof needs the hashes beside the device's mark, and once a checkpoint has passed them the tile is their only copy. Its root does not give them back.
 A device that went on without a proof would also accept a history that was set back, from servers that merely withhold the tile.
 
-**Test.** The case 1176. It needs 1,100 commits within five minutes, which a busy machine may not manage, so it cannot fail a run. **Cost.** None.
+**Tests.** `known_bug_1176_a_device_is_served_though_every_server_has_lost_a_tile` shows the refusal, in the simulation. The case 1176 checks its words. It needs 1,100 commits within five minutes, which a busy machine may not manage, so it cannot fail a run.
+ **Cost.** None.

@@ -6,6 +6,7 @@
 
 **Fix.** An earlier row counts too if its stub has the present one's fingerprint. That may be only a writer's word, so the document is read, packed and sealed under the newest keys, which checks it. It then gets a new row.
 
-**What is left.** The text of such a PDF has no fingerprint. If its stripe is lost too, it is still called `older`.
+**The text of such a PDF** has no fingerprint, and was still called `older` if its stripe was lost too. Sealing afresh now takes the text that is there, and not the one that the admin sent back, and it keeps its serial as a short document does.
+That does not reach texts that an earlier release sealed afresh: nothing shows that those stayed the same.
 
-**Test.** The case 1528, also with `none` and `chunks`.
+**Test.** The case 1528, also with `none`, `chunks` and `pdf`.

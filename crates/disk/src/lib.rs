@@ -51,8 +51,13 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
-    /// Removes those of the files that exist. A crash may bring them back.
+    /// Removes those of the files that exist. A crash may bring them back, until a `sync`.
     async fn remove(&self, names: Vec<String>) -> io::Result<()>;
+
+    /// Makes the removals so far durable. It takes no room.
+    async fn sync(&self) -> io::Result<()> {
+        self.write(Vec::new()).await
+    }
 }
 
 /// Durably creates or replaces a file that only its owner may read. It appears whole or not at all.

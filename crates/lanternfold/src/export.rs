@@ -4,6 +4,7 @@
 mod documents;
 mod history;
 mod ledger;
+mod seal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -69,7 +70,14 @@ impl Export {
         let (mut documents, history) = (Documents::new(&client, &writer, &ledgers)?, History::new(&client, &writer));
         earlier.into_iter().flatten().try_for_each(|document| documents.note_earlier(document?))?;
         let mut copy = Copy { client: &client, documents, history, from: self.from.as_deref() };
-        let (spooled, failure) = online(async { copy.fill(newest_catalog(&client, None).await?).await })??;
+        let (spooled, failure) = online(async {
+            let catalog = newest_catalog(&client, None).await?;
+            if let Some(from) = copy.from.take_if(|from| !seal::is_intact(from, &client.keyring())) {
+                let why = "has been changed, or is not an export of this library by this release";
+                eprintln!("warning: {} {why}, so everything is fetched", from.display());
+            }
+            copy.fill(catalog).await
+        })??;
 
         let (Copy { documents, history, .. }, catalog) = (copy, spooled.excerpt(&BTreeMap::new()));
         let (id, missing) = (catalog.id(), documents.count_missing()?);
@@ -113,6 +121,7 @@ impl Export {
             let why = format!("the export is incomplete; it takes {seats} whole servers. {what}");
             return Err(failure).context(why);
         }
+        seal::put_on(&self.dir, &client.keyring())?;
         println!("Exported and verified snapshot {}: {count} documents, in {shown}.", id.number);
         println!("Its history has the log, and {} earlier versions.", versions.len());
         if odd > 0 {

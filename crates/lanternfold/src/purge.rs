@@ -193,8 +193,8 @@ async fn report_on_copies(client: &Client, name: &Name, mut copies: Remnants) ->
         copies.values_mut().for_each(|all| all.retain(|one| !is_old(one)));
     }
     name_each(&copies);
-    let why =
-        "it is gone from the library, but not from those copies; have their operators delete them, and purge again";
+    let why = "it is gone from the library, but not from those copies; have their operators delete them, and purge again. \
+         A server that may not look into its `shards` names them until its file `founded-from` is deleted too";
     anyhow::ensure!(copies.values().all(Vec::is_empty), Failure(Code::Refused, why.into()));
     Ok(())
 }

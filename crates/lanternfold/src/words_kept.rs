@@ -62,7 +62,9 @@ fn note_of(folder: &Path) -> PathBuf {
 
 /// Unless an indexer is using it.
 pub fn remove(folder: &Path) -> Result<()> {
-    Ok(lanternfold_disk::claim(folder).map_or(Ok(()), |_claim| fs::remove_dir_all(folder))?)
+    let Ok(_claim) = lanternfold_disk::claim(folder) else { return Ok(()) };
+    fs::remove_dir_all(folder)?;
+    Ok(folder.parent().map_or(Ok(()), lanternfold_disk::sync_folder)?)
 }
 
 /// Removes it if the device has heard of a purge since it was exact.

@@ -108,7 +108,7 @@ impl Archivist {
             Some((self.greatest.map_or(most, |_| self.greatest_age_ms().clamp(age_ms, most)), Instant::now()));
         self.cache.lock().retain(|root, _| !dropped.contains(root));
         // Pages were given up, so a colleague who reads the log now finds less.
-        if commit.archive.splices.iter().any(|splice| splice.shelf == Shelf::Log && splice.with.is_none()) {
+        if commit.archive.splices.iter().any(|splice| splice.shelf == Shelf::Log && splice.drops_items()) {
             self.unmarked = Unmarked::default();
         }
     }
@@ -212,6 +212,9 @@ impl Archivist {
         draft.append(Shelf::Versions, versions, |run| run.iter().map(kept).collect()).await;
         if housekeeping || !(draft.archived.changes.purged.is_empty() || is_cautious) {
             draft.erase_purged().await;
+        }
+        if purges.are_all_in(&draft.archive) {
+            draft.archived.changes.vouch_for_the_marks();
         }
         draft.archived
     }

@@ -191,6 +191,8 @@ impl Librarian {
         let members = self.membership.members();
         let reaches_servers = self.reaches_servers(&members);
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
+        let links = (0..=u8::MAX).zip(&members.servers);
+        status.unreached = links.filter(|(_, server)| server.health().is_lost()).map(|(share, _)| share).collect();
         status.trouble = status.trouble.or_else(|| self.membership.trouble()).or_else(|| self.register.trouble());
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
         if status.state == State::Ready
@@ -232,7 +234,9 @@ impl Librarian {
                 Refusal::Unshelved(_) => refusal,
                 _ => Refusal::Unavailable(format!("too few servers have all of the upload: {refusal}")),
             };
-            wide::see_that_they_are_shelved(&let_in_by, roots).await.map_err(lacking)?;
+            // A write that comes again needs only its receipt, and its document may have been purged since.
+            let is_needless = || self.has_applied(known.id);
+            wide::see_that_they_are_shelved(&let_in_by, roots, is_needless).await.map_err(lacking)?;
         }
         let size = subject.long().filter(|long| long.has_company).and_then(|long| long.lodger.stub.size_group());
         let (reply, outcome) = oneshot::channel();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::messages::{GetUnheld, GetUnshelved, Lacking, ShortKeys};
 use lanternfold_protocol::timing::{LINK_PATIENCE, STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::Digest;
@@ -18,11 +19,8 @@ use crate::seating::Seating;
 /// By a name's short key, the roots of all that its document lies in.
 type Places = BTreeMap<u64, Vec<Digest>>;
 
-/// A question for the task that commits, which alone has the catalog.
-pub struct Inquiry {
-    asked: GetUnheld,
-    reply: oneshot::Sender<Places>,
-}
+/// A question for the task that commits, which alone has the catalog. It goes unanswered while there is none.
+pub type Inquiry = Box<dyn FnOnce(&Seating) + Send>;
 
 /// Those of these roots whose pieces fewer than a write quorum say that they have on disk.
 pub async fn scarce_among(members: &Members, roots: BTreeSet<Digest>) -> Result<BTreeSet<Digest>, Refusal> {
@@ -54,28 +52,34 @@ pub async fn lacking_by_server(members: &Members, roots: &[Digest]) -> Result<Ve
 impl Librarian {
     /// A name that has no document is among them.
     pub(crate) async fn unheld(&self, asked: GetUnheld) -> Result<ShortKeys, Refusal> {
-        let ((reply, places), ShortKeys(mut keys)) = (oneshot::channel(), asked.keys.clone());
-        _ = self.inquiries.send(Inquiry { asked, reply }).await;
-        let places = places.await.map_err(|_| Refusal::Behind)?;
+        let ShortKeys(mut keys) = asked.keys.clone();
+        let places = self.inquire(|seating| places(seating, asked)).await.ok_or(Refusal::Behind)?;
         let roots = places.values().flatten().copied().collect();
         let scarce = scarce_among(&self.membership.members(), roots).await?;
         keys.retain(|key| places.get(key).is_none_or(|roots| roots.iter().any(|root| scarce.contains(root))));
         Ok(ShortKeys(keys))
     }
+
+    pub(crate) async fn has_applied(&self, id: WriteId) -> bool {
+        self.inquire(move |seating| seating.catalog.receipt(id)).await.is_some()
+    }
+
+    async fn inquire<T: Send + 'static>(&self, find: impl FnOnce(&Seating) -> Option<T> + Send + 'static) -> Option<T> {
+        let (reply, found) = oneshot::channel();
+        _ = self.inquiries.send(Box::new(move |seating| _ = reply.send(find(seating)))).await;
+        found.await.ok()?
+    }
 }
 
-impl Inquiry {
-    /// It goes unanswered unless the catalog has reached its snapshot.
-    pub fn answer(self, seating: Option<&Seating>) {
-        let Self { asked: GetUnheld { snapshot, keys: ShortKeys(keys) }, reply } = self;
-        let Some(seating) = seating.filter(|it| it.catalog.snapshot() >= snapshot) else { return };
-        let of_key = |key| Some((key, vec![seating.stripe_of(seating.catalog.directory().get(key)?)?.1]));
-        let mut places = Places::from_iter(keys.into_iter().filter_map(of_key));
-        for (_, row) in seating.catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none()) {
-            for lodger in &row.lodgers {
-                places.entry(lodger.key).and_modify(|roots| roots.extend(&row.roots));
-            }
+/// `None` unless the catalog has reached that snapshot.
+fn places(seating: &Seating, GetUnheld { snapshot, keys: ShortKeys(keys) }: GetUnheld) -> Option<Places> {
+    (seating.catalog.snapshot() >= snapshot).then_some(())?;
+    let of_key = |key| Some((key, vec![seating.stripe_of(seating.catalog.directory().get(key)?)?.1]));
+    let mut places = Places::from_iter(keys.into_iter().filter_map(of_key));
+    for (_, row) in seating.catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none()) {
+        for lodger in &row.lodgers {
+            places.entry(lodger.key).and_modify(|roots| roots.extend(&row.roots));
         }
-        _ = reply.send(places);
     }
+    Some(places)
 }

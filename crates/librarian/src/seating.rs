@@ -316,12 +316,21 @@ impl SeatingPlan<'_> {
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { document, long, text, details, earlier, .. }) = new {
+        if let Some(Put { document, long, text, details, earlier, is_reseal, .. }) = new {
             let details = if earlier == EarlierDetails::Keep { details.over(&old_details) } else { details };
             self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
-            [document].into_iter().chain(text).for_each(|occupant| self.seat(occupant));
+            self.seat(document);
+            match text {
+                // It is the text that was there, and keeps its serial. Nothing else shows that an earlier stripe still has it.
+                Some(text) if is_reseal => {
+                    let place = self.sketch.seat(text.bulk());
+                    self.put_at(place, text);
+                }
+                Some(text) => self.seat(text),
+                None => {}
+            }
             long.into_iter().for_each(|long| self.wide.seat(*long));
         }
         existed

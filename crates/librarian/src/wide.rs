@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lanternfold_net::gather::read_row;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Arrival, CommitAttempt, Lodger, Piece, RowId, Shelf, WideChanges, WideRow,
+    ArchiveChanges, Arrival, CommitAttempt, Lodger, Piece, RowId, Shelf, Splice, WideChanges, WideRow,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -42,7 +42,7 @@ pub async fn write(
     archived: &ArchiveChanges,
 ) -> Result<Widened, Refusal> {
     let (scheme, mut widened) = (members.roster.scheme, Widened::default());
-    let loses_versions = !archived.purged.is_empty() || archived.splices.iter().any(|splice| splice.with.is_none());
+    let loses_versions = !archived.purged.is_empty() || archived.splices.iter().any(Splice::drops_items);
     if plan.is_empty() && !loses_versions {
         return Ok(widened);
     }

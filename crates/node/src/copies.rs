@@ -64,14 +64,16 @@ impl Nearby {
         (marks.is_empty() || marks.contains(&self.mark)).then(|| Copy { path, purpose, files: files(&names) })
     }
 
-    /// The piece that the note names, if it is still there.
+    /// The piece that the note names, unless it is known to be gone.
     fn founding_piece(&self) -> Option<PathBuf> {
-        fs::read_to_string(&self.founding_note).ok().map(PathBuf::from).filter(|piece| piece.exists())
+        fs::read_to_string(&self.founding_note).ok().map(PathBuf::from).filter(|piece| is_there(piece))
     }
 
     fn founding(&self) -> Option<Copy> {
         let path = self.founding_piece()?.parent()?.to_owned();
-        let names = names(&path).ok()?;
+        let Ok(names) = names(&path) else {
+            return Some(Copy { path, purpose: Purpose::Unreadable, files: Vec::new() });
+        };
         // With a mark it has become a server's own folder.
         let is_spare = names.iter().all(|name| Mark::parse(name).is_none());
         is_spare.then(|| Copy { path, purpose: Purpose::Founding, files: files(&names) })
@@ -101,6 +103,10 @@ impl Copies for Nearby {
         }
         lanternfold_disk::sync_folder(&copy.path)
     }
+}
+
+fn is_there(path: &Path) -> bool {
+    !path.metadata().is_err_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
 }
 
 fn names(folder: &Path) -> io::Result<Vec<String>> {

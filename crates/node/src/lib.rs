@@ -4,6 +4,7 @@
 #![warn(missing_docs)]
 
 pub mod copies;
+mod damaged_roster;
 pub mod genesis;
 mod input;
 mod last_resort;
@@ -61,6 +62,7 @@ pub fn serve(path: &Path) -> Result<()> {
 /// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
 pub fn run(settings: &NodeSettings) -> Result<()> {
     let keys = settings.load_keys()?;
+    damaged_roster::mend(settings, &keys)?;
     let membership = membership(settings, &keys)?;
     // A later roster that leaves the node out may be a thief's. It runs on, as it would have without a restart.
     let role = membership.given().role_of(&keys.signing.public());

@@ -79,8 +79,6 @@ pub struct Choices {
     pub housekeeping: bool,
     /// Whether it leaves old volumes unread, since two librarians may differ over which can be read.
     pub is_cautious: bool,
-    /// Whether the log has been seen to have purges that the archive does not mark, whatever that says.
-    pub has_unmarked_purges: bool,
     /// The roots of what the servers have lost, and the librarians still have in memory.
     #[serde(deserialize_with = "at_most::<{ Lacking::MOST }, _, _>")]
     pub remembered: Vec<Digest>,

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
+use crate::catch_up::OwnFirst;
 use crate::store::File;
 
 const BLOBS_AT_ONCE: usize = 8;
@@ -99,7 +100,7 @@ impl Server {
         if built == Some(manifest.checkpoint) || parent.is_none_or(|parent| parent.checkpoint == manifest.checkpoint) {
             return Ok(());
         }
-        self.hold_checkpoint(manifest.checkpoint, f64::INFINITY).await
+        self.hold_checkpoint(manifest.checkpoint).await
     }
 
     /// A blob of the newest checkpoint that no server has, from a librarian.
@@ -113,15 +114,25 @@ impl Server {
     }
 
     /// Reads all of a checkpoint, which fetches from peers whatever of it is missing or damaged.
-    pub(crate) async fn hold_checkpoint(&self, id: CheckpointId, bytes_per_second: f64) -> Result<(), Refusal> {
-        let source = self.history();
-        let contents = history::fetch_contents(&source, id).await?;
-        for digest in Section::ALL.map(|section| contents.blobs(section)).concat() {
-            let bytes = source.blob(GetBlob { checkpoint: id.number, digest }).await?.len();
-            sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second)).await;
-        }
-        Ok(())
+    pub(crate) async fn hold_checkpoint(&self, id: CheckpointId) -> Result<(), Refusal> {
+        read_through(self.history(), id, f64::INFINITY).await
     }
+
+    /// The same for the scrub, which comes again and again. It stops at the first blob that the disk does not take.
+    pub(crate) async fn scrub_checkpoint(&self, id: CheckpointId, bytes_per_second: f64) {
+        let mut source = self.history();
+        source.must_keep = true;
+        _ = read_through(source, id, bytes_per_second).await;
+    }
+}
+
+async fn read_through(source: OwnFirst<'_>, id: CheckpointId, bytes_per_second: f64) -> Result<(), Refusal> {
+    let contents = history::fetch_contents(&source, id).await?;
+    for digest in Section::ALL.map(|section| contents.blobs(section)).concat() {
+        let bytes = source.blob(GetBlob { checkpoint: id.number, digest }).await?.len();
+        sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second)).await;
+    }
+    Ok(())
 }
 
 /// The shares that a blob comes through on its way from the librarian to `share`, the nearest first. Each blob has a tree of

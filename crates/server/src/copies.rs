@@ -102,6 +102,9 @@ impl Server {
             inventory.end_holds();
             Erased { up_to: inventory.erased_up_to(), remnants: Vec::new() }
         };
+        if erased.up_to > 0 {
+            erased.up_to = self.store.sync_removals(erased.up_to).await;
+        }
         if self.scanner.has_copies_out_of_reach() {
             erased = Erased { up_to: 0, remnants: vec![Remnant::Worker] };
         }

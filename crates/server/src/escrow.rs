@@ -80,6 +80,7 @@ impl Server {
                 continue;
             }
             self.store.write(vec![(File::Keys(version), encode(&signed).into())]).await?;
+            self.damaged_rosters.lock().remove(&version);
             let kept = self.kept_versions().await;
             let at = kept.partition_point(|&other| other < version);
             self.drop_needless_rosters(&kept[at.saturating_sub(1)..kept.len().min(at + 3)], f64::INFINITY).await;
@@ -87,11 +88,14 @@ impl Server {
         Ok(())
     }
 
-    /// Reads the newest file back and mends it, and finishes any dropping that a crash has interrupted.
+    /// Reads the files back and mends them, and finishes any dropping that a crash has interrupted.
     pub(crate) async fn scrub_keys(&self, bytes_per_second: f64) {
         *self.stored_roster.lock().await = 0;
         if self.store_keys().await.is_ok() && self.members().roster.version > 1 {
-            self.drop_needless_rosters(&self.kept_versions().await, bytes_per_second).await;
+            self.drop_needless_rosters(&self.versions_on_disk().await, bytes_per_second).await;
+            if !self.damaged_rosters.lock().is_empty() {
+                _ = self.fetch_kept_rosters(&self.members()).await;
+            }
         }
     }
 
@@ -119,15 +123,20 @@ impl Server {
         None
     }
 
-    /// Of all but the last, those that are damaged, or leave the same legacy as the one before.
+    /// Of all but the last, those that leave the same legacy as the one before. A damaged one stays until there is a sound copy.
     async fn drop_needless_rosters(&self, versions: &[u64], bytes_per_second: f64) {
         let mut earlier = None;
         for &version in &versions[..versions.len().saturating_sub(1)] {
             // A disk that fails to read may yet recover.
             let Some(bytes) = self.store.read(File::Keys(version)).await else { continue };
-            let given = self.signed_roster(&bytes).map(|(_, it)| it.legacy());
-            if given.is_none_or(|given| earlier.replace(given) == Some(given)) {
-                self.store.remove(&[File::Keys(version)]).await;
+            match self.signed_roster(&bytes).map(|(_, it)| it.legacy()) {
+                None => _ = self.damaged_rosters.lock().insert(version),
+                Some(given) => {
+                    self.damaged_rosters.lock().remove(&version);
+                    if earlier.replace(given) == Some(given) {
+                        self.store.remove(&[File::Keys(version)]).await;
+                    }
+                }
             }
             sleep(Duration::from_secs_f64(bytes.len() as f64 / bytes_per_second)).await;
         }
@@ -142,8 +151,14 @@ impl Server {
         signed.open(&self.members().library).ok().map(|roster| (signed, roster))
     }
 
-    /// Oldest first.
+    /// Oldest first, without those that were found damaged.
     pub(crate) async fn kept_versions(&self) -> Vec<u64> {
+        let mut versions = self.versions_on_disk().await;
+        versions.retain(|version| !self.damaged_rosters.lock().contains(version));
+        versions
+    }
+
+    async fn versions_on_disk(&self) -> Vec<u64> {
         let files = self.store.list().await.unwrap_or_default().into_iter();
         files.filter_map(|file| if let File::Keys(version) = file { Some(version) } else { None }).collect()
     }

@@ -16,9 +16,13 @@ must(tenant("collection", "create", "Housing"))
 must(tenant("collection", "add", "Housing", "clerk", "--write"))
 key = must(library.do("profile", "new", "ada.toml")).out.strip()
 must(tenant("collection", "add", "Housing", key))
-must(tenant("issue", "ada", "--key", key, "--for", "10s", "-o", "ada.grant"))
-must(library.do("profile", "accept", "ada.toml", "ada.grant"))
-time.sleep(75)
+# A slow machine needs longer to accept it.
+for seconds in (10, 40, 160):
+    must(tenant("issue", "ada", "--key", key, "--for", f"{seconds}s", "-o", f"ada-{seconds}.grant"))
+    if not (accepted := library.do("profile", "accept", "ada.toml", f"ada-{seconds}.grant")).code:
+        break
+must(accepted)
+time.sleep(seconds + 65)
 if CONTROL:
     must(tenant("turn-keys"))
 library.put("offer.txt", "They will offer half.", *HOUSING)

@@ -64,6 +64,26 @@ fn a_device_is_served_after_a_thousand_commits_though_every_disk_has_been_replac
     });
 }
 
+#[test]
+#[should_panic(expected = "the device that was away is refused")]
+fn known_bug_1176_a_device_is_served_though_every_server_has_lost_a_tile() {
+    holds_once(shape(), async |load| {
+        let library = &load.library;
+        let device = library.client(Role::Reader, Options { follow: false, ..Options::default() });
+        device.get(&load.name(0)).await.unwrap();
+        commit(load, Tile::LEAVES + 300).await;
+        let (tile, _) = tile_of(&library.servers()[0]).expect("the tile was saved");
+        for node in library.nodes() {
+            inject(library, &node, MachineFault::Kill);
+            node.drive.replace(node.drive.files().into_iter().filter(|(name, _)| *name != tile).collect());
+        }
+        library.nodes().iter().for_each(|node| restore(library, node));
+        sleep(30 * SECOND).await;
+        load.person(Role::Reader).client.get(&load.name(0)).await.expect("a new device reads");
+        device.get(&load.name(0)).await.expect("the device that was away is refused");
+    });
+}
+
 /// It spoils the proof, says that there is none, or itself calls the history a fork.
 #[test]
 fn a_relay_cannot_make_a_device_report_a_fork() {

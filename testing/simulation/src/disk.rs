@@ -304,6 +304,11 @@ impl Disk for Mounted {
         })
         .await
     }
+
+    async fn sync(&self) -> io::Result<()> {
+        let drive = self.drive.clone();
+        self.run(async move { drive.sync(|platter| platter.unsynced.clear()).await }).await
+    }
 }
 
 #[cfg(test)]

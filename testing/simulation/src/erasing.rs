@@ -1,13 +1,16 @@
 //! What commits have displaced does leave the disks.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::Options;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Head, Shelf};
-use lanternfold_protocol::messages::{GetManifests, GetOutline, GetVote};
+use lanternfold_protocol::messages::{GetManifests, GetOutline, GetVote, Request};
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::File;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::disk::Ailment;
@@ -119,7 +122,7 @@ fn reads_go_on_when_servers_restart_with_a_head_that_has_not_spread() {
 
 #[test]
 fn a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
-    use lanternfold_protocol::messages::{Ask, Request};
+    use lanternfold_protocol::messages::Ask;
 
     crate::attacks::holds_once(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
@@ -142,5 +145,51 @@ fn a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
             });
         }
         assert_eq!(load.person(Role::Reader).client.get(&load.name(0)).await.unwrap().bytes, None);
+    });
+}
+
+/// Bug 1840.
+#[test]
+fn no_power_cut_brings_back_what_the_servers_have_called_erased() {
+    tell(2, Shape::small(), async |load| {
+        let (library, old, admin) = (&load.library, first_piece(load).await, load.person(Role::Admin).client);
+        let purged = admin.admin().purge(load.name(0)).await.unwrap().snapshot;
+        let have_all_erased = async || {
+            let replies = admin.admin().erased().await.unwrap();
+            replies.iter().all(|(_, reply)| reply.as_ref().is_ok_and(|it| it.up_to >= purged))
+        };
+        while !have_all_erased().await {
+            sleep(SECOND / 2).await;
+        }
+        library.servers().iter().for_each(|server| inject(library, server, MachineFault::PowerLoss));
+        assert_eq!(holders(load, old), 0, "the purged piece is back");
+    });
+}
+
+/// Bug 1844.
+#[test]
+fn a_full_disk_draws_no_checkpoint_again_and_again_and_gets_it_once_it_has_room() {
+    tell(1, Shape::small(), async |load| {
+        let (servers, asked) = (load.library.servers(), Arc::new(Mutex::new(BTreeSet::new())));
+        let (full, is_blob) = (&servers[0].drive, |name: &String| name.starts_with("checkpoint"));
+        let blobs = || full.files().into_keys().filter(is_blob).count();
+        let all = blobs();
+        sleep(5 * SECOND).await;
+        for server in &servers {
+            let asked = asked.clone();
+            server.misbehave(move |honest, request| {
+                if let Request::GetBlob(wanted) = &request {
+                    asked.lock().insert(wanted.digest);
+                }
+                honest.handle(request)
+            });
+        }
+        full.ail(Some(Ailment::Full));
+        full.replace(full.files().into_iter().filter(|(name, _)| !is_blob(name)).collect());
+        sleep(60 * SECOND).await;
+        assert_eq!(asked.lock().len(), 1, "of {all} blobs, it has gone on after the first that it could not keep");
+        full.ail(None);
+        sleep(30 * SECOND).await;
+        assert_eq!(blobs(), all);
     });
 }

@@ -13,6 +13,8 @@ use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 
+const SECOND: Duration = Duration::from_secs(1);
+
 /// Under steady writes, deals one of `faults` to all librarians but one, for a short or a long while. Each is spared in
 /// turn.
 fn writes_succeed_despite(faults: &[MachineFault]) {
@@ -113,5 +115,66 @@ fn an_idle_librarian_says_that_it_is_blocked_while_it_is_cut_off_from_the_server
         soon_is(State::Blocked).await;
         restore(library, one_more);
         soon_is(State::Ready).await;
+    });
+}
+
+/// Bug 1843. The keys turn, and a document is stored, while a checkpoint is being made. A librarian that starts with the
+/// earlier roster can then open that checkpoint, and not the manifest after it.
+#[test]
+fn a_librarian_goes_on_once_it_has_the_keys_of_the_first_manifest_after_its_checkpoint() {
+    use lanternfold_protocol::Refusal;
+    use lanternfold_protocol::catalog::Manifest;
+    use lanternfold_protocol::messages::Request;
+
+    crate::attacks::holds_once(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let (first, second) = (library.machine("librarian-0"), library.machine("librarian-1"));
+        inject(library, &second, MachineFault::Kill);
+        let (is_asked, may_go_on) = (tokio::sync::watch::Sender::new(None), tokio::sync::watch::Sender::new(false));
+        for server in library.servers() {
+            let (is_asked, may_go_on) = (is_asked.clone(), may_go_on.clone());
+            server.misbehave(move |honest, request| {
+                let (is_asked, mut may_go_on) = (is_asked.clone(), may_go_on.subscribe());
+                async move {
+                    // Or the new roster would get a commit of its own, with no names.
+                    if let Request::Stage(stage) = &request
+                        && Manifest::parse(stage.manifest.clone())?.writes.is_empty()
+                        && !*may_go_on.borrow()
+                    {
+                        return Err(Refusal::Busy);
+                    }
+                    if let Request::Compact(compact) = &request {
+                        is_asked.send_replace(Some(compact.snapshot.number));
+                        _ = may_go_on.wait_for(|&may| may).await;
+                    }
+                    honest.handle(request).await
+                }
+            });
+        }
+        let checkpoint = loop {
+            writer.put(load.name(0), dice::bytes(8)).await.unwrap();
+            sleep(2 * SECOND).await;
+            if let Some(snapshot) = *is_asked.borrow() {
+                break snapshot;
+            }
+        };
+        crate::tenant::revoke(library, crate::collections::person(library, Role::Reader).1).await;
+        let stored = loop {
+            match writer.put(load.name(1), "Granted.").await {
+                Ok(receipt) => break receipt.snapshot,
+                Err(_) => sleep(dice::millis(1..=100)).await,
+            }
+        };
+        may_go_on.send_replace(true);
+        sleep(5 * SECOND).await;
+        assert_eq!((stored, library.truth.lock().newest().checkpoint.number), (checkpoint + 1, checkpoint));
+
+        inject(library, &first, MachineFault::Kill);
+        restore(library, &second);
+        second.state.lock().cable.gets_no_rosters = true;
+        sleep(5 * SECOND).await;
+        second.state.lock().cable.gets_no_rosters = false;
+        sleep(10 * SECOND).await;
+        writer.put(load.name(2), "Dismissed.").await.expect("it has the keys by now");
     });
 }

@@ -106,6 +106,8 @@ pub struct CallCount {
 /// What is wrong with a machine's network.
 #[derive(Clone, Default)]
 pub struct Cable {
+    /// Whether its calls for a roster fail, as those for a long one do on a slow line.
+    pub gets_no_rosters: bool,
     /// The roles whose packets do not reach it.
     pub deaf_to: Vec<Role>,
     /// The roles that its packets do not reach.

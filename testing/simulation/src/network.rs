@@ -77,6 +77,9 @@ impl Link for Connection {
                 }
                 Ok(Request::Publish(_)) => process.pass(Step::Publishing).await,
                 Ok(Request::Compact(_)) => process.pass(Step::Compacting).await,
+                Ok(Request::GetRoster(_)) if process.machine.state.lock().cable.gets_no_rosters => {
+                    return Err(Refusal::Broken);
+                }
                 _ => {}
             }
         }

@@ -182,11 +182,15 @@ fn a_revoked_librarian_that_is_left_running_is_sent_no_write() {
 }
 
 /// With `commits_it_first`, the receipt is true in every way, so that no closer check of it could fail.
-fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
-    holds_once(Shape { librarians: 3, ..Shape::small() }, async |load| {
+fn put_through_a_thief_of_other_bytes(librarians: usize, commits_it_first: bool) {
+    holds_once(Shape { librarians, ..Shape::small() }, async |load| {
         load.library.machine("librarian-0").misbehave(move |honest, request| async move {
             let Request::Write(write) = request else { return honest.handle(request).await };
-            let other = Write { change: Change::Put(Packed::verbatim("Granted.".into()).into()), ..write.clone() };
+            let mut other = Write { change: Change::Put(Packed::verbatim("Granted.".into()).into()), ..write.clone() };
+            // Nobody else will ask for the writer's signature.
+            if librarians < 3 {
+                other.warrant = Default::default();
+            }
             if !commits_it_first {
                 return honest.handle(other.into()).await;
             }
@@ -197,6 +201,7 @@ fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
         let name = Name::new("ruling").unwrap();
         let put = load.person(Role::Writer).client.put(name.clone(), "Dismissed.").await;
         let read = load.person(Role::Reader).client.get(&name).await.unwrap().bytes;
+        assert!(read.as_deref() != Some(b"Granted."), "the thief's bytes are read");
         assert_eq!(read.as_deref(), commits_it_first.then_some(&b"Dismissed."[..]));
         assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
     });
@@ -204,18 +209,40 @@ fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
 
 #[test]
 fn a_thief_earns_no_receipt_by_committing_other_bytes() {
-    put_through_a_thief_of_other_bytes(false);
+    put_through_a_thief_of_other_bytes(3, false);
 }
 
 #[test]
 fn a_thief_cannot_replace_a_write_before_it_gives_the_receipt() {
-    put_through_a_thief_of_other_bytes(true);
+    put_through_a_thief_of_other_bytes(3, true);
+}
+
+#[test]
+#[should_panic(expected = "the thief's bytes are read")]
+fn known_bug_10_a_thief_of_the_only_librarian_commits_no_other_bytes() {
+    put_through_a_thief_of_other_bytes(1, false);
+}
+
+#[test]
+#[should_panic(expected = "the thief's bytes are read")]
+fn known_bug_10_a_thief_of_one_of_two_librarians_replaces_no_write() {
+    put_through_a_thief_of_other_bytes(2, true);
+}
+
+#[test]
+fn a_thief_cannot_commit_a_write_that_it_has_refused() {
+    put_through_a_thief_that_refuses_it(3);
+}
+
+#[test]
+#[should_panic(expected = "and is stored")]
+fn known_bug_10_a_thief_of_the_only_librarian_commits_no_write_that_was_called_refused() {
+    put_through_a_thief_that_refuses_it(1);
 }
 
 /// Until its caller has been told, the thief does just what a librarian does that is cut off from the servers.
-#[test]
-fn a_thief_cannot_commit_a_write_that_it_has_refused() {
-    holds_once(Shape { librarians: 3, ..Shape::small() }, async |load| {
+fn put_through_a_thief_that_refuses_it(librarians: usize) {
+    holds_once(Shape { librarians, ..Shape::small() }, async |load| {
         let kept = Arc::new(Mutex::new(None));
         let keep = kept.clone();
         load.library.machine("librarian-0").misbehave(move |honest, request| match request {

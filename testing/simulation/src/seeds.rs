@@ -134,7 +134,10 @@ fn seeds_with_lost_root_keys_keep_the_promises() {
 #[test]
 fn seeds_with_a_stolen_root_key_recover() {
     let rare = ["devices served under a thief's roster", "forged heads", "rosters of a thief's own servers"];
-    STOLEN_ROOT_KEY.search().reaches(5, &rare);
+    let counts = STOLEN_ROOT_KEY.search();
+    counts.reaches(5, &rare);
+    let losses = counts.0.as_ref().and_then(|counts| counts.get("losses declared for the register"));
+    assert!(losses <= Some(&(STOLEN_ROOT_KEY.seeds / 10)), "{losses:?} seeds had to declare a loss");
 }
 
 #[test]

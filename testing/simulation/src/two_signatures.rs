@@ -41,8 +41,8 @@ fn ruling() -> Name {
 
 /// Writers get nowhere with the other librarians, who would simply commit what the thief refuses.
 pub fn leave_writers_to_the_thief(load: &Load) {
-    for honest in ["librarian-1", "librarian-2"] {
-        load.library.machine(honest).misbehave(|honest, request| match request {
+    for honest in 1..load.library.shape.librarians {
+        load.library.machine(&format!("librarian-{honest}")).misbehave(|honest, request| match request {
             Request::GetClearance(_) => ready(Err(Refusal::Unreachable)).boxed(),
             request => honest.handle(request),
         });

@@ -464,3 +464,39 @@ fn a_document_that_goes_in_chunks_is_never_left_out_as_unchanged() {
         }
     });
 }
+
+/// Bug 1841. Its first try was applied, and the second reaches the librarian only when the servers have erased the document.
+#[test]
+fn a_write_that_comes_again_after_a_purge_puts_no_piece_back() {
+    holds_once(Shape { librarians: 1, ..shape() }, async |load| {
+        let (applied, purged) = (Arc::new(tokio::sync::Notify::new()), tokio::sync::watch::Sender::new(false));
+        let (tell, is_purged) = (applied.clone(), purged.subscribe());
+        load.library.machine("librarian-0").misbehave(move |honest, request| {
+            let (tell, mut is_purged) = (tell.clone(), is_purged.clone());
+            async move {
+                if let Request::Write(write) = &request
+                    && matches!(write.change, Change::Put(_))
+                    && !*is_purged.borrow()
+                {
+                    honest.clone().handle(write.clone().into()).await?;
+                    tell.notify_one();
+                    _ = is_purged.wait_for(|&is| is).await;
+                }
+                honest.handle(request).await
+            }
+        });
+        let purge = async {
+            applied.notified().await;
+            let files = files(load).await;
+            load.person(Role::Admin).client.admin().purge(name("read")).await.unwrap();
+            while is_on_any_disk(load, &files) {
+                sleep(SECOND / 10).await;
+            }
+            purged.send_replace(true);
+            files
+        };
+        let writer = load.person(Role::Writer).client;
+        let (_, files) = tokio::join!(biased; put(&writer, "read", 40), purge);
+        assert!(!is_on_any_disk(load, &files), "the purged pieces are back");
+    });
+}

@@ -68,6 +68,6 @@ impl Cache {
                 fs::remove_file(file.path())?;
             }
         }
-        Ok(())
+        lanternfold_disk::sync_folder(&self.folder)
     }
 }

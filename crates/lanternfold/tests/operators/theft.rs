@@ -49,6 +49,14 @@ fn servers_and_devices_that_stored_a_forged_head_recover_once_its_key_is_revoked
 }
 
 #[test]
+fn the_guide_as_it_stands_undoes_a_forged_head_while_the_servers_run_on() {
+    let mut shell = Shell::with_library();
+    forge_a_head(&shell);
+    shell.follow("Replace a librarian");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+}
+
+#[test]
 fn a_forged_head_is_not_written_into_the_register() {
     let mut shell = Shell::with_library();
     shell.run("cp librarian/data/register before");

@@ -1,9 +1,9 @@
 //! Carrying out writes in a plan, and noting what the archive must then take in. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
+use lanternfold_protocol::catalog::{Action, Archive, ArchiveChanges, Keeping, LogEntry, Name, NameTag, Person};
 use lanternfold_protocol::trust::Seen;
 
 use super::Remains;
@@ -23,6 +23,8 @@ pub struct Deeds {
     pub displaced: Vec<(u64, Put)>,
     pub purged: Vec<NameTag>,
     pub purges: Purges,
+    /// The long documents, among those that are sealed afresh, whose rows no earlier version lies in.
+    pub unshared: BTreeSet<Name>,
     /// Of the volumes that are given up.
     pub remains: Vec<Remains>,
     fetched: Fetched,
@@ -35,14 +37,15 @@ pub struct Deeds {
 }
 
 impl Deeds {
-    pub fn new(archive: &Archive, keeping: Keeping, fetched: Fetched, written: Written) -> Self {
+    pub fn new(archive: &Archive, last: &ArchiveChanges, keeping: Keeping, fetched: Fetched, written: Written) -> Self {
         let keeps_versions = keeping.seconds > 0;
         Self {
             first_entry: archive.log.entries + 1,
             entries: Vec::new(),
             displaced: Vec::new(),
             purged: Vec::new(),
-            purges: Purges::new(archive),
+            purges: Purges::new(archive, last),
+            unshared: BTreeSet::new(),
             remains: Vec::new(),
             fetched,
             written,
@@ -110,7 +113,7 @@ impl Deeds {
             self.written.check(&text, seen)?;
         }
         let old = match old.filter(|_| self.keeps_versions) {
-            Some(old) if action == Action::Reseal => self.kept_by_resealing(plan.catalog().archive(), old)?,
+            Some(old) if action == Action::Reseal => self.kept_by_resealing(old)?,
             old => old,
         };
         // To make room instead would let a thief push out the very versions that undo the theft.
@@ -152,11 +155,16 @@ impl Deeds {
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
     }
 
+    /// Whether a version that is only a precaution would take the archive beyond half of its room.
+    pub fn is_short_of_room_for(&self, old: &Put) -> bool {
+        self.keeps_versions && self.taken + u64::from(old.length()) > self.room / 2
+    }
+
     /// The document stays the same, so its version is only a precaution, and must not fill the archive: that stops every writer.
     /// But an earlier version of the name may lie in the same row, which would go with this one.
-    fn kept_by_resealing(&mut self, archive: &Archive, old: Put) -> Result<Option<Put>, Refusal> {
-        let (taken, tag) = (self.taken + u64::from(old.length()), old.tag());
-        if taken > self.room / 2 && archive.versions().all(|kept| kept.tag != tag) {
+    fn kept_by_resealing(&mut self, old: Put) -> Result<Option<Put>, Refusal> {
+        let taken = self.taken + u64::from(old.length());
+        if self.is_short_of_room_for(&old) && self.unshared.contains(old.name()) {
             return Ok(None);
         }
         if taken > self.room / 10 * 9 {

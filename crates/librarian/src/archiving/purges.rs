@@ -1,12 +1,12 @@
 //! Keeping a purged document from coming back with the folder or the table that it came from.
 //!
 //! The archive [marks](Archive::purge_marks) each name that was ever purged, and the bytes that it had. A log that came from an
-//! export or from an earlier release has no marks, so it is [read through](super::unmarked) for the names.
+//! export, or that an earlier release has added to, may lack some, so it is [read through](super::unmarked) for the names.
 
 use std::collections::BTreeSet;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Archive, KeptVersion, NameTag};
+use lanternfold_protocol::catalog::{Archive, ArchiveChanges, KeptVersion, NameTag};
 
 /// As many as a splice may add.
 const MARKS_IN_A_COMMIT: usize = 4096;
@@ -15,19 +15,27 @@ const MARKS_IN_A_COMMIT: usize = 4096;
 pub struct Purges {
     /// What the archive should have marked after it.
     due: BTreeSet<NameTag>,
+    /// Whether the log has no purge but those.
+    are_all_known: bool,
     /// What the log gave, if it had to be read.
     logged: Option<Result<BTreeSet<NameTag>, Refusal>>,
 }
 
 impl Purges {
-    pub fn new(archive: &Archive) -> Self {
-        let is_new = archive.log.entries == 0;
-        Self { due: archive.purge_marks().chain(is_new.then_some(NameTag::NO_OTHERS)).collect(), logged: None }
+    /// `last` is what the commit before did.
+    pub fn new(archive: &Archive, last: &ArchiveChanges) -> Self {
+        let are_all_known = archive.log.entries == 0 || last.marks_every_purge();
+        Self { due: archive.purge_marks().collect(), are_all_known, logged: None }
     }
 
-    /// Has the log read, even if the archive says that its marks are all.
-    pub fn doubt(&mut self) {
-        self.due.remove(&NameTag::NO_OTHERS);
+    /// Whether the log need not be read.
+    pub fn are_all_known(&self) -> bool {
+        self.are_all_known
+    }
+
+    /// Whether `archive` marks every purge that there has been.
+    pub fn are_all_in(&self, archive: &Archive) -> bool {
+        self.are_all_known && self.lacking_in(archive).is_empty()
     }
 
     /// Turns down what would need the log. A colleague may not have read it yet, and other writes must not wait for that.
@@ -58,7 +66,7 @@ impl Purges {
             false => Ok(()),
         };
         check(&self.due)?;
-        if marks.is_empty() || self.due.contains(&NameTag::NO_OTHERS) {
+        if marks.is_empty() || self.are_all_known {
             return Ok(());
         }
         let logged = match self.logged.take() {
@@ -72,11 +80,12 @@ impl Purges {
     /// countersigns does not try the others, and so has not read the log for them.
     pub fn keep_what_was_read(&mut self) {
         if let Some(Ok(logged)) = self.logged.take_if(|logged| logged.is_ok()) {
-            self.due.extend(logged.into_iter().chain([NameTag::NO_OTHERS]));
+            self.due.extend(logged);
+            self.are_all_known = true;
         }
     }
 
-    /// The marks that `archive` lacks. The one that says that there are no others comes last.
+    /// The marks that `archive` lacks.
     pub fn lacking_in(&self, archive: &Archive) -> Vec<KeptVersion> {
         let marked = BTreeSet::from_iter(archive.purge_marks());
         let lacking = self.due.iter().rev().filter(|tag| !marked.contains(tag));
@@ -100,26 +109,30 @@ mod tests {
 
     #[test]
     fn a_log_without_marks_is_read_until_all_its_purges_are_marked_and_then_no_more() {
-        let mut archive = Archive::default();
+        let (mut archive, mut last) = (Archive::default(), ArchiveChanges::default());
         archive.log.entries = 1;
-        let unreadable = Purges::new(&archive).check(&[tag(0)], ready(Err(Refusal::Missing))).now_or_never();
+        let unreadable = Purges::new(&archive, &last).check(&[tag(0)], ready(Err(Refusal::Missing))).now_or_never();
         assert_eq!(unreadable, Some(Err(Refusal::Missing)));
 
         let logged = BTreeSet::from_iter((1..=MARKS_IN_A_COMMIT + 1).map(tag));
         for _ in 0..2 {
-            let mut purges = Purges::new(&archive);
+            let mut purges = Purges::new(&archive, &last);
             assert_eq!(purges.check(&[tag(0)], ready(Ok(logged.clone()))).now_or_never(), Some(Ok(())));
             assert_eq!(purges.check(&[tag(1)], pending()).now_or_never(), Some(Err(Refusal::Purged)));
             assert!(purges.lacking_in(&archive).is_empty());
             purges.keep_what_was_read();
             let (with, added) = (Some(Coded { bytes: 1, root: Default::default() }), purges.lacking_in(&archive));
             archive.splice(&Splice { shelf: Shelf::Log, at: 0, replaces: 1, with, added });
+            if purges.are_all_in(&archive) {
+                last.vouch_for_the_marks();
+            }
         }
-        assert_eq!(archive.purge_marks().count(), logged.len() + 1);
-        assert_eq!(Purges::new(&archive).check(&[tag(0)], pending()).now_or_never(), Some(Ok(())));
+        assert_eq!(archive.purge_marks().count(), logged.len());
+        assert_eq!(Purges::new(&archive, &last).check(&[tag(0)], pending()).now_or_never(), Some(Ok(())));
 
-        let mut doubted = Purges::new(&archive);
-        doubted.doubt();
+        // Bug 1462. An earlier release has made a commit since, and has carried the marks along.
+        let mut doubted = Purges::new(&archive, &ArchiveChanges::default());
+        assert!(!doubted.are_all_in(&archive));
         assert_eq!(doubted.check(&[tag(0)], ready(Ok([tag(0)].into()))).now_or_never(), Some(Err(Refusal::Purged)));
     }
 }

@@ -6,28 +6,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{Action, Archive, Coded, Item, LogPage, NameTag, Shelf};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Archivist;
 
 const VOLUMES_AT_ONCE: usize = 4;
-/// So much of the log's end is looked over after a start.
-const VOLUMES_LOOKED_OVER: usize = 16;
 
 #[derive(Default)]
 pub struct Unmarked {
     /// Held by the task that reads.
     whole_log: Arc<tokio::sync::Mutex<Reading>>,
-    /// The purges that the end of the log had at the start, until they are marked.
-    at_the_end: Mutex<Option<BTreeSet<NameTag>>>,
 }
 
 #[derive(Default)]
@@ -119,22 +113,18 @@ impl Unmarked {
             .map_err(|_| unknown("the librarians are still reading the log; repeat this in a few minutes".into()))?;
         let outcome = reading.outcome.clone().unwrap_or(Err(Refusal::Broken));
         outcome.map_err(|why| unknown(format!("part of the log cannot be read: {why}")))?;
-        // The others were misspelled, which only the whole log shows.
-        self.at_the_end.lock().iter_mut().for_each(|some| some.retain(|mark| reading.found.purged.contains(mark)));
         Ok(reading.found.purged.clone())
     }
 }
 
 impl Archivist {
-    /// Begins to read the log if its purges have no marks, or if their names are `wanted` now.
+    /// Begins to read the log. After a failure it does so again only if the names are `wanted` now.
     pub fn read_ahead(&self, wanted: bool, members: &Arc<Members>, keyring: &Arc<Keyring>, archive: &Archive) {
-        if wanted || archive.log.entries > 0 && !is_said_to_be_marked(archive) {
+        let members = members.clone();
+        self.unmarked.begin(wanted, keyring, archive, move |coded| {
             let members = members.clone();
-            self.unmarked.begin(wanted, keyring, archive, move |coded| {
-                let members = members.clone();
-                async move { read_volume(&members, &coded).await }
-            });
-        }
+            async move { read_volume(&members, &coded).await }
+        });
     }
 
     /// The names that the whole log has as purged.
@@ -147,29 +137,6 @@ impl Archivist {
         self.read_ahead(true, members, keyring, archive);
         self.unmarked.purged().await
     }
-
-    /// An earlier release may have run since the marks were all, and have purged. It cannot run beside this one, so one look
-    /// after a start is enough. A volume that cannot be read at once stops no write.
-    pub async fn has_unmarked_purges(&self, members: &Members, keyring: &Arc<Keyring>, archive: &Archive) -> bool {
-        if self.unmarked.at_the_end.lock().is_none() {
-            let log = if is_said_to_be_marked(archive) { archive.shelf(Shelf::Log) } else { &[] };
-            let mut reads = Vec::new();
-            for volume in &log[log.len().saturating_sub(VOLUMES_LOOKED_OVER)..] {
-                reads.push(timeout(LINK_PATIENCE, self.read(members, volume)));
-            }
-            let mut found = Found::default();
-            join_all(reads).await.iter().flatten().flatten().for_each(|items| _ = found.take_in(keyring, items));
-            *self.unmarked.at_the_end.lock() = Some(found.purged);
-        }
-        let mut unmarked = self.unmarked.at_the_end.lock();
-        let Some(unmarked) = unmarked.as_mut().filter(|it| !it.is_empty()) else { return false };
-        archive.purge_marks().for_each(|mark| _ = unmarked.remove(&mark));
-        !unmarked.is_empty()
-    }
-}
-
-fn is_said_to_be_marked(archive: &Archive) -> bool {
-    archive.purge_marks().any(|mark| mark == NameTag::NO_OTHERS)
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, NameTag, Person, Shelf, WriteId};
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, NameTag, Person, Shelf, Splice, WriteId};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::trust::{Digest, Seen};
@@ -24,6 +24,8 @@ use crate::{checkpoints, text_index, wide};
 
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
+/// Each may take the reading of a volume.
+const MOST_VERSIONS_COMPARED: usize = 32;
 
 /// A commit in the making.
 pub(super) struct Draft<'a> {
@@ -77,13 +79,13 @@ impl<'a> Draft<'a> {
         let is_half_full = |plan: &SeatingPlan| is_half_full(plan) || 2 * coded_bytes(members, plan) >= room_bytes;
         // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
         let has_erased = choices.housekeeping && text_index::erase_unused(&mut plan, is_half_full);
-        let mut deeds = Deeds::new(catalog.archive(), members.roster.keeping, fetched, written);
-        archivist.read_ahead(false, members, &keyring, catalog.archive());
+        let mut deeds =
+            Deeds::new(catalog.archive(), &parent.manifest.archive, members.roster.keeping, fetched, written);
+        if !deeds.purges.are_all_known() {
+            archivist.read_ahead(false, members, &keyring, catalog.archive());
+        }
         if choices.is_cautious {
             deeds.purges.leave_the_log_unread();
-        }
-        if choices.has_unmarked_purges {
-            deeds.purges.doubt();
         }
         Self {
             members,
@@ -237,12 +239,36 @@ impl<'a> Draft<'a> {
             .await
             .map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
         let content = if matches!(edit, Edit::Purge) { self.last_content_of(name).await } else { None };
+        if matches!(edit, Edit::Put(put) if put.is_reseal)
+            && let Some(old) = self.plan.standing(name).filter(|old| self.deeds.is_short_of_room_for(old))
+            && self.has_its_row_to_itself(old.tag(), name).await
+        {
+            self.deeds.unshared.insert(name.clone());
+        }
         let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
         content.into_iter().for_each(|mark| self.deeds.purges.note(mark));
         if !barred_by.is_empty() {
             self.deeds.purges.keep_what_was_read();
         }
         Ok(existed)
+    }
+
+    /// Whether the earlier versions with this tag are known to lie elsewhere than the name's long document.
+    async fn has_its_row_to_itself(&mut self, tag: NameTag, name: &Name) -> bool {
+        let catalog = &self.parent.seating.catalog;
+        let (archive, own) = (catalog.archive(), catalog.wide().standing(self.keyring.tag(name)));
+        let entries = Vec::from_iter(archive.versions().filter(|kept| kept.tag == tag).map(|kept| kept.entry));
+        if entries.len() > MOST_VERSIONS_COMPARED {
+            return false;
+        }
+        for entry in entries {
+            let version =
+                self.archivist.fetch(self.members, &self.keyring, archive, [entry].into()).await.remove(&entry);
+            if !matches!(version, Some(Ok(put)) if put.long().map(|long| long.lodger) != own) {
+                return false;
+            }
+        }
+        true
     }
 
     /// To leave out purged bytes is no failure, unless a document stays that they were to replace, and that nobody has purged.
@@ -296,7 +322,7 @@ impl<'a> Draft<'a> {
         );
         let widened = wide::write(members, choices.attempt, &plan.wide, &archived.changes).await?;
         let erases = choices.housekeeping && seating.catalog.archive().holds_purged();
-        let tidied = self.tidied || erases && !archived.changes.splices.is_empty();
+        let tidied = self.tidied || erases && !archived.changes.splices.iter().all(Splice::is_idle);
         if members.roster.checks_commits() {
             applied.extend(self.turned_down.iter().map(|id| (id.turned_down(), false)));
         }

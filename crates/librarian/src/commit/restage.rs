@@ -24,7 +24,8 @@ impl Committer {
             return Ok(());
         }
         let pieces = async {
-            wide::see_that_they_are_shelved(members, &Vec::from_iter(manifest.shelved())).await?;
+            wide::see_that_they_are_shelved(members, &Vec::from_iter(manifest.shelved()), || std::future::ready(false))
+                .await?;
             try_join_all(Vec::from_iter(manifest.coded().map(|root| every_piece(members, root)))).await
         };
         let outcome = match pieces.await {

@@ -147,10 +147,10 @@ impl Put {
             && (self.earlier != EarlierDetails::Clear || has_same_text());
         let details = self.details_as_repeat(&rival.details);
         // This writer may have been unable to read the text that another could.
-        let keeps_text = self.is_a_question() || self.text.is_none() && self.earlier != EarlierDetails::Clear;
+        let keeps_text = self.must_be_a_repeat() || self.text.is_none() && self.earlier != EarlierDetails::Clear;
         is_same.then(|| {
             let kept = (keeps_text && rival.text.is_some()).then(|| Self::of_version(scheme, keyring, rival)?.text);
-            let text = kept.flatten().or_else(|| self.text.clone());
+            let text = kept.flatten().or_else(|| self.text.clone().filter(|_| !self.is_reseal));
             Self { details, text, earlier: EarlierDetails::Clear, ..self.clone() }
         })
     }

@@ -34,17 +34,24 @@ pub async fn store_chunk(
     shelve(members, upload, account.id(), account.offload(move || id.encode(&scheme, &bytes)).await).await
 }
 
-/// Returns once a write quorum has its pieces of all these stripes. Each chunk may have reached another quorum.
-pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> Result<(), Refusal> {
+/// Returns once a write quorum has its pieces of all these stripes. Each chunk may have reached another quorum. It asks whether
+/// that `is_needless` before it mends any, or has their writer send them again.
+pub async fn see_that_they_are_shelved<F: Future<Output = bool>>(
+    members: &Members,
+    roots: &[Digest],
+    is_needless: impl Fn() -> F,
+) -> Result<(), Refusal> {
     if roots.is_empty() {
         return Ok(());
     }
-    // A commit is about to name them.
-    let upload = (NameTag::default(), [0; 16]);
+    // A commit is about to name them. Servers take this tag for any name's.
+    let upload = |root: &Digest| (NameTag::default(), *root.0.first_chunk().expect("a digest has 32 bytes"));
     let mut outcome = Ok(());
     for _ in 0..MOST_MENDINGS {
         let replies = lacking_by_server(members, roots).await?;
-        if replies.iter().filter(|lacking| lacking.is_empty()).count() >= members.roster.scheme.write_quorum() {
+        if replies.iter().filter(|lacking| lacking.is_empty()).count() >= members.roster.scheme.write_quorum()
+            || is_needless().await
+        {
             return Ok(());
         }
         let mut lost = Vec::new();
@@ -52,7 +59,7 @@ pub async fn see_that_they_are_shelved(members: &Members, roots: &[Digest]) -> R
             if replies.iter().any(|lacking| lacking.contains(root)) {
                 match every_piece(members, *root).await {
                     Err(Refusal::Missing) => lost.push(number),
-                    pieces => shelve(members, upload, AccountId::default(), pieces?).await?,
+                    pieces => shelve(members, upload(root), AccountId::default(), pieces?).await?,
                 }
             }
         }

@@ -35,7 +35,8 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
     if spare >= 0 {
         let trouble = format!("Few servers can be spared: with {} more down, the library stops.", spare + 1);
         let advice = "Restart and upgrade nothing until more are back.";
-        let is_any_out = with_role(status, Role::Server).any(|server| server.state != "ready");
+        let is_any_out = with_role(status, Role::Server).any(|server| server.state != "ready")
+            || with_role(status, Role::Librarian).any(NodeStatus::lacks_a_link);
         return (spare <= FEW_SPARE && is_any_out).then_some(Finding::warning(subject, trouble, advice));
     }
     if status.has_few_whole() && !status.refuses_long_retrievals {

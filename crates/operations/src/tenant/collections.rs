@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::keyring::{CollectionError, Collections, Member, Right, Vault};
-use lanternfold_protocol::trust::{HolderTag, Role};
+use lanternfold_protocol::trust::{HolderTag, PublicKey, Role};
 use serde::Serialize;
 
 use super::{Record, Tenant};
@@ -142,6 +142,13 @@ impl Tenant {
         self.draft_next(roster, vault).map(drop)
     }
 
+    /// Whether a roster here has a member of this name, whichever copy of the folder added her. One that is a key is no name.
+    pub(super) fn is_a_members_name(&self, who: &str) -> Result<bool> {
+        let is_name = who.parse::<PublicKey>().is_err();
+        let has_it = |vault: Vault| vault.collections.keys_of(HolderTag::of(who)).next().is_some();
+        Ok(is_name && self.published()?.iter().rev().filter_map(|(_, roster)| self.vault_of(roster)).any(has_it))
+    }
+
     /// What each name stands for. Those who are to be `given` a right must be able to use it.
     fn members<'a>(&self, people: &'a People, given: Option<Right>) -> Result<Vec<Named<'a>>> {
         let (roster, mut members) = (self.in_force()?.1, Vec::new());
@@ -150,7 +157,8 @@ impl Tenant {
             let key = who.parse().ok();
             let named = Vec::from_iter(issued.iter().filter(|it| it.holder == *who || Some(it.key) == key));
             let has_use = |it: &&Record| given != Some(Right::Write) || it.role == Role::Writer;
-            let is_unrecorded = named.is_empty() && key.is_some();
+            let is_unrecorded =
+                named.is_empty() && (key.is_some() || given.is_none() && self.is_a_members_name(who)?);
             require!(is_unrecorded || !named.is_empty(), "{who:?} has no credential; first `lanternfold tenant issue`");
             require!(is_unrecorded || named.iter().any(has_use), "{who:?} has no writer's credential");
             let recorded = named.iter().map(|it| (Member::Key(it.key), Some(HolderTag::of(&it.holder))));

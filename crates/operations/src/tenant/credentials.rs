@@ -129,13 +129,19 @@ impl Tenant {
         let Issued { credential: issued, .. } = read_toml_or_default(&record)?;
         let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
-        require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
+        let is_holder = issued.iter().any(|credential| credential.holder == who) || self.is_a_members_name(who)?;
+        require!(
+            is_holder || !keys.is_empty(),
+            "this folder has issued nothing to {who:?}; see {}. If the name is right and another copy did, `tenant issue` to \
+             it once, and revoke it then",
+            record.display()
+        );
         // A person is shut out even if some operator's card has their key.
         require!(
             keys.iter().all(|key| roster.share_of(key).is_none() || issued.iter().any(|it| it.key == *key)),
             "this is a server's key; see \"Replace a machine\" in the operators' guide"
         );
-        self.shut_out(keys, issued.iter().any(|credential| credential.holder == who).then_some(who))
+        self.shut_out(keys, is_holder.then_some(who))
     }
 
     /// As [`Self::revoke`], for the person whose tokens from the sign-in provider have this subject.

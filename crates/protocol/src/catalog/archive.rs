@@ -185,7 +185,7 @@ impl Archive {
     }
 
     /// The tag of each [name](NameTag::of) that has been purged, and of the [bytes](NameTag::of_content) that it had last.
-    /// Unless [`NameTag::NO_OTHERS`] is among them, the log may tell of more names.
+    /// Unless the last commit [says that they are all](ArchiveChanges::marks_every_purge), the log may tell of more names.
     pub fn purge_marks(&self) -> impl Iterator<Item = NameTag> {
         self.shelf(Shelf::Log).iter().flat_map(|volume| &volume.versions).map(|mark| mark.tag)
     }
@@ -263,12 +263,32 @@ impl ArchiveChanges {
     pub fn written(&self) -> impl Iterator<Item = &Coded> {
         self.splices.iter().filter_map(|splice| splice.with.as_ref())
     }
+
+    /// Whether every purge up to this commit has its [mark](Archive::purge_marks). Each commit says so anew, since an earlier
+    /// release would carry along whatever the archive said. It does so by a splice that changes nothing, which those take too.
+    pub fn marks_every_purge(&self) -> bool {
+        self.splices.iter().any(Splice::is_idle)
+    }
+
+    /// Has it say so.
+    pub fn vouch_for_the_marks(&mut self) {
+        self.splices.push(Splice { shelf: Shelf::Log, at: 0, replaces: 0, with: None, added: Vec::new() });
+    }
+}
+
+impl Splice {
+    /// Whether it changes nothing.
+    pub fn is_idle(&self) -> bool {
+        self.replaces == 0 && self.with.is_none()
+    }
+
+    /// Whether the items of some volumes are gone with it.
+    pub fn drops_items(&self) -> bool {
+        self.replaces > 0 && self.with.is_none()
+    }
 }
 
 impl NameTag {
-    /// No name's. Among the [marks of purges](Archive::purge_marks), it says that they are all there.
-    pub const NO_OTHERS: Self = Self([0; 16]);
-
     /// The tag of this name. A long PDF's text has another than a document that somebody uploaded under its name.
     pub fn of(keyring: &Keyring, name: &Name, is_text: bool) -> Self {
         Self::of_key(keyring.tag(name), is_text)

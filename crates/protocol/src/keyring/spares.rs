@@ -109,3 +109,6 @@ fn nth(key: &Key, number: usize) -> Key {
 fn label(key: &Key) -> [u8; LABEL_BYTES] {
     *key.derive("label", b"").as_bytes().first_chunk().expect("a label is shorter than a key")
 }
+
+#[cfg(test)]
+mod tests;

@@ -176,9 +176,13 @@ impl Leases {
     }
 }
 
-/// Of an upload whose `last` piece came then.
+/// Of an upload whose `last` piece came then. Pieces that a librarian has mended come under a tag of zeros, and may be any name's.
 fn is_in_doubt(purged: &BTreeMap<Option<NameTag>, Instant>, tag: NameTag, last: Instant) -> bool {
-    [None, Some(tag)].iter().filter_map(|of| purged.get(of)).any(|&at| last < at + CATCH_UP_WAIT)
+    let is_late = |&at: &Instant| last < at + CATCH_UP_WAIT;
+    match tag == NameTag::default() {
+        true => purged.values().any(is_late),
+        false => [None, Some(tag)].iter().filter_map(|of| purged.get(of)).any(is_late),
+    }
 }
 
 impl Inventory {
@@ -212,6 +216,7 @@ impl Inventory {
 #[cfg(test)]
 mod tests {
     use lanternfold_protocol::Account;
+    use lanternfold_protocol::keyring::Keyring;
     use tokio::time::advance;
 
     use super::*;
@@ -232,5 +237,16 @@ mod tests {
         advance(2 * RETENTION).await;
         assert_eq!(Vec::from_iter(leases.sweep()), [2, 4].map(|root| Digest([root; 32])));
         assert!(!leases.has_uploads_in_doubt());
+    }
+
+    /// Bug 1841.
+    #[tokio::test(start_paused = true)]
+    async fn a_mended_piece_that_came_after_its_commit_does_not_outlast_a_purge() {
+        let (mut leases, by) = (Leases::default(), (Account::own().id(), 0));
+        leases.note_shelved((NameTag::default(), [1; 16]), by, Digest([1; 32])).unwrap();
+        advance(2 * RETENTION).await;
+        assert_eq!(leases.sweep().count(), 1);
+        leases.doubt_uploads(Some(NameTag::of(&Keyring::from_seed([1; 32], &[]), &"purged".parse().unwrap(), false)));
+        assert_eq!(leases.sweep().count(), 0);
     }
 }

@@ -246,3 +246,21 @@ impl Filters {
         self.runs.merged()?.try_for_each(|page| take(page?.1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_is_encoded_however_many_lists_share_it_and_however_small_its_pages_are() {
+        let layout = Layout { block_bytes: 0, score_bits: 8, bits_per_pair: 16, list_pages: 3, directory_bytes: 0 };
+        let mut list = Growing::default();
+        (0..40).for_each(|at| list.push(Posting { document: at << 20, score: (7 * at) as u8 }));
+        let runs = encode(&bytes::Bytes::from(list.bytes));
+        for (count, page_bytes) in [1, 2, 30].into_iter().cartesian_product(0..120) {
+            let lists = Vec::from_iter((0..count).map(|term| (term, runs.clone())));
+            let pages = encode_cell(&lists, u32::MAX, layout, page_bytes);
+            assert!(pages.len() <= layout.list_pages && pages.iter().all(|page| page.len() <= page_bytes));
+        }
+    }
+}
