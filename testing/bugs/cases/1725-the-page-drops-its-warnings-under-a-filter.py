@@ -17,9 +17,14 @@ said = in_page(
     text_of("library/page.url"),
     f'await fill(page, "#years", "{"" if CONTROL else 2012}");'
     + """await fill(page, "#query", "retaliatory");
-await sleep(1000);
+await sees(page, "#count", "Nothing matches");
+await page.waitForSelector("#in-text:enabled");
+await page.$eval("#count", (count) => {
+  const note = () => (window.hasSearched ||= count.textContent.includes("privately"));
+  new MutationObserver(note).observe(count, { childList: true, characterData: true, subtree: true });
+});
 await page.click("#in-text");
-await sees(page, "#count", "privately");
+await page.waitForFunction(() => window.hasSearched, { polling: 50 });
 await sees(page, "#count", /matches/);
 console.log(JSON.stringify((await texts(page, "#count"))[0]));""",
 )
