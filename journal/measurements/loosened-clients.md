@@ -7,7 +7,7 @@ A review made within the project listed tests that had become weaker, caveats th
 | Row | What had happened | What was done | Test |
 | --- | --- | --- | --- |
 | K116 | Bug 400's expected failure passed with easier inputs | **Restored.** The note that goes on is now a match. The bare number is **open bug 400** | `a_phrase_is_found_across_a_mark_after_a_space_…`, `known_bug_400_…` |
-| K122 | A test was given a wait, and Enter was still lost | **Restored.** The page was mended with bug 1123, and the wait is gone. Of 38 runs on busy cores, none lost its Enter. Three failed while four libraries shared three cores. The one whose output was kept counted 16 retrievals in a later search where the others had 10, as if a late relay had been asked again. That was not shown | `testing/browser/large.test.js` |
+| K122 | A test was given a wait, and Enter was still lost | **Restored.** The page was mended with bug 1123, and the wait is gone. Of 38 runs on busy cores, none lost its Enter. Three failed while four libraries shared three cores. The one whose output was kept counted 16 retrievals in a later search where the others had 10, as if a late relay had been asked again. With the patient clock of the traffic tests, 12 of 12 passed under that load | `testing/browser/large.test.js` |
 | K123 | UTF-8 with stray bytes gave way to UTF-16 | **Restored,** which showed [bug 1825](../bugs/bug-1825-a-stray-byte-garbled-utf8.md). That is fixed | `a_file_is_found_by_its_words_whatever_its_encoding` |
 | K138 | A test now forces a thief's receipt to come before the roster | **Sound.** It is named for not believing a receipt, and until then had never seen one. The writer was right in both orders. In the other, where it knows first, the same test requires "no librarian", and the next one that no write is sent | `web/reader/test/revocation.test.ts` |
 | Bug 1109 | Its test passes a near miss | **Sound.** The expected failure before it counted only matches, so it passed a near miss too. The guide promises one, and the test now demands exactly that. What is left had no expected failure, and has one | `a_shelf_that_does_not_know_a_case_doubts_…`, `known_bug_1109_…` |
