@@ -6,6 +6,8 @@
 
 **Fix.** An export gets `history/seal`: the hash of `index.jsonl.sha256`, sealed under the staff's key. `--from` takes nothing from one whose seal does not fit. It warns, and fetches everything.
 
+**What failed.** Under the newest generation, an export and a salvage of one snapshot differed in their seals, which a test noticed. It is now the first.
+
 **Test.** The case 1740.
 
 **Cost.** The first `--from` after the upgrade, or from a migration's export, fetches everything.

@@ -6,7 +6,7 @@ import os
 
 from harness.programs import do, run
 from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, read, verdict
+from harness.scene import CONTROL, read, verdict, wait_for
 
 library = Rehearsal(10)
 library.issue("ada")
@@ -20,7 +20,17 @@ if not CONTROL:
     if not alone.code or os.path.getsize("relay/roster") != 100:
         verdict(False, "no start with the given roster", alone)
 library.start(*library.servers[1:])
-library.start(*damaged)
+
+
+def keep_starting() -> bool:
+    """One that hears from too few servers exits, and its supervisor starts it again."""
+    library.start(
+        *(node for node in damaged if node not in library.running or library.running[node].poll() is not None)
+    )
+    return all(os.path.getsize(f"{node}/roster") > 100 and library.running[node].poll() is None for node in damaged)
+
+
+wait_for(keep_starting, 90, 1)
 waited = [run("node", "wait", node, "--for", "60s").code for node in damaged]
 are_newest = [read(f"{node}/roster") == read("tenant/roster") for node in damaged]
 verdict(not any(waited) and all(are_newest), "all ready, with the roster in force", (waited, are_newest))
