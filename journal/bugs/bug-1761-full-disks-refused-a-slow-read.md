@@ -8,4 +8,4 @@
 
 **Cost.** On a full line a true report counts one round trip later. While the disks are so, each slow read has the servers sign for a pin every 2.5 s.
 
-**Test.** `disks_that_take_no_writes_refuse_no_slow_read`, in the simulation. It was not tried on real processes.
+**Test.** `disks_that_take_no_writes_refuse_no_slow_read`, in the simulation. Without the fix it was run only with one relay, which was then never asked for its status, so the refusal itself has not been seen. It was not tried on real processes.

@@ -4,7 +4,7 @@ A review made within the project listed the checks that had been loosened or dro
 
 | Row | What was done | Test |
 | --- | --- | --- |
-| K113, a read had 21 s whenever any node was out | **Restored,** with two exceptions. A read has 5 s, whoever is out. They count anew when an outage of servers begins or ends, up to 10 s in all. A read that meets both an outage and a hostile node still has 21 s, which is **open [bug 1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md)**. The check found [bug 1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), which is fixed | Every seed, and `no_librarian_that_is_out_…` |
+| K113, a read had 21 s whenever any node was out | **Restored outside an outage.** A read has 5 s, whichever librarians, relays or tolerated servers are out or hostile. For a long read they then count anew at each range. A read that meets an outage of servers still has 21 s, unless those have stopped outright. That is **open**, as bugs [1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) and [1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md). The check found [bug 1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), which is fixed | Every seed, and `no_librarian_that_is_out_…` |
 | K114, a stalled long read | **Open bug 1760.** The first story is back, with 5 s from its last progress, and takes 20 | `known_bug_1760_…` |
 | K114, a spare answer | **Replaced.** The read gets 39 answers after 4 s, so it makes progress. Late answers may have been asked for late, and cutting the wait would leave liars uncorrected on slow lines. The limits are now 1.7 and 5.7 s, where they were 2 and 6, and at first 2 and 5 | `the_wait_for_a_spare_answer_…` |
 | K115 | **Restored, and open [bug 222](../bugs/bug-222-a-posing-relay-puts-off-a-refusal.md).** It takes 9.9 s. The test of 12 s stays as a bound | `known_bug_222_…` |
@@ -36,9 +36,18 @@ With a flat limit of 5 s for every read, and before the fixes of bugs 860 and 17
 | `long-documents` | 44 | 0 |
 | `usual`, from 0, and so not fresh | 333 | 0 |
 
+After those fixes, with the 5 s counting anew when an outage begins or ends:
+
+| Family | Seeds | Over 5 s |
+| --- | --- | --- |
+| `long-documents`, from 1002403950 | 106 | 4, all long reads whose ranges kept coming |
+| `open-readers` | 200 | 4. One was a long read that completed, and three are bug 1765 |
+| `hostile-and-open`, with 21 s for an outage beside a hostile node | 100 | 0 |
+
 No other check failed.
 
 ## What failed
 
+- The check first held reads in an outage to 5 s too, and long reads whatever their progress. The seeds above failed it. Progress is now allowed for, and the rest is an open bug with an expected failure.
 - Bug 1414's story still differed between runs with the tickets taken out. With documents of 16 slots it does not.
 - The first story of an outage behind the servers' sums was refused in time, since the simulated links counted silence on a full line. The transport's do not.

@@ -143,7 +143,7 @@ impl Load {
     fn was_spoiled(&self, reader: &Person, since: Micros) -> bool {
         let key = self.people.lock().get(reader.number as usize).copied();
         key.is_some_and(|key| self.library.lies.may_have_spoiled(&self.library, key, since))
-            && self.library.outages.lock().is_read_in_time(since, now())
+            && self.library.outages.lock().is_read_in_time(key, since, now())
     }
 
     /// Puts bytes that were never put before, or deletes.
@@ -183,7 +183,8 @@ impl Load {
         let (client, name, returned) = (person.number, name.as_str().to_owned(), now());
         tracing::debug!(client, name, ?called, is_get = action == Action::Get, "{outcome:?}");
         let operation = Operation { client, name, action, at: called, called, returned, outcome: outcome.clone() };
-        self.library.outages.lock().check(&operation);
+        let key = self.people.lock().get(client as usize).copied();
+        self.library.outages.lock().check(&operation, key);
         self.operations.lock().push(operation);
         outcome
     }

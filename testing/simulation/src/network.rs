@@ -95,6 +95,9 @@ impl Link for Connection {
             _ => {}
         }
         let reply = line.calls.call(request).await?;
+        if matches!(&query, Some(Ok(request)) if crate::ranges::range_of(request).is_some()) {
+            outages::note_range(&line.dialer.library, &process.machine);
+        }
         if let Some(Ok(Request::Ask(ask))) = query {
             lies.note_answer_heard(ask.ticket, &line.to);
         }

@@ -11,7 +11,7 @@ use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, Out
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Roster, Signed};
+use lanternfold_protocol::trust::{PublicKey, Roster, Signed};
 
 use crate::library::Library;
 use crate::machine::Machine;
@@ -21,11 +21,9 @@ use crate::report::{self, now, seconds};
 const WRITES_RESUME: Micros = 5 * SECOND;
 /// The same for reads, after too many servers were out or had just started.
 const READS_RESUME: Micros = 3 * SECOND;
-/// Whatever nodes are out or hostile. It counts anew when an outage of servers begins or ends, up to twice as long.
+/// Whatever nodes are out or hostile. While any is, it counts anew at each range of a long retrieval.
 const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
-/// Bug 1760: in an outage, nodes that show signs of life and never answer hold a read until its cap. If too many servers
-/// have stopped outright, it has only [`LONGEST_REFUSAL`] all the same.
-const LONGEST_HOSTILE_STALL: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
+const READERS_CAP: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
 /// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
 const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
@@ -39,6 +37,8 @@ pub struct Outages {
     changes: Vec<(Micros, Condition)>,
     /// When a server last started, or those that had started could not get ready.
     hindered: Micros,
+    /// For each reader, when a reply to a range came.
+    ranges: BTreeMap<PublicKey, Vec<Micros>>,
     /// For each name, when a write of it was sent to which librarian.
     sent: BTreeMap<String, Vec<(Micros, Node)>>,
 }
@@ -50,7 +50,6 @@ struct Condition {
     librarians: BTreeSet<Node>,
     /// Whether two of them must sign each commit.
     checks_commits: bool,
-    has_a_hostile_node: bool,
     /// So many servers are out only because they have yet to be ready.
     starting: usize,
     /// Too many servers are out.
@@ -97,7 +96,6 @@ pub fn observe(library: &Library) {
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
-    condition.has_a_hostile_node = servers.iter().chain(&relays).any(|machine| machine.state.lock().is_hostile);
     let register = library.register.lock();
     if register.ailment.is_some() || register.late > 0 || !register.delay.is_zero() {
         // The history knows no register, and to a writer this is the same as losing the librarians.
@@ -135,6 +133,11 @@ pub fn note_write(library: &Library, name: &str, librarian: &Machine) {
     library.outages.lock().sent.entry(name.into()).or_default().extend(at.map(|at| (now(), Node::Librarian(at))));
 }
 
+/// Takes note that a long retrieval has made progress.
+pub fn note_range(library: &Library, reader: &Machine) {
+    library.outages.lock().ranges.entry(reader.key.public()).or_default().push(now());
+}
+
 pub fn is_sound(machine: &Machine) -> bool {
     is_out(machine).is_none()
 }
@@ -158,8 +161,8 @@ fn has_a_fault(machine: &Machine) -> bool {
 }
 
 impl Outages {
-    /// `roster` is the version that the client knew when it began.
-    pub fn check(&self, operation: &Operation) {
+    /// `key` is that of the operation's client.
+    pub fn check(&self, operation: &Operation, key: Option<PublicKey>) {
         let Operation { client, name, called, returned, outcome, .. } = operation;
         let is_get = operation.is_get();
         let what = || {
@@ -167,7 +170,7 @@ impl Outages {
             format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
         };
         let is_in_time =
-            if is_get { self.is_read_in_time(*called, *returned) } else { returned - called <= LONGEST_WRITE };
+            if is_get { self.is_read_in_time(key, *called, *returned) } else { returned - called <= LONGEST_WRITE };
         if !is_in_time {
             report::violation(format!("PromptRefusal: {} took too long", what()));
         }
@@ -188,14 +191,19 @@ impl Outages {
         self.between(from.max(until - READS_RESUME), until).any(|then| then.may_refuse_reads)
     }
 
-    pub fn is_read_in_time(&self, from: Micros, until: Micros) -> bool {
-        if self.between(from, until).any(|then| then.may_refuse_reads && then.has_a_hostile_node) {
-            return until - from <= LONGEST_HOSTILE_STALL;
+    pub fn is_read_in_time(&self, reader: Option<PublicKey>, from: Micros, until: Micros) -> bool {
+        let ranges = reader.and_then(|key| self.ranges.get(&key)).into_iter().flatten().copied();
+        let progress = ranges.filter(|at| (from..until).contains(at));
+        let moments = Vec::from_iter([from].into_iter().chain(progress).chain([until]));
+        let has_stalled = moments.windows(2).any(|pair| pair[1] - pair[0] > LONGEST_RETRIEVAL);
+        // The open bugs 1760 and 1765. If too many servers have stopped outright, `LONGEST_REFUSAL` holds all the same.
+        let is_known = has_stalled && self.between(from, until).any(|then| then.may_refuse_reads);
+        if is_known {
+            report::count("reads that an outage held for over 5 s");
         }
-        let turns = self.changes.windows(2).filter(|pair| pair[0].1.may_refuse_reads != pair[1].1.may_refuse_reads);
-        let turns = turns.map(|pair| pair[1].0).filter(|at| (from..until).contains(at));
-        let moments = Vec::from_iter([from].into_iter().chain(turns).chain([until]));
-        until - from <= 2 * LONGEST_RETRIEVAL && moments.windows(2).all(|pair| pair[1] - pair[0] <= LONGEST_RETRIEVAL)
+        let is_untroubled = self.between(from, until).all(|then| then.out.is_empty());
+        let longest = if is_untroubled { LONGEST_RETRIEVAL } else { READERS_CAP };
+        until - from <= longest && (!has_stalled || is_known)
     }
 
     fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {

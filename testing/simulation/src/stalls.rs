@@ -169,7 +169,7 @@ fn many_slow_reads_share_one_second_link_to_their_relay_and_no_server_sees_them(
 /// Bug 1761. The relays call themselves blocked, and the proof that the servers are there is late.
 #[test]
 fn disks_that_take_no_writes_refuse_no_slow_read() {
-    for relays in [1, 2] {
+    for relays in [2, 1] {
         holds_once(full_slots(relays), async |load| {
             let writer = load.person(Role::Writer).client;
             let document = put(&writer, "long", 2).await;
@@ -279,4 +279,26 @@ fn a_slow_relay_that_has_servers_enough_is_still_waited_for() {
         });
         load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
     });
+}
+
+/// Two servers are down. A third runs, but has missed a commit and cannot fetch it.
+#[test]
+#[should_panic(expected = "reads ended late")]
+fn known_bug_1765_a_read_is_refused_in_time_if_the_last_server_that_it_needs_cannot_catch_up() {
+    let late = Mutex::new(Vec::new());
+    for (relays, halves) in (0..3).flat_map(|relays| [0, 1, 6].map(|halves| (relays, halves))) {
+        holds_once(Shape { relays, ..Shape::small() }.followed(), async |load| {
+            let (library, wanted) = (&load.library, load.name(0));
+            let reader = library.client(Role::Reader, Options::default());
+            reader.get(&wanted).await.unwrap();
+            inject(library, &library.servers()[2], MachineFault::CutFrom(&[Role::Librarian, Role::Server]));
+            load.person(Role::Writer).client.put(load.name(1), vec![7]).await.unwrap();
+            strike(load, 2, MachineFault::Cut);
+            sleep(SECOND * halves / 2).await;
+            let began = Instant::now();
+            _ = reader.get(&wanted).await;
+            late.lock().extend((began.elapsed() > REFUSAL_DUE).then(|| (relays, halves, began.elapsed())));
+        });
+    }
+    assert_eq!(late.into_inner(), [], "reads ended late");
 }
