@@ -12,4 +12,4 @@
 
 **Why it stays.** No fix was tried. Such a server looks like one that is about to catch up, and with 6 down a read needs that one.
 
-**Tests.** `known_bug_1765_…` in `stalls.rs`. The seeds count such reads, and fail on them only at 21 s, or at 5 s if too many servers have stopped outright.
+**Tests.** `known_bug_1765_…` in `stalls.rs` tells the first story. It takes 6.8 s with one relay, and 11.9 with two. The seeds count such reads, and fail on them only at 21 s, or at 5 s if too many servers have stopped outright.

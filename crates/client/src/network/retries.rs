@@ -491,11 +491,6 @@ impl Retries {
         self.attempts.iter().filter(lacks_it).any(|it| it.is_direct || !by_the_servers)
     }
 
-    /// Whether no pin and no slot has come for as long as an honest route takes to report an outage.
-    pub fn is_stalled(&self) -> bool {
-        self.now.saturating_sub(self.progressed) >= OUTAGE_REFUSAL_DUE
-    }
-
     pub fn is_late(&self, number: usize) -> bool {
         self.attempts[number].age >= ATTEMPT_LATE
     }
