@@ -97,8 +97,15 @@ fn by_way_of(text: &str, folder: &Path, prefix: &str) -> Result<Vec<String>> {
             !own.iter().all(|part| is_wild(part)) && by_letters(glob).is_ok_and(|it| it.is_match(&Name::composed(path)))
         };
         let glob = if is_absolute { start.into() } else { format!("**/{}", own.join("/")) };
-        let is_the_folder = real.as_ref() == Some(&real_folder) || paths.iter().any(|path| matches(&glob, path));
-        let is_the_prefix = prefix.strip_suffix('/').is_some_and(|prefix| matches(&own.join("/"), prefix));
+        // Or `archive/**` would be any folder that lies somewhere below an archive.
+        let is_anchored = match start.strip_suffix("/**") {
+            Some(above) => is_absolute || Path::new(above).canonicalize().is_ok_and(|it| real_folder.starts_with(it)),
+            None => !(start.starts_with("**") && own.last().is_some_and(|last| is_wild(last))),
+        };
+        let is_the_folder =
+            real.as_ref() == Some(&real_folder) || is_anchored && paths.iter().any(|path| matches(&glob, path));
+        let is_the_prefix =
+            !own.contains(&"**") && prefix.strip_suffix('/').is_some_and(|prefix| matches(&own.join("/"), prefix));
         let is_all = rest.iter().all(|part| part.trim_matches('*').is_empty());
         let way = match real {
             _ if rest.contains(&"..") => continue,
@@ -231,6 +238,9 @@ mod tests {
         for typed in [r"*\?*", r"*\**", "* ", " *", "matters/*", "**/matters/**", "archive/**", "archive/o*", "*/open"]
         {
             assert!(!matches(typed, "open/a"), "{typed}");
+        }
+        for typed in ["**/srv/**/*.txt", "srv/**/*.txt", "**/srv/*/*.txt", "**/archive/*.txt"] {
+            assert!(!matches(typed, "a.txt"), "{typed}");
         }
     }
 }
