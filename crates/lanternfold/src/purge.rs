@@ -218,6 +218,9 @@ fn name_each(remnants: &Remnants) {
             Remnant::Worker => "on a worker that is silent or off its list, which drops them in about a minute".into(),
             Remnant::BeingCleared(path) => format!("in {}, which it has not been able to clear", folder(path)),
             Remnant::Copy(path) => format!("in the copy {}", folder(path)),
+            Remnant::BeforeMigration(path) if !path.ends_with("before-migration") => {
+                format!("in {}, from before the library began", folder(path))
+            }
             Remnant::BeforeMigration(path) => format!("in {}, from before the migration and unsealed", folder(path)),
         };
         by_place.entry(place).or_default().push(at);

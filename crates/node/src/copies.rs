@@ -71,8 +71,9 @@ impl Nearby {
 
     fn founding(&self) -> Option<Copy> {
         let path = self.founding_piece()?.parent()?.to_owned();
+        // Like a migration's copy, it cannot be cleared, and has only what the library began with.
         let Ok(names) = names(&path) else {
-            return Some(Copy { path, purpose: Purpose::Unreadable, files: Vec::new() });
+            return Some(Copy { path, purpose: Purpose::Migration, files: Vec::new() });
         };
         // With a mark it has become a server's own folder.
         let is_spare = names.iter().all(|name| Mark::parse(name).is_none());
