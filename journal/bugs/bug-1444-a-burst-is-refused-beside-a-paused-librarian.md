@@ -7,3 +7,4 @@
 **Fix.** With that of [bug 1443](bug-1443-node-writes-waited-for-a-paused-librarian.md) the silence is found in 2 s, and the case `1444-…` has passed.
 
 **What is left.** On busy cores it also showed before that bug was made, probably since one second is too short there.
+[The recorder](../measurements/loosened-recorder.md) also met it on starved cores with no librarian paused: a write's first call has 1.5 s by the wall clock, whether or not its thread gets a processor.

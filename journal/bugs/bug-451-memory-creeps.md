@@ -1,6 +1,6 @@
 # Bug 451: a node's memory creeps in a long run
 
-**Fixed** for the run that showed it, which now passes `creep`. No leak was found. With larger slots it was not measured again. Found again by the tester who checks the promises, in a review made within the project, apart from the code. [The long day](../measurements/long-day.md#memory-that-the-allocator-keeps) had seen it too.
+**Open again.** The fixes below passed a check that allowed a quarter. Servers and librarians [fail a stricter one](../measurements/loosened-recorder.md#memory). No leak was found. With larger slots it was not measured again. Found again by the tester who checks the promises, in a review made within the project, apart from the code. [The long day](../measurements/long-day.md#memory-that-the-allocator-keeps) had seen it too.
 These are the medians of each quarter of two runs of `promises/run --long` at `953137a`, with seed 851632, in MB, on an overloaded machine:
 
 | | Largest server | Librarian | Relay |

@@ -237,7 +237,7 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
                 bad("refused", op)
             if not is_read and op["outcome"] == "ok" and worst(sure) > 6:
                 bad("quorum", op)
-            if op["op"] == "put" and cannot_sign(sure):
+            if op["op"] in ("put", "delete") and op["outcome"] == "ok" and cannot_sign(sure):
                 bad("two-sign", op)
             if "disks" in op:
                 figures["acknowledgments counted on the disks"] += 1

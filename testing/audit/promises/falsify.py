@@ -28,7 +28,7 @@ def doctor(lines):
         return find(lines, op="put", outcome="ok", snapshot=..., existed=..., **fields)
 
     def stale(lines, device):
-        first = next(op for op in lines if op.get("op") == "get" and op["outcome"] == "ok" and op["name"] == "hot-0")
+        first = next(op for op in lines if op.get("op") == "get" and op["outcome"] == "ok" and op["name"] == "hot-0" and "/" not in op["device"])
         lines.append(first | {"device": device or first["device"], "start": lines[-1]["at"] + 1, "end": lines[-1]["at"] + 2})
 
     def seven_down(lines, op):

@@ -97,6 +97,9 @@ class Librarians(unittest.TestCase):
         self.assertEqual(ends("refused", 1, 3), ["writes-complete"])
         self.assertEqual(ends("refused", 2, 3), [])
         self.assertEqual(ends("ok", 2, 3), ["two-sign"])
+        deletion, log = put(10, 5, op="delete"), [entry(10, 2), entry(None, 3) | {"action": "delete"}]
+        alone = down("librarian", range(2), 4, 9)
+        self.assertEqual(broken(put(10, 0), deletion, *alone, log=log, librarians=3), ["two-sign"])
 
 
 class Conditions(unittest.TestCase):
