@@ -31,7 +31,7 @@ Each ran once, without Node readers, since that release's package was not at han
 
 ## Every run
 
-The program was the release build of `d2c05fb3`. All nodes and clients shared 4 cores that had at most 14% idle time, often beside another run and beside builds. The seeds were fresh, but for the growth run's.
+The program was the release build of `d2c05fb3`. All nodes and clients shared 4 cores, which but for the last run had at most 14% idle time, often beside another run and beside builds. The seeds were fresh, but for the growth run's.
 
 | Run | Seed | Reads | Writes | Faults | Outcome |
 | --- | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ The program was the release build of `d2c05fb3`. All nodes and clients shared 4 
 | `--librarians 3` | 310855 | 3,286 | 519 | 174 | **Broken:** 7 were slow after a pause, 7 took over 30 s, and one read and 2 writes failed |
 | `--long --seconds 1620 --load 0.25` | 133116 | 19,285 | 4,694 | 1,408 | **Broken:** 73 took over 30 s, 49 reads and 7 writes failed, and memory crept |
 | `--grow-to 100000 --load 0.1` | 907453 | 3,508 | 797 | 37 | **Broken:** 141 took over 30 s, and 128 reads and 10 writes failed |
-A7
+| Usual, a seventh, with 22% idle time | 325655 | 3,513 | 604 | 157 | Kept |
 
 **No answer was wrong or stale, and no acknowledged write was lost.** Every operation that broke a promise was the Node package's, but for 7 reads and 2 writes of the growth run, which are bug 1783.
 The Node package's reads are bugs 1780 and 1800, and its refused writes [1444](../bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md). The deletion was paused for 9 s, and then waited 16 s for its proof.
