@@ -49,3 +49,16 @@ They come from reading the code and the guides side by side, and a test is named
 | B24 | Look-ups in the argument for privacy | A slip. The argument now has them |
 | B25, B26 | Reads 3 s after an outage, and nine dropped promises | The promises, which [their page](../../docs/promises.md) states again |
 | B27 | Bytes or characters | Bytes. The API's description says so beside each limit |
+
+## Tests that were left to chance
+
+The other rows of that review are answered for [the simulation](loosened-simulation.md), [the storage](loosened-storage.md), [the clients](loosened-clients.md), [the audit and privacy](loosened-privacy.md) and [the recorder](loosened-recorder.md).
+
+| Row | Answer |
+| --- | --- |
+| K139, tests with a clock wait for the builds | Sound. No limit or workload changed: they get the cores that they were written for. What a starved reader does is [bug 1800](../bugs/bug-1800-a-starved-node-reader-spirals.md), and has its own test |
+| K139, a planted leak that a busy machine hid | Sound. The planted test then fails, so a blind instrument cannot pass. The wiretap runs last, on a quiet machine |
+| K140, a withheld roster | The cause was in the reader, and [was mended](test-times.md#two-failures-on-crowded-cores-after-rows). So the assertion rightly stayed |
+| K140, a killed trial | It waits until all the paused server's threads have stopped ([bug 56](../bugs/bug-56-tests-that-fail-by-chance.md)), and has not failed since |
+| K140, three single failures | Not explained, since their output is gone. One was of the guides' tests, where [bug 1860](../bugs/bug-1860-a-test-took-another-tests-port.md) could strike. Those now print their nodes' logs |
+| K142 | The scripts of the eight named faults are cases in `testing/bugs`. [The page of promises](../../docs/promises.md#what-the-checks-do-not-show) says which kinds of open fault still have no expected failure |
