@@ -117,8 +117,11 @@ def slow_sending(megabits):
         nft add rule inet slow out meta skgid {SLOW_GROUP} meta priority set 1:1""")
 
 
-def slow_calls(kilobits, queue_bytes=64_000):
+def slow_calls(kilobits, queue_bytes=64_000, loses_connections=False):
     """Limits the calls that SLOW_GROUP makes to nodes, each way, with a real line's packets and queue."""
+    if not loses_connections:
+        # This queue is the sender's own. Unlike a router's, its drops make Linux give a connection up without a word.
+        shell("echo 255 >/proc/sys/net/ipv4/tcp_retries2")
     shell(f"""ip link set lo mtu 1500 gso_max_segs 1
         tc qdisc add dev lo root handle 1: htb
         nft add table ip line
