@@ -196,6 +196,12 @@ Every review and audit here was made within the project, by someone who had not 
 | [an-offices-day](measurements/an-offices-day.md) | Can an office work from the guides alone? |
 | [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |
 | [checking-workers-and-rows](measurements/checking-workers-and-rows.md) | Which tests became weaker with those changes, and what did the recorder find? |
+| [loosened-promises](measurements/loosened-promises.md) | Where did the documents promise less, or two things, and which tests were left to chance? |
+| [loosened-simulation](measurements/loosened-simulation.md) | What did the simulation find once its limits were back? |
+| [loosened-recorder](measurements/loosened-recorder.md) | And the recorder, on fresh seeds? |
+| [loosened-privacy](measurements/loosened-privacy.md) | And the audit's scenarios, and the tests of privacy? |
+| [loosened-storage](measurements/loosened-storage.md) | Which checks and caveats of the storage and the keys stood in for a fix? |
+| [loosened-clients](measurements/loosened-clients.md) | And which of the clients, files and search? |
 | [a-first-reading](measurements/a-first-reading.md) | Where did an engineer who was new to the code get lost? |
 | [a-newcomers-day](measurements/a-newcomers-day.md) | Which wrong answers did fresh citations, phrases, lists and headings still get? |
 | [a-second-reading](measurements/a-second-reading.md) | And where did the next one, after the crates were split? |
