@@ -4,7 +4,7 @@ A review made within the project listed the checks that had been loosened or dro
 
 | Row | What was done | Test |
 | --- | --- | --- |
-| K113, a read had 21 s whenever any node was out | **Restored outside an outage.** A read has 5 s, whichever librarians, relays or tolerated servers are out or hostile. For a long read they then count anew at each range. A read that meets an outage of servers still has 21 s, unless those have stopped outright. That is **open**, as bugs [1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) and [1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md). The check also found [bug 1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), whose fix was undone | Every seed, and `no_librarian_that_is_out_…` |
+| K113, a read had 21 s whenever any node was out | **Restored outside an outage.** A read has 5 s, whichever librarians, relays or tolerated servers are out or hostile. They then count anew when a look-up or a range is answered. A read that meets an outage of servers still has 21 s, unless those have stopped outright. That is **open**, as bugs [1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) and [1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md). The check also found [bug 1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), whose fix was undone | Every seed, and `no_librarian_that_is_out_…` |
 | K114, a stalled long read | **Open bug 1760.** The first story is back, with 5 s from its last progress, and takes 20 | `known_bug_1760_…` |
 | K114, a spare answer | **Replaced.** The read gets 39 answers after 4 s, so it makes progress. Late answers may have been asked for late, and cutting the wait would leave liars uncorrected on slow lines. The limits are now 1.7 and 5.7 s, where they were 2 and 6, and at first 2 and 5 | `the_wait_for_a_spare_answer_…` |
 | K115 | **Restored, and open [bug 222](../bugs/bug-222-a-posing-relay-puts-off-a-refusal.md).** It takes 9.9 s. The test of 12 s stays as a bound | `known_bug_222_…` |
@@ -48,6 +48,7 @@ No other check failed.
 
 ## What failed
 
+- Seed 31 of `large` then failed. With three servers lagging and the relay cut off, a read waited 1.5 s for spare answers to its look-up and again to its query, and completed after 5.3 s. An answered look-up now counts as progress too.
 - The check first held reads in an outage to 5 s too, and long reads whatever their progress. The seeds above failed it. Progress is now allowed for, and the rest is an open bug with an expected failure.
 - Bug 1414's story still differed between runs with the tickets taken out. With documents of 16 slots it does not.
 - The first story of an outage behind the servers' sums was refused in time, since the simulated links counted silence on a full line. The transport's do not.

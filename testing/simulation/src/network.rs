@@ -10,7 +10,8 @@ use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::transport::{Admitted, Gate};
-use lanternfold_protocol::messages::{Request, Stage};
+use lanternfold_protocol::messages::{Ask, Request, Retrieve, Stage};
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
@@ -95,8 +96,10 @@ impl Link for Connection {
             _ => {}
         }
         let reply = line.calls.call(request).await?;
-        if matches!(&query, Some(Ok(request)) if crate::ranges::range_of(request).is_some()) {
-            outages::note_range(&line.dialer.library, &process.machine);
+        if let Some(Ok(Request::Ask(Ask { span, .. }) | Request::Retrieve(Retrieve { span, .. }))) = &query
+            && matches!(span, Span::Range(_) | Span::Directory(_))
+        {
+            outages::note_progress(&line.dialer.library, &process.machine);
         }
         if let Some(Ok(Request::Ask(ask))) = query {
             lies.note_answer_heard(ask.ticket, &line.to);

@@ -21,7 +21,7 @@ use crate::report::{self, now, seconds};
 const WRITES_RESUME: Micros = 5 * SECOND;
 /// The same for reads, after too many servers were out or had just started.
 const READS_RESUME: Micros = 3 * SECOND;
-/// Whatever nodes are out or hostile. While any is, it counts anew at each range of a long retrieval.
+/// Whatever nodes are out or hostile. While any is, it counts anew at a look-up and at each range.
 const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
 const READERS_CAP: Micros = READ_PATIENCE.as_micros() as Micros + SECOND;
 /// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
@@ -37,8 +37,8 @@ pub struct Outages {
     changes: Vec<(Micros, Condition)>,
     /// When a server last started, or those that had started could not get ready.
     hindered: Micros,
-    /// For each reader, when a reply to a range came.
-    ranges: BTreeMap<PublicKey, Vec<Micros>>,
+    /// For each reader, when a reply to a range or a look-up came.
+    progress: BTreeMap<PublicKey, Vec<Micros>>,
     /// For each name, when a write of it was sent to which librarian.
     sent: BTreeMap<String, Vec<(Micros, Node)>>,
 }
@@ -133,9 +133,9 @@ pub fn note_write(library: &Library, name: &str, librarian: &Machine) {
     library.outages.lock().sent.entry(name.into()).or_default().extend(at.map(|at| (now(), Node::Librarian(at))));
 }
 
-/// Takes note that a long retrieval has made progress.
-pub fn note_range(library: &Library, reader: &Machine) {
-    library.outages.lock().ranges.entry(reader.key.public()).or_default().push(now());
+/// Takes note that one part of a retrieval of several has been answered.
+pub fn note_progress(library: &Library, reader: &Machine) {
+    library.outages.lock().progress.entry(reader.key.public()).or_default().push(now());
 }
 
 pub fn is_sound(machine: &Machine) -> bool {
@@ -192,8 +192,8 @@ impl Outages {
     }
 
     pub fn is_read_in_time(&self, reader: Option<PublicKey>, from: Micros, until: Micros) -> bool {
-        let ranges = reader.and_then(|key| self.ranges.get(&key)).into_iter().flatten().copied();
-        let progress = ranges.filter(|at| (from..until).contains(at));
+        let replies = reader.and_then(|key| self.progress.get(&key)).into_iter().flatten().copied();
+        let progress = replies.filter(|at| (from..until).contains(at));
         let moments = Vec::from_iter([from].into_iter().chain(progress).chain([until]));
         let has_stalled = moments.windows(2).any(|pair| pair[1] - pair[0] > LONGEST_RETRIEVAL);
         // The open bugs 1760 and 1765. If too many servers have stopped outright, `LONGEST_REFUSAL` holds all the same.
