@@ -48,6 +48,9 @@ and until the 25th, compilers took a third to a half of those cores. `mixed_scan
 
 Nothing was fixed between the runs, so the failures stand.
 
+After the later fixes, at `8ee6768b` and with the development build, `seventh`, `moving_outage`, `old_servers` (twice), `acknowledgments`, `wire_of_several`, `fork_longer` and `restore_and_purge` were kept.
+The first two had failed once before that, by a mistake: the Node package was still that of `d2c05fb3`, which cannot read the new `Status`, so its writes failed.
+
 ### Edits
 
 | Scenario | Edit |
