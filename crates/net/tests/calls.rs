@@ -380,13 +380,13 @@ async fn offering(address: SocketAddr, protocols: &[&str]) -> (String, TlsStream
 #[tokio::test]
 async fn a_later_caller_gets_the_version_in_common_or_else_is_told_the_nodes() {
     let node = Running::on(own_address());
-    let (agreed, _) = offering(node.address, &["lanternfold/9", "lanternfold/8", "lanternfold/versions"]).await;
-    assert_eq!(agreed, "lanternfold/8");
+    let (agreed, _) = offering(node.address, &["lanternfold/10", "lanternfold/9", "lanternfold/versions"]).await;
+    assert_eq!(agreed, "lanternfold/9");
 
     let (agreed, mut stream) =
-        offering(node.address, &["lanternfold/10", "lanternfold/9", "lanternfold/versions"]).await;
-    stream.write_all(&[9, 10]).await.unwrap();
-    assert_eq!((&*agreed, stream.read_u16().await.unwrap().to_be_bytes()), ("lanternfold/versions", [8, 8]));
+        offering(node.address, &["lanternfold/11", "lanternfold/10", "lanternfold/versions"]).await;
+    stream.write_all(&[10, 11]).await.unwrap();
+    assert_eq!((&*agreed, stream.read_u16().await.unwrap().to_be_bytes()), ("lanternfold/versions", [9, 9]));
     assert!(next_frame(&mut stream).await.is_err());
 }
 
@@ -406,13 +406,13 @@ async fn a_caller_of_version_4_is_told_that_it_must_upgrade() {
 
 #[tokio::test]
 async fn a_call_to_a_node_with_no_version_in_common_says_who_must_upgrade() {
-    for (versions, who) in [([9, 10], "so the caller must upgrade"), ([1, 1], "so the node's operator must upgrade")] {
+    for (versions, who) in [([10, 11], "so the caller must upgrade"), ([1, 1], "so the node's operator must upgrade")] {
         let (listener, mut config) = (bind(own_address()).unwrap(), (*tls::server_config(&key(NODE))).clone());
         config.alpn_protocols = vec!["lanternfold/versions".into()];
         let refusal = held_call(&peer(listener.local_addr().unwrap(), NODE));
         let mut stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await.unwrap().0).await.unwrap();
         stream.write_all(&versions).await.unwrap();
-        assert_eq!(stream.read_u16().await.unwrap().to_be_bytes(), [8, 8]);
+        assert_eq!(stream.read_u16().await.unwrap().to_be_bytes(), [9, 9]);
         assert!(refusal.await.unwrap().unwrap_err().to_string().ends_with(who));
     }
 }
