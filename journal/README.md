@@ -216,13 +216,12 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 
 | Bug | What happened | State |
 | --- | --- | --- |
+| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bugs/bug-222-a-posing-relay-puts-off-a-refusal.md) | Open for a reader with no honest relay |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
-| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Partly fixed |
-| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
+| 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Open again |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
 | 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
 | 831 | [Nobody rebuilt a checkpoint that every server had lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Partly fixed |
-| 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Partly fixed |
 | 1015 | [`replace-root` went back to replaced servers, or left some serving old versions](bugs/bug-1015-back-to-replaced-servers.md) | Partly fixed |
 | 1031 | [No server started if all had lost the newest checkpoint](bugs/bug-1031-a-checkpoint-on-no-disk.md) | Partly fixed |
 | 1057 | [A search found a PDF's blacked-out words](bugs/bug-1057-blacked-out-words-are-found.md) | Partly fixed |
@@ -239,7 +238,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Partly fixed |
 | 1161 | [On a librarian's slow line, long documents could not be deleted or put together](bugs/bug-1161-long-documents-on-a-librarians-slow-line.md) | Partly fixed |
 | 1163 | [A distant librarian kept a new member out](bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) | Partly fixed |
-| 1176 | [A device is refused for good if every server has lost one tile](bugs/bug-1176-every-server-lost-a-tile.md) | Partly fixed |
 | 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
 | 1301 | [If every node goes back to one backup, a new device reads replaced versions](bugs/bug-1301-every-node-goes-back-to-one-backup.md) | Open |
 | 1308 | [After going back, the next migration was called a fork](bugs/bug-1308-a-second-migration-was-called-a-fork.md) | Partly fixed |
@@ -251,20 +249,33 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1440 | [Connections that had died silently refused the next request](bugs/bug-1440-dead-connections-refused-a-request.md) | Partly fixed |
 | 1444 | [A burst of Node's puts is partly refused beside a paused librarian](bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md) | Partly fixed |
 | 1445 | [A reader that filled its own line never saw an outage](bugs/bug-1445-a-full-line-hid-an-outage.md) | Partly fixed |
-| 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Open |
 | 1450 | [One `get` stopped a library that was restored to before a change of root key](bugs/bug-1450-a-lost-change-of-root-key.md) | Partly fixed |
-| 1462 | [A purge that was made while the library had gone back was undone by the next `sync`](bugs/bug-1462-a-purge-while-gone-back-left-no-mark.md) | Partly fixed |
 | 1470 | [A cloned machine used its pads twice](bugs/bug-1470-a-cloned-machine-used-its-pads-twice.md) | Partly fixed |
 | 1471 | [Whoever listens at a stopped room's fixed port is sent its token](bugs/bug-1471-a-stopped-rooms-port-gets-its-token.md) | Open |
 | 1472 | [The time that a list took to open showed its collection's size](bugs/bug-1472-opening-a-list-showed-its-size.md) | Partly fixed |
 | 1524 | [Restoring everything lets a revoked person in](bugs/bug-1524-restoring-everything-let-a-revoked-person-in.md) | Open |
-| 1530 | [A second leaver's documents find no room](bugs/bug-1530-a-second-leaver-found-no-room.md) | Open |
 | 1560 | [A folder's outcome is unknown while long documents fill the librarian's line](bugs/bug-1560-two-folders-on-a-librarians-slow-line.md) | Open |
 | 1585 | [A signature hid the name under it](bugs/bug-1585-a-signature-hid-a-name.md) | Partly fixed |
 | 1586 | [Numbers beside Hebrew and Arabic came in the wrong order](bugs/bug-1586-numbers-beside-hebrew-and-arabic.md) | Partly fixed |
-| 1587 | [`import` misses a joined table's heading, and stores its titles as texts](bugs/bug-1587-a-missed-heading-made-titles-texts.md) | Open |
 | 1600 | [`orText` with several slots failed its verification](bugs/bug-1600-or-text-with-several-slots.md) | Partly fixed |
 | 1601 | [One librarian on a slow line failed puts that the others could take](bugs/bug-1601-a-slow-librarian-failed-puts.md) | Open |
+| 1702 | [Long puts that were turned down bar their writer's next for ten minutes](bugs/bug-1702-refused-long-puts-bar-the-next.md) | Open |
+| 1734 | [The API's way to list the whole library ends at 1,000 in a large one](bugs/bug-1734-the-api-lists-no-large-library.md) | Open |
+| 1744 | [An expired version stays whole in `data.before`](bugs/bug-1744-an-expired-version-stays-in-copies.md) | Open |
+| 1745 | [`give-up` takes out a document whose title was corrected by `put`](bugs/bug-1745-give-up-dropped-a-retitled-document.md) | Open |
+| 1760 | [Nodes that show signs of life and never answer hold a read for 20 s](bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) | Open |
+| 1762 | [A read waits without end if the device's storage hangs](bugs/bug-1762-a-hung-store-holds-a-read.md) | Open |
+| 1763 | [Filler holds a long roster's download, and the first read fails](bugs/bug-1763-filler-holds-a-long-roster.md) | Open |
+| 1764 | [Silent relays put off the refusal when everything is down](bugs/bug-1764-silent-relays-put-off-a-refusal.md) | Open |
+| 1765 | [An outage of servers that still run can be refused after more than 5 s](bugs/bug-1765-a-partial-outage-is-refused-late.md) | Open |
+| 1780 | [On a busy machine, one long read holds up all the reads of a Node reader](bugs/bug-1780-a-long-read-holds-up-node-reads.md) | Open |
+| 1781 | [A search's `indexed` names a snapshot that the indexer has not wholly read](bugs/bug-1781-indexed-names-a-snapshot-that-is-not-all-read.md) | Open |
+| 1783 | [Reads are refused for seconds if six servers wake from an import just as six others go](bugs/bug-1783-six-that-wake-are-not-yet-of-use.md) | Open |
+| 1800 | [A Node reader that is short of processor time is refused, or stalls](bugs/bug-1800-a-starved-node-reader-spirals.md) | Open |
+| 1801 | [A deep overload is called an outage](bugs/bug-1801-overload-was-called-an-outage-again.md) | Open |
+| 1821 | [`sync --delete` deletes an unchanged file of a folder that a colleague has just put](bugs/bug-1821-sync-deleted-what-was-put-again.md) | Open |
+| 1890 | [A device's own burst of reads on a slow line is refused as an outage](bugs/bug-1890-a-burst-on-a-slow-line-is-called-an-outage.md) | Open |
+| 1892 | [A direct read on a full line never finds that a connection has died](bugs/bug-1892-a-dead-connection-on-a-full-line.md) | Open |
 
 ### Closed
 
@@ -362,7 +373,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 212 | [A tab that was opened under a thief failed every verification after `replace-root --stolen`](bugs/bug-212-a-tab-kept-the-thiefs-number.md) | Fixed |
 | 220 | [A relay that posed as a slow line used up a long retrieval](bugs/bug-220-a-posing-relay-used-up-a-long-retrieval.md) | Fixed |
 | 221 | [A relay that dripped a download used up the deadline](bugs/bug-221-a-dripped-download-used-up-the-deadline.md) | Fixed |
-| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bugs/bug-222-a-posing-relay-puts-off-a-refusal.md) | Fixed |
 | 223 | [The rate of a download could time a drawing](bugs/bug-223-a-download-timed-a-drawing.md) | Fixed |
 | 230 | [`restore --writer` left a PDF without its text, and said nothing](bugs/bug-230-a-text-was-not-put-back.md) | Fixed |
 | 231 | [One writer could leave everybody's writes in doubt](bugs/bug-231-a-writer-held-up-every-proof.md) | Fixed |
@@ -415,6 +425,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 461 | [A revoked librarian that was left running made writes fail](bugs/bug-461-a-revoked-librarian-failed-writes.md) | Fixed |
 | 462 | [The page showed another upload as a long PDF's own text](bugs/bug-462-another-upload-as-a-pdfs-text.md) | Fixed |
 | 463 | [A suspended `put` of a folder blamed the library, and dropped the rest](bugs/bug-463-a-suspended-put-blamed-the-library.md) | Fixed |
+| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Later |
 | 465 | [The TypeScript `put` acknowledged other bytes than those of a `Uint16Array`](bugs/bug-465-put-of-a-wider-array.md) | Fixed |
 | 470 | [A checkpoint was made beside a lost volume just after a start](bugs/bug-470-a-checkpoint-just-after-a-start.md) | Fixed |
 | 471 | [After `give-up`, an `older` PDF was restored without its text](bugs/bug-471-an-older-pdf-without-its-text.md) | Fixed |
@@ -501,7 +512,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bugs/bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bugs/bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
 | 704 | [Manifests changed, and no stored format's number did](bugs/bug-704-manifests-changed-under-one-number.md) | Fixed |
-| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | No longer applies |
+| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Closed for cells |
 | 706 | [While the servers' disks are full, a revoked key goes on reading](bugs/bug-706-full-disks-hold-up-a-revocation.md) | Fixed |
 | 707 | [The recipe for retiring a replica stopped a cell that was still in service](bugs/bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
 | 708 | [An upgrade could not be repeated after a copy that was cut short very early](bugs/bug-708-a-copy-without-its-mark.md) | Fixed |
@@ -532,6 +543,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 803 | [An idle librarian that was cut off from the servers said that it was ready](bugs/bug-803-an-idle-librarian-that-was-cut-off.md) | Fixed |
 | 804 | [A commit gave up on servers that had healed](bugs/bug-804-a-commit-gave-up-on-servers-that-had-healed.md) | Fixed |
 | 805 | [A roll call counted servers across cells](bugs/bug-805-a-roll-call-counted-across-cells.md) | Fixed |
+| 860 | [A read that had pinned once was not refused within 5 s](bugs/bug-860-a-read-that-had-pinned-stalled-in-an-outage.md) | Fixed |
 | 1000 | [A test of hints failed two times in five](bugs/bug-1000-tidying-ended-a-tests-hints.md) | Fixed |
 | 1001 | [A forked job got another job's receipt](bugs/bug-1001-a-forked-job-got-another-jobs-receipt.md) | Fixed |
 | 1002 | [A file that was being saved was stored cut short, or as a mixture](bugs/bug-1002-a-half-saved-file.md) | Fixed |
@@ -620,6 +632,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1173 | [A promoted admin kept a reader's keys](bugs/bug-1173-a-promoted-admin-kept-a-readers-keys.md) | Fixed |
 | 1174 | [An admin's keys outgrew a reply](bugs/bug-1174-an-admins-keys-outgrew-a-reply.md) | Fixed |
 | 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
+| 1176 | [A device is refused for good if every server has lost one tile](bugs/bug-1176-every-server-lost-a-tile.md) | The false reason is fixed |
 | 1177 | [A long upload waited 14 s in an outage](bugs/bug-1177-a-long-upload-waited-out-an-outage.md) | Fixed |
 | 1178 | [Two sound backups were refused](bugs/bug-1178-two-sound-backups-were-refused.md) | Fixed |
 | 1179 | [A server that came late was turned away for good](bugs/bug-1179-a-late-server-was-turned-away.md) | Fixed |
@@ -686,11 +699,13 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
 | 1442 | [Librarians that restarted in turn spoiled a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Fixed |
 | 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
+| 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Fixed for an honest relay |
 | 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
 | 1451 | [A revocation filled the archive](bugs/bug-1451-a-revocation-filled-the-archive.md) | Fixed |
 | 1452 | [A removal took every scan out of search](bugs/bug-1452-a-removal-took-scans-out-of-search.md) | Fixed |
 | 1460 | [`unsearched` told which words a deleted document had](bugs/bug-1460-unsearched-tells-a-deleted-documents-words.md) | Fixed |
 | 1461 | [Once a long PDF's text was purged, `sync` never stored the redacted PDF](bugs/bug-1461-a-purged-text-kept-the-redacted-pdf-out.md) | Fixed |
+| 1462 | [A purge that was made while the library had gone back was undone by the next `sync`](bugs/bug-1462-a-purge-while-gone-back-left-no-mark.md) | Fixed |
 | 1463 | [After the upgrade, a long log kept every folder out, and each try stopped all writes](bugs/bug-1463-a-long-log-stopped-every-write.md) | Fixed |
 | 1464 | [Adding the same files again in the page brought a purged text back](bugs/bug-1464-the-page-brought-a-purged-text-back.md) | Fixed |
 | 1480 | [A PDF whose font maps English to another alphabet counted as searched](bugs/bug-1480-english-in-another-alphabet.md) | Fixed |
@@ -718,6 +733,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1527 | [`give-up` put documents back under a leaver's keys](bugs/bug-1527-giving-up-reopened-a-collection.md) | Fixed |
 | 1528 | [`give-up` deleted a long document that had only been sealed afresh](bugs/bug-1528-giving-up-deleted-a-resealed-document.md) | Fixed |
 | 1529 | [Undoing an admin's work stopped at her reseal](bugs/bug-1529-undoing-an-admin-stopped-at-her-reseal.md) | Fixed |
+| 1530 | [A second leaver's documents find no room](bugs/bug-1530-a-second-leaver-found-no-room.md) | Fixed |
 | 1540 | [For up to a minute after a library turned large, its indexer did nothing](bugs/bug-1540-no-search-by-name-once-a-library-turned-large.md) | Fixed |
 | 1541 | [`index --rebuild` failed beside a following indexer](bugs/bug-1541-a-rebuilding-lost-to-the-follower.md) | Fixed |
 | 1580 | [A table of tabs lost its quotation marks](bugs/bug-1580-a-table-of-tabs-lost-its-quotes.md) | Fixed |
@@ -725,6 +741,39 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1582 | [`import` took `_id` for `id`](bugs/bug-1582-import-preferred-a-databases-own-id.md) | Fixed |
 | 1583 | [A date's day and month changed places](bugs/bug-1583-day-and-month-changed-places.md) | Fixed |
 | 1584 | [The first of several joined lists of details was skipped](bugs/bug-1584-the-first-of-joined-lists-was-skipped.md) | Fixed |
+| 1587 | [`import` missed a joined table's heading, and stored its titles as texts](bugs/bug-1587-a-missed-heading-made-titles-texts.md) | Fixed |
+| 1700 | [A damaged `keys-` file was deleted, and not fetched again](bugs/bug-1700-a-damaged-kept-roster-was-deleted.md) | Fixed |
+| 1720 | [A Word file's white words on a dark paragraph or cell were dropped](bugs/bug-1720-white-words-on-dark-shading.md) | Fixed |
+| 1721 | [A mark that was moved up lengthened its sum](bugs/bug-1721-a-mark-that-was-moved-up.md) | Fixed |
+| 1722 | [Words that a style sheet sets apart were joined](bugs/bug-1722-boxes-ran-together.md) | Fixed |
+| 1723 | [Some web pages were indexed as their source](bugs/bug-1723-pages-were-read-as-their-source.md) | Fixed |
+| 1724 | [Mail lost recipients, a body or a message](bugs/bug-1724-mail-lost-recipients-and-messages.md) | Fixed |
+| 1725 | [Under a filter, "Nothing matches" dropped a search's warnings](bugs/bug-1725-a-filter-hid-a-searchs-warnings.md) | Fixed |
+| 1726 | [A correction adopted a colleague's replacement, and Replace then overwrote it](bugs/bug-1726-a-correction-adopted-a-replacement.md) | Fixed |
+| 1727 | [In Node, `describe` without details erased them](bugs/bug-1727-describe-without-details-erased-them.md) | Fixed |
+| 1728 | [The browser kept the chosen collection on disk](bugs/bug-1728-the-browser-kept-the-chosen-collection.md) | Fixed |
+| 1729 | [In a redline, a word that touched a short struck one was not found](bugs/bug-1729-a-word-beside-a-struck-one.md) | Fixed |
+| 1730 | [Cited by missed the usual citation of a slip opinion](bugs/bug-1730-cited-by-missed-slip-citations.md) | Fixed |
+| 1731 | [Paging by name repeated one page once the library had become large](bugs/bug-1731-paging-repeated-when-a-library-turned-large.md) | Fixed |
+| 1732 | [A PDF's large struck-out words read as live](bugs/bug-1732-large-struck-words-read-as-live.md) | Fixed |
+| 1733 | ["Already corrected" adopted a colleague's replacement](bugs/bug-1733-already-corrected-adopted-a-replacement.md) | Fixed |
+| 1740 | [`export --from` took over a changed backup, and called it verified](bugs/bug-1740-export-from-took-over-a-changed-backup.md) | Fixed |
+| 1741 | [`status` allowed 6 more failures while the librarian reached only 34 servers](bugs/bug-1741-status-ignored-the-librarians-links.md) | Fixed |
+| 1742 | [A restored folder could neither revoke nor remove a newcomer](bugs/bug-1742-a-restored-folder-could-not-revoke-a-newcomer.md) | Fixed for a member of a collection |
+| 1743 | [A purge passed over `shards` that the servers could not see](bugs/bug-1743-a-purge-passed-over-shards-that-it-could-not-see.md) | Fixed |
+| 1761 | [Disks that took no writes could refuse a slow read](bugs/bug-1761-full-disks-refused-a-slow-read.md) | Fixed |
+| 1820 | [`sync --exclude` with a whole path excluded nothing, in silence](bugs/bug-1820-exclude-missed-a-whole-path.md) | Fixed |
+| 1822 | [`import` swallowed rows, dropped an apostrophe, and took a count of days for a year](bugs/bug-1822-import-changed-cells.md) | Fixed |
+| 1823 | [No PDF could be put while `SIGCHLD` was ignored](bugs/bug-1823-no-pdf-while-sigchld-is-ignored.md) | Fixed |
+| 1824 | [A large library did not find a name with no word in it](bugs/bug-1824-a-name-of-signs-was-not-found.md) | Fixed |
+| 1825 | [One stray byte garbled every accent of a text in UTF-8](bugs/bug-1825-a-stray-byte-garbled-utf8.md) | Fixed |
+| 1840 | [A power cut brought back what the servers had called erased](bugs/bug-1840-a-power-cut-undid-a-purge.md) | Fixed |
+| 1841 | [A write that came again put purged pieces back](bugs/bug-1841-a-repeated-write-put-purged-pieces-back.md) | Fixed |
+| 1842 | [A damaged `roster` file stopped a node](bugs/bug-1842-a-damaged-roster-stopped-a-node.md) | Fixed |
+| 1843 | [A librarian took a checkpoint for the snapshot after it](bugs/bug-1843-a-librarian-took-a-checkpoint-for-a-later-snapshot.md) | Fixed |
+| 1844 | [A full disk drew the whole checkpoint at every scrub](bugs/bug-1844-a-full-disk-drew-the-checkpoint-for-ever.md) | Fixed |
+| 1860 | [A node of the guides' tests never listened](bugs/bug-1860-a-test-took-another-tests-port.md) | Fixed |
+| 1881 | [Every purge fails for `shards` that were deleted where the server cannot look](bugs/bug-1881-deleted-shards-fail-every-purge.md) | Fixed |
 
 ## Words that the entries use
 
