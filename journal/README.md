@@ -218,7 +218,10 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | --- | --- | --- |
 | 222 | [A relay that poses as a slow line puts off the refusal in an outage](bugs/bug-222-a-posing-relay-puts-off-a-refusal.md) | Open for a reader with no honest relay |
 | 360 | [Older failures that the journal had left unmended](bugs/bug-360-older-entries.md) | Partly fixed |
+| 400 | [A search of the text missed documents that had the quoted phrase](bugs/bug-400-a-quoted-phrase-was-missed.md) | Partly fixed |
 | 451 | [A node's memory creeps in a long run](bugs/bug-451-memory-creeps.md) | Open again |
+| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Partly fixed |
+| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Partly fixed |
 | 715 | [During restarts in turn, keys changed faster than a long line could learn them](bugs/bug-715-keys-changed-faster-than-a-long-line.md) | Partly fixed |
 | 830 | [A thief's list of names that does not open](bugs/bug-830-a-thiefs-list-that-does-not-open.md) | Open |
 | 831 | [Nobody rebuilt a checkpoint that every server had lost](bugs/bug-831-a-checkpoint-on-no-disk.md) | Partly fixed |
@@ -238,6 +241,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1155 | [The Node reader failed a burst](bugs/bug-1155-the-node-reader-failed-a-burst.md) | Partly fixed |
 | 1161 | [On a librarian's slow line, long documents could not be deleted or put together](bugs/bug-1161-long-documents-on-a-librarians-slow-line.md) | Partly fixed |
 | 1163 | [A distant librarian kept a new member out](bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) | Partly fixed |
+| 1176 | [A device is refused for good if every server has lost one tile](bugs/bug-1176-every-server-lost-a-tile.md) | Open |
 | 1183 | [Unchanged files were stored again, which fills the archive](bugs/bug-1183-unchanged-files-were-stored-again.md) | Partly fixed |
 | 1301 | [If every node goes back to one backup, a new device reads replaced versions](bugs/bug-1301-every-node-goes-back-to-one-backup.md) | Open |
 | 1308 | [After going back, the next migration was called a fork](bugs/bug-1308-a-second-migration-was-called-a-fork.md) | Partly fixed |
@@ -249,11 +253,13 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1440 | [Connections that had died silently refused the next request](bugs/bug-1440-dead-connections-refused-a-request.md) | Partly fixed |
 | 1444 | [A burst of Node's puts is partly refused beside a paused librarian](bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md) | Partly fixed |
 | 1445 | [A reader that filled its own line never saw an outage](bugs/bug-1445-a-full-line-hid-an-outage.md) | Partly fixed |
+| 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Partly fixed |
 | 1450 | [One `get` stopped a library that was restored to before a change of root key](bugs/bug-1450-a-lost-change-of-root-key.md) | Partly fixed |
 | 1470 | [A cloned machine used its pads twice](bugs/bug-1470-a-cloned-machine-used-its-pads-twice.md) | Partly fixed |
 | 1471 | [Whoever listens at a stopped room's fixed port is sent its token](bugs/bug-1471-a-stopped-rooms-port-gets-its-token.md) | Open |
 | 1472 | [The time that a list took to open showed its collection's size](bugs/bug-1472-opening-a-list-showed-its-size.md) | Partly fixed |
 | 1524 | [Restoring everything lets a revoked person in](bugs/bug-1524-restoring-everything-let-a-revoked-person-in.md) | Open |
+| 1530 | [A second leaver's documents find no room](bugs/bug-1530-a-second-leaver-found-no-room.md) | Partly fixed |
 | 1560 | [A folder's outcome is unknown while long documents fill the librarian's line](bugs/bug-1560-two-folders-on-a-librarians-slow-line.md) | Open |
 | 1585 | [A signature hid the name under it](bugs/bug-1585-a-signature-hid-a-name.md) | Partly fixed |
 | 1586 | [Numbers beside Hebrew and Arabic came in the wrong order](bugs/bug-1586-numbers-beside-hebrew-and-arabic.md) | Partly fixed |
@@ -261,6 +267,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1601 | [One librarian on a slow line failed puts that the others could take](bugs/bug-1601-a-slow-librarian-failed-puts.md) | Open |
 | 1702 | [Long puts that were turned down bar their writer's next for ten minutes](bugs/bug-1702-refused-long-puts-bar-the-next.md) | Open |
 | 1734 | [The API's way to list the whole library ends at 1,000 in a large one](bugs/bug-1734-the-api-lists-no-large-library.md) | Open |
+| 1742 | [A restored folder could neither revoke nor remove a newcomer](bugs/bug-1742-a-restored-folder-could-not-revoke-a-newcomer.md) | Partly fixed |
 | 1744 | [An expired version stays whole in `data.before`](bugs/bug-1744-an-expired-version-stays-in-copies.md) | Open |
 | 1745 | [`give-up` takes out a document whose title was corrected by `put`](bugs/bug-1745-give-up-dropped-a-retitled-document.md) | Open |
 | 1760 | [Nodes that show signs of life and never answer hold a read for 20 s](bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) | Open |
@@ -398,7 +405,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 363 | [Reads failed for a moment when a head surfaced that a recovered register forgot](bugs/bug-363-a-forgotten-head-surfaces.md) | Fixed |
 | 370 | [`restore NAME` brought back an older version than the last, if the log had lost pages](bugs/bug-370-restore-passed-over-lost-pages.md) | Fixed |
 | 380 | [A build of the tests copied a folder that Cargo was changing](bugs/bug-380-a-build-copied-a-changing-folder.md) | Fixed |
-| 400 | [A search of the text missed documents that had the quoted phrase](bugs/bug-400-a-quoted-phrase-was-missed.md) | Fixed |
 | 401 | [The pages of a search of the text skipped and repeated documents](bugs/bug-401-pages-of-a-text-search-skipped.md) | Fixed |
 | 402 | [`put --details` dropped an entry, or stored another file under its name and title](bugs/bug-402-a-list-stored-the-wrong-file.md) | Fixed |
 | 403 | [The API's description said that a retrieval refreshes the list of names](bugs/bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
@@ -425,7 +431,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 461 | [A revoked librarian that was left running made writes fail](bugs/bug-461-a-revoked-librarian-failed-writes.md) | Fixed |
 | 462 | [The page showed another upload as a long PDF's own text](bugs/bug-462-another-upload-as-a-pdfs-text.md) | Fixed |
 | 463 | [A suspended `put` of a folder blamed the library, and dropped the rest](bugs/bug-463-a-suspended-put-blamed-the-library.md) | Fixed |
-| 464 | [A server that was 300 ms away left three liars uncorrected](bugs/bug-464-a-distant-server-left-liars-uncorrected.md) | Later |
 | 465 | [The TypeScript `put` acknowledged other bytes than those of a `Uint16Array`](bugs/bug-465-put-of-a-wider-array.md) | Fixed |
 | 470 | [A checkpoint was made beside a lost volume just after a start](bugs/bug-470-a-checkpoint-just-after-a-start.md) | Fixed |
 | 471 | [After `give-up`, an `older` PDF was restored without its text](bugs/bug-471-an-older-pdf-without-its-text.md) | Fixed |
@@ -512,7 +517,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 702 | [The guide's remedy for an interrupted `revoke` could leave the person in](bugs/bug-702-a-revocation-that-was-never-recorded.md) | Fixed |
 | 703 | [An export from copies of the disks saved nothing, if one copy was two commits newer](bugs/bug-703-an-export-from-copies-saved-nothing.md) | Fixed |
 | 704 | [Manifests changed, and no stored format's number did](bugs/bug-704-manifests-changed-under-one-number.md) | Fixed |
-| 705 | [A device that talks only to servers did not find the cell that replaced them](bugs/bug-705-a-direct-device-missed-a-new-cell.md) | Closed for cells |
 | 706 | [While the servers' disks are full, a revoked key goes on reading](bugs/bug-706-full-disks-hold-up-a-revocation.md) | Fixed |
 | 707 | [The recipe for retiring a replica stopped a cell that was still in service](bugs/bug-707-a-recipe-stopped-a-cell-in-service.md) | Fixed |
 | 708 | [An upgrade could not be repeated after a copy that was cut short very early](bugs/bug-708-a-copy-without-its-mark.md) | Fixed |
@@ -632,7 +636,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1173 | [A promoted admin kept a reader's keys](bugs/bug-1173-a-promoted-admin-kept-a-readers-keys.md) | Fixed |
 | 1174 | [An admin's keys outgrew a reply](bugs/bug-1174-an-admins-keys-outgrew-a-reply.md) | Fixed |
 | 1175 | [A credential that was issued under a draft had no spare](bugs/bug-1175-no-spare-under-a-draft.md) | Fixed |
-| 1176 | [A device is refused for good if every server has lost one tile](bugs/bug-1176-every-server-lost-a-tile.md) | The false reason is fixed |
 | 1177 | [A long upload waited 14 s in an outage](bugs/bug-1177-a-long-upload-waited-out-an-outage.md) | Fixed |
 | 1178 | [Two sound backups were refused](bugs/bug-1178-two-sound-backups-were-refused.md) | Fixed |
 | 1179 | [A server that came late was turned away for good](bugs/bug-1179-a-late-server-was-turned-away.md) | Fixed |
@@ -699,7 +702,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1441 | [A slow write whose librarian died was not sent to another](bugs/bug-1441-a-slow-write-was-not-sent-again.md) | Fixed |
 | 1442 | [Librarians that restarted in turn spoiled a long upload](bugs/bug-1442-librarians-restarting-spoil-an-upload.md) | Fixed |
 | 1443 | [Node's writes waited minutes for a paused librarian](bugs/bug-1443-node-writes-waited-for-a-paused-librarian.md) | Fixed |
-| 1446 | [A full line puts off a refusal beyond 5 s](bugs/bug-1446-a-full-line-puts-off-a-refusal.md) | Fixed for an honest relay |
 | 1447 | [The checker gave a restore in doubt the time of a refusal](bugs/bug-1447-the-checker-hurried-a-restore-in-doubt.md) | Fixed |
 | 1451 | [A revocation filled the archive](bugs/bug-1451-a-revocation-filled-the-archive.md) | Fixed |
 | 1452 | [A removal took every scan out of search](bugs/bug-1452-a-removal-took-scans-out-of-search.md) | Fixed |
@@ -733,7 +735,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1527 | [`give-up` put documents back under a leaver's keys](bugs/bug-1527-giving-up-reopened-a-collection.md) | Fixed |
 | 1528 | [`give-up` deleted a long document that had only been sealed afresh](bugs/bug-1528-giving-up-deleted-a-resealed-document.md) | Fixed |
 | 1529 | [Undoing an admin's work stopped at her reseal](bugs/bug-1529-undoing-an-admin-stopped-at-her-reseal.md) | Fixed |
-| 1530 | [A second leaver's documents find no room](bugs/bug-1530-a-second-leaver-found-no-room.md) | Fixed |
 | 1540 | [For up to a minute after a library turned large, its indexer did nothing](bugs/bug-1540-no-search-by-name-once-a-library-turned-large.md) | Fixed |
 | 1541 | [`index --rebuild` failed beside a following indexer](bugs/bug-1541-a-rebuilding-lost-to-the-follower.md) | Fixed |
 | 1580 | [A table of tabs lost its quotation marks](bugs/bug-1580-a-table-of-tabs-lost-its-quotes.md) | Fixed |
@@ -759,7 +760,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1733 | ["Already corrected" adopted a colleague's replacement](bugs/bug-1733-already-corrected-adopted-a-replacement.md) | Fixed |
 | 1740 | [`export --from` took over a changed backup, and called it verified](bugs/bug-1740-export-from-took-over-a-changed-backup.md) | Fixed |
 | 1741 | [`status` allowed 6 more failures while the librarian reached only 34 servers](bugs/bug-1741-status-ignored-the-librarians-links.md) | Fixed |
-| 1742 | [A restored folder could neither revoke nor remove a newcomer](bugs/bug-1742-a-restored-folder-could-not-revoke-a-newcomer.md) | Fixed for a member of a collection |
 | 1743 | [A purge passed over `shards` that the servers could not see](bugs/bug-1743-a-purge-passed-over-shards-that-it-could-not-see.md) | Fixed |
 | 1761 | [Disks that took no writes could refuse a slow read](bugs/bug-1761-full-disks-refused-a-slow-read.md) | Fixed |
 | 1820 | [`sync --exclude` with a whole path excluded nothing, in silence](bugs/bug-1820-exclude-missed-a-whole-path.md) | Fixed |

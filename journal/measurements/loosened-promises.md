@@ -62,3 +62,21 @@ The other rows of that review are answered for [the simulation](loosened-simulat
 | K140, a killed trial | It waits until all the paused server's threads have stopped ([bug 56](../bugs/bug-56-tests-that-fail-by-chance.md)), and has not failed since |
 | K140, three single failures | Not explained, since their output is gone. One was of the guides' tests, where [bug 1860](../bugs/bug-1860-a-test-took-another-tests-port.md) could strike. Those now print their nodes' logs |
 | K142 | The scripts of the eight named faults are cases in `testing/bugs`. [The page of promises](../../docs/promises.md#what-the-checks-do-not-show) says which kinds of open fault still have no expected failure |
+
+## The second reading
+
+Somebody who made none of these changes read them. Most are as strict as the checks that they restore, or stricter. These are not:
+
+| Check | What is still looser |
+| --- | --- |
+| K113 | A read that meets an outage of servers that still run has 21 s, and nothing bounds how often. It was 5 s until three seeds failed, which are [bug 1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md) |
+| K114 | A spare answer has 5.7 s, where it once had 5. No expected failure holds the 5 |
+| K125 | A write that fails with one librarian of three is excused, as a limit of the design |
+| K127 | The story starts the librarian first. The reason holds |
+| K134 | The bounds are tighter than they were, and not the first ones, which the design rules out |
+| K135 | `settle` is timed in the client and not through the page. Nothing shows that a listing from before a revocation gives no details |
+| Bug 1764 | Its fix was undone, and a new test's limit then went from 3 s to 5 |
+| The case `1158-spare-…` | It gives no verdict if the servers never become ready |
+| The cases of `by_timing` | They show their bugs, but are no expected failures, since no outcome fails a run |
+
+After seed 31 of `large` failed, K113's check came to count an answered look-up as progress. A second reader accepted that, since a read that makes progress may take longer. Nobody read the expected failures of bugs 1109 and 1586.
