@@ -1,0 +1,9 @@
+# Bug 1873: a web page's visible words passed for put away
+
+**Fixed.** Found by a check of the fix for [bug 1380](bug-1380-shown-words-were-taken-for-hidden.md), made within the project. It came with that fix, and no release had it. The words were not found, and the page was not marked as partly read.
+
+**Cause.** Only `left` and `width` were looked at, though another offset or a margin can bring an element back.
+
+**Fix.** Words stay where one may.
+
+**Test.** `words_stay_that_a_sheet_…`.
