@@ -6,4 +6,4 @@
 
 **Fix.** Words stay where one may.
 
-**Test.** `words_stay_that_a_sheet_…`.
+**Test.** `boxes_of_a_page_do_not_run_together_and_letters_of_a_word_do`.
