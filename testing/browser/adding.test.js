@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, isFirefox, open, sees, texts, until } from "./support/browser.js";
+import { assertAccessible, click, fill, isFirefox, lists, open, sees, texts, until } from "./support/browser.js";
 import { choose, clerk } from "./support/clerk.js";
 import { rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
@@ -35,6 +35,7 @@ test("a Word brief and a mail are added plainly, and open as their words", async
   await sees(page, "#batch-count", "2 of 2 changes acknowledged");
   assert.equal((await texts(page, "#writes [data-tone=good]")).length, 2);
   const reader = await enter(library.page("reader"));
+  for (const name of ["notice.eml", "lease.docx"]) await lists(reader, name, name);
   await open(reader, "lease.docx");
   await sees(reader, ".sheet", "A constructive eviction[1] ends the lease.");
   await sees(reader, "#title", "Peña v. Tilden");

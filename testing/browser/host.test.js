@@ -157,19 +157,21 @@ test("nginx sends nothing to a front whose certificate it does not trust", async
 test("nginx keeps one address from taking all its connections to a front, even if it hangs up at once", async () => {
   const [address, seen, { promise: released, resolve: release }] = [await HOSTS.nginx(), relay.exchanges.length, withResolvers()];
   relay.meddle = ({ url }) => url.includes("flood") && released;
-  const flood = async (localAddress) => {
+  const arrived = () => relay.exchanges.slice(seen).filter(({ url }) => url.includes("flood")).length;
+  const flood = async (localAddress, expected) => {
     for (let call = 0; call < 100; call++) {
       const request = begin(address, "alive?flood", { localAddress }).on("error", () => {});
       await once(request.end(), "finish");
       if (call % 2) setTimeout(() => request.destroy(), 20);
     }
+    await until(() => arrived() >= expected, () => `only ${arrived()} of ${expected} arrived`);
     await linger();
-    return relay.exchanges.slice(seen).filter(({ url }) => url.includes("flood")).length;
+    assert.equal(arrived(), expected);
   };
   try {
-    assert.equal(await flood("127.0.0.2"), 64);
+    await flood("127.0.0.2", 64);
     assert.equal((await get(address, "alive", { localAddress: "127.0.0.3" })).status, 204);
-    assert.equal(await flood(OFFICE), 164);
+    await flood(OFFICE, 164);
   } finally {
     release();
   }

@@ -194,6 +194,7 @@ test("the keyboard alone finds, opens, reaches and closes a document", async () 
   const page = await enter();
   await sees(page, "#count", "in the library");
   await page.keyboard.type("xylophone");
+  await sees(page, "#result-2", "Xylophone");
   await sees(page, "#count", /^\d+ documents found/);
   for (const key of ["ArrowDown", "ArrowDown", "ArrowUp"]) await page.keyboard.press(key);
   assert.equal(await page.$eval("#query", (field) => field.getAttribute("aria-activedescendant")), "result-1");
@@ -229,7 +230,7 @@ test("a phone needs no sideways scrolling, and its pages keep their shape", asyn
   await click(page, "Original layout");
   await sees(page, ".textLayer", "We reverse");
   assert.deepEqual(await widths(), [360, 0]);
-  const { width, height } = await (await page.$(".page canvas")).boundingBox();
+  const { width, height } = await page.$eval(".page canvas", (drawn) => drawn.getBoundingClientRect().toJSON());
   assert.ok(width > 320 && Math.abs(width / height - 612 / 792) < 0.01, `${width} by ${height}`);
   await assertAccessible(page);
   await click(page, "Close the document");

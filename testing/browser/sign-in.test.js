@@ -143,7 +143,7 @@ test("roles come from the provider, and follow it at the next renewal", async ()
 test("someone who leaves cannot renew, and is out when their token ends", async () => {
   provider.people.set("eve", ["caseworker"]);
   provider.tokenSeconds = 3;
-  const [eve, ada] = [await signedIn("eve"), await signedIn("ada")];
+  const [ada, eve] = [await signedIn("ada"), await signedIn("eve")];
   provider.tokenSeconds = 600;
   assert.equal(await eve.call(), "200 served");
   const ticketed = eve.pass(relay, await eve.ticket());

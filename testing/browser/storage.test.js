@@ -36,6 +36,7 @@ test("two tabs that start together both read, and each sees what was written sin
     await click(page, "Status");
     await sees(page, "#figures", "Documents13");
     await click(page, "Library");
+    await lists(page, "newer", "newer.txt");
     await reads(page, "newer", "This is newer.txt.");
   }
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { dirname } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, isFirefox, open, sees, texts } from "./support/browser.js";
+import { assertAccessible, click, fill, isFirefox, lists, sees, texts } from "./support/browser.js";
 import { choose, clerk } from "./support/clerk.js";
 import { PDF, RULINGS, TEXT, rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
@@ -22,7 +22,8 @@ test("files and folders dragged onto the page are acknowledged, and can be found
   await sees(page, "#writes li", /appeals\/Soto-v-Marsh\.txt.*Added\. Acknowledged at snapshot \d+/);
   assert.equal(await stored("top.txt"), "read from folder/top.txt");
   await page.keyboard.press("/");
-  await open(page, "crestview imani");
+  await lists(page, "crestview imani", "Imani-v-Crestview.txt");
+  await page.keyboard.press("Enter");
   await sees(page, ".sheet", "read from Imani");
 });
 
@@ -61,7 +62,8 @@ test("a PDF uploaded through `open` is listed under its own title, and comes bac
   await sees(page, "#writes li", "Added. Acknowledged");
   assert.deepEqual(await library.command("get", "scan0001.pdf"), pdf);
   await click(page, "Library");
-  await open(page, "ibarra (2022)");
+  await lists(page, "ibarra (2022)", "scan0001.pdf");
+  await page.keyboard.press("Enter");
   await sees(page, "#result-0", /Ibarra v\. Holt.*No\. 22-9 · Quillmarsh Court of Appeals · 2022/);
   await sees(page, ".textLayer", "Ibarra v. Holt");
 });

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
 import { makePatient } from "./clock.js";
+import { tryToClick, tryToHover } from "./mouse.js";
 
 /** Only so that a hang ends: no test measures speed. */
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
@@ -46,6 +47,7 @@ export async function launch(folder, { proxy, args = [], preferences, acceptInse
 export async function visit(browser, address, { catchesUp = false, isPatient = false } = {}) {
   const page = await browser.newPage();
   page.setDefaultTimeout(PATIENCE_MS);
+  keepNoElements(page);
   page.surprises = [];
   page.on("pageerror", (error) => page.surprises.push(`error: ${error?.stack ?? error}`));
   page.on("console", (message) => /Content.Security|Trusted/i.test(message.text()) && page.surprises.push(message.text()));
@@ -66,6 +68,21 @@ export async function visit(browser, address, { catchesUp = false, isPatient = f
   return page;
 }
 
+/** Puppeteer's own methods find an element in one call and use it in the next, by when the page may have redrawn it. */
+function keepNoElements(page) {
+  const call = (action, subject, rest) => page.evaluate(`(${action})(${subject}, ...${JSON.stringify(rest)})`);
+  page.$eval = (selector, action, ...rest) => call(action, `document.querySelector(${JSON.stringify(selector)})`, rest);
+  page.$$eval = (selector, action, ...rest) => call(action, `[...document.querySelectorAll(${JSON.stringify(selector)})]`, rest);
+  page.click = (selector, options) => click(page, "", selector, options);
+  page.hover = (selector) => until(() => tryToHover(page, selector), () => `the mouse could not reach ${selector}`);
+  const select = page.select.bind(page);
+  page.select = async (selector, value) => {
+    const isOffered = () => page.$$eval(`${selector} option`, (all, value) => all.some((one) => one.value === value), value);
+    await until(isOffered, () => `${selector} never offered "${value}"`);
+    return select(selector, value);
+  };
+}
+
 export async function until(holds, explain = () => `never: ${holds}`) {
   for (const end = Date.now() + PATIENCE_MS; !(await holds()); await sleep(50)) if (Date.now() > end) assert.fail(await explain());
 }
@@ -83,15 +100,8 @@ export function sees(page, selector, wanted = "") {
 }
 
 /** Clicks the visible button, or other element, that has this label. */
-export async function click(page, label, selector = "button", options) {
-  const find = (selector, label) =>
-    [...(document.querySelector("dialog[open]") ?? document).querySelectorAll(selector)].find(
-      (one) => one.checkVisibility() && (one.ariaLabel ?? one.textContent).trim().startsWith(label),
-    );
-  let found;
-  await until(async () => (found = (await page.evaluateHandle(find, selector, label)).asElement()), () => `nothing is labelled ${label}`);
-  await found.click(options);
-}
+export const click = (page, label, selector = "button", options) =>
+  until(() => tryToClick(page, selector, label, options), () => `no ${selector} that is labelled "${label}" could be clicked`);
 
 /** Clicks "Sign in", and gives this name in the provider's window. */
 export async function signInAs(page, login) {
@@ -106,8 +116,15 @@ export async function signInAs(page, login) {
   return form;
 }
 
+/** Waits until the field can take the keys, and types over what it has. */
 export async function fill(page, selector, text) {
-  await page.$eval(selector, (field) => (field.focus(), field.select()));
+  const takesFocus = (selector) => {
+    const field = document.querySelector(selector);
+    field?.focus();
+    field?.select();
+    return document.activeElement === field;
+  };
+  await until(() => page.evaluate(takesFocus, selector), () => `${selector} never took the focus`);
   await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));
 }
 

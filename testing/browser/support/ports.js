@@ -2,6 +2,7 @@
 
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
+import { createServer } from "node:net";
 
 const BLOCK = 16;
 const BLOCKS = 8;
@@ -13,9 +14,19 @@ export async function claimPorts() {
     const first = BLOCK * randomInt(10_096 / BLOCK, 30_000 / BLOCK);
     const marks = Array.from({ length: BLOCKS }, () => createSocket("udp4").unref());
     const bound = await Promise.all(marks.map((mark, at) => bind(mark, first + at * BLOCK)));
-    if (bound.every(Boolean)) return first;
+    if (bound.every(Boolean) && (await areFree(first, BLOCK * BLOCKS))) return first;
     for (const mark of marks) mark.close();
   }
+}
+
+/** A test's nodes may outlast its marks. */
+async function areFree(first, count) {
+  const isFree = (port) =>
+    new Promise((resolve) => {
+      const probe = createServer((socket) => socket.destroy()).once("error", () => resolve(false));
+      probe.listen(port, "0.0.0.0", () => probe.close(() => resolve(true)));
+    });
+  return (await Promise.all(Array.from({ length: count }, (_, at) => isFree(first + at)))).every(Boolean);
 }
 
 function bind(socket, port) {

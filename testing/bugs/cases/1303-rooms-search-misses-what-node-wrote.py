@@ -7,7 +7,7 @@ import time
 from harness.clients import in_node, room
 from harness.local import Up
 from harness.programs import Person, must
-from harness.scene import CONTROL, need, verdict, write
+from harness.scene import CONTROL, need, verdict, wait_for, write
 
 library = Up()
 must(library.writer("put", write("first.txt", "An earlier ruling.")))
@@ -18,8 +18,7 @@ def search(words):
     return json.loads(api("GET", None, route="search", q=words)[2])
 
 
-time.sleep(3)
-need(search("first")["found"], "the room has no catalog")
+need(wait_for(lambda: search("first").get("found"), 120), "the room has no catalog")
 if CONTROL:
     must(Person("library/writer.toml", "state-node")("put", write("moreau.txt", "Reversed.")))
 else:

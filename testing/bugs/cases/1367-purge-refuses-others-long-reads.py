@@ -9,7 +9,7 @@ import time
 from harness.clients import room
 from harness.programs import Person, must
 from harness.rehearsal import LONG_DOCUMENTS, Rehearsal
-from harness.scene import CONTROL, no_scene, verdict
+from harness.scene import CONTROL, no_scene, verdict, wait_for
 
 library = Rehearsal(settings=LONG_DOCUMENTS)
 record, outcomes, done = os.urandom(400_000), [], threading.Event()
@@ -28,7 +28,7 @@ def keep_reading():
 
 threading.Thread(target=keep_reading, daemon=True).start()
 time.sleep(3)
-if not outcomes or any(outcomes):
+if not wait_for(lambda: outcomes, 120) or any(outcomes):
     no_scene(f"reads fail before any purge: {outcomes}")
 for number in range(3):
     must(library.writer("rm", f"sealed-{number}.bin") if CONTROL else library.admin("purge", f"sealed-{number}.bin"))

@@ -30,7 +30,7 @@ title, detail, *rows = in_page(
     + """
 await fill(page, "#query", "lafler v. cooper");
 if (isLarge) await page.keyboard.press("Enter");
-await (await page.waitForSelector('#result-0[title="plea.txt"]')).click();
+await page.click('#result-0[title="plea.txt"]');
 await sees(page, ".sheet", "affirmed");
 if (isLarge) {
   await page.click("#cited-by");

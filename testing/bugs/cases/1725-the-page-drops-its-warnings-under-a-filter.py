@@ -18,14 +18,8 @@ said = in_page(
     f'await fill(page, "#years", "{"" if CONTROL else 2012}");'
     + """await fill(page, "#query", "retaliatory");
 await sees(page, "#count", "Nothing matches");
-await page.waitForSelector("#in-text:enabled");
-await page.$eval("#count", (count) => {
-  const note = () => (window.hasSearched ||= count.textContent.includes("privately"));
-  new MutationObserver(note).observe(count, { childList: true, characterData: true, subtree: true });
-});
 await page.click("#in-text");
-await page.waitForFunction(() => window.hasSearched, { polling: 50 });
-await sees(page, "#count", /matches/);
+await sees(page, "#count", "Not searched in full").catch(() => {});
 console.log(JSON.stringify((await texts(page, "#count"))[0]));""",
 )
 verdict("Not searched until" in said and "Not searched in full" in said, "both warnings", said)
