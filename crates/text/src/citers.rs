@@ -85,18 +85,23 @@ impl SearchPlan {
             if self.make_room(pages.iter().enumerate().filter_map(|(at, page)| Some((at, (*page)?))), room) {
                 let need = Need { kind, label: String::new(), weight: 1, marks: 0 };
                 self.needs.push((need, pages.into_iter().map(Vec::from_iter).collect()));
+            } else if let Kind::Parties(citation) = kind {
+                self.uncompared.extend(pages.iter().positions(Option::is_some).map(|at| (Kind::Word(citation), at)));
+                self.misses_citers = true;
             }
         }
     }
 
-    /// Whether a document in this list of a shelf gives the case's citation only with parties that are not the case's.
+    /// Whether a document in this list of a shelf gives the case's citation only with parties that are not the case's,
+    /// or may do so for all that the blocks show.
     pub(crate) fn has_other_parties(&self, list: Kind, at: usize, pages: &Pages) -> impl Fn(u64) -> bool + Copy {
         let asked = self.needs.iter().find_map(|(need, wanted)| match need.kind {
             Kind::Parties(citation) if list == Kind::Word(citation) => Some((citation, &pages[wanted[at].first()?])),
             _ => None,
         });
+        let is_uncompared = self.uncompared.contains(&(list, at));
         move |number| {
-            let Some((citation, page)) = asked else { return false };
+            let Some((citation, page)) = asked else { return is_uncompared };
             let filter = self.shelves[at].filter(page, number);
             let has = |word| pairs::may_hold(filter, citation.with_party(word), number, false);
             has("") && !self.parties.iter().any(|word| has(word))

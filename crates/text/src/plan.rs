@@ -38,6 +38,8 @@ pub struct SearchPlan {
     pub(crate) misses_citers: bool,
     /// The words that may stand for those parties.
     pub(crate) parties: Vec<String>,
+    /// The lists of its citations, each with a shelf, whose documents' parties there was no block to compare with those.
+    pub(crate) uncompared: Vec<(Kind, usize)>,
     /// What follows from the citations that the reader gave for it.
     pub(crate) given: Vec<Need>,
     /// Each need that is met, and for each shelf the pages that meet it.
@@ -73,6 +75,7 @@ impl SearchPlan {
             outdated_lists,
             misses_citers,
             parties,
+            uncompared: Vec::new(),
             given,
             needs,
         };

@@ -153,6 +153,33 @@ fn a_shelf_that_does_not_know_a_case_doubts_what_cites_its_page_with_other_parti
 }
 
 #[test]
+fn what_cites_a_page_with_other_parties_is_no_match_however_few_blocks_are_left() {
+    let others = (0..300).map(|at| document(EVERYBODY, 2 + at, &at.to_string(), &format!("a{at} b{at} c{at}")));
+    let brief = document(EVERYBODY, 1, "brief", "See Kemp v. Lusk, 900 F.2d 250 (1990).");
+    let (mut index, mut ruling) = (index_of(others.chain([brief])), document(EVERYBODY, 999, "ruling", "Affirmed."));
+    let (title, citations) = (Some("Vale v. Orr".into()), vec!["900 F.2d 250".into()]);
+    ruling.case = Case { title, year: Some(1990), citations, ..ruling.case };
+    add(&mut index, Scratch::MEMORY, [ruling], &[]);
+    for room in 1..=16 {
+        let plan = SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, "ruling", &[], room);
+        assert_eq!(answer(&index, &plan), (Vec::new(), true), "with {room} blocks");
+    }
+}
+
+#[test]
+#[should_panic = "it is taken for a citer"]
+fn known_bug_1109_the_parties_of_a_case_that_is_newer_than_the_index_are_compared() {
+    let index = index_of([document(EVERYBODY, 1, "brief", "See Kemp v. Lusk, 900 F.2d 250 (1990).")]);
+    let (title, citations) = (Some("Vale v. Orr".into()), vec!["900 F.2d 250".into()]);
+    let case = Case { name: "ruling".into(), title, year: Some(1990), citations, ..Case::default() };
+    let plan =
+        SearchPlan::citing(index.shelves(EVERYBODY, &ALL_KEYS).unwrap(), EVERYBODY, "ruling", &case.citations, 16);
+    let blocks = Vec::from_iter(plan.blocks.iter().map(|&address| index.block(address)));
+    let ranking = plan.rank_citers((EVERYBODY, 2, &case), &blocks, &ALL_KEYS).unwrap();
+    assert!(ranking.found.iter().all(|found| found.doubt.is_some()), "it is taken for a citer");
+}
+
+#[test]
 fn later_parts_hide_what_was_replaced_or_deleted_without_a_listing() {
     let mut index =
         index_of([(0, 1, "a"), (0, 2, "b"), (0, 3, "c"), (5, 1, "a")].map(|it| document(it.0, it.1, it.2, "old")));
@@ -194,8 +221,7 @@ fn documents_are_counted_until_they_have_been_read() {
 }
 
 #[test]
-#[should_panic = "it is taken for a citer"]
-fn known_bug_1109_the_parties_of_a_long_title_are_compared() {
+fn the_parties_of_a_long_title_are_compared() {
     let mut index = index_of([document(EVERYBODY, 1, "brief", "See Kemp v. Lusk, 900 F.2d 250 (1990).")]);
     let mut ruling = document(EVERYBODY, 2, "ruling", "Affirmed.");
     let (title, citations) = (Some(format!("Vale v. Orr{}", ", Orr".repeat(70))), vec!["900 F.2d 250".into()]);

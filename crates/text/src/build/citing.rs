@@ -16,7 +16,6 @@ use crate::header::{EVERYBODY, encode};
 
 /// Every device downloads a shelf's strangers. Beyond so many, only those are told whose names meant other cases before.
 const MOST_STRANGERS: usize = 4096;
-const MOST_TITLE_BYTES: usize = 300;
 
 /// The cases that one collection's documents may cite: its own, and everybody's.
 pub struct Authorities<'a> {
@@ -106,8 +105,7 @@ pub fn strangers(
         if is_other == Some(true) || is_new && strangers.cases.len() < MOST_STRANGERS {
             let term = Term::citing(collection, &case.name).0;
             strangers.cases.push(Stranger { term, is_named, citations: case.citations });
-            let title = case.title.filter(|title| title.len() <= MOST_TITLE_BYTES);
-            strangers.titles.push((title.unwrap_or_default(), case.year));
+            strangers.titles.push((case.title.unwrap_or_default(), case.year));
         } else {
             strangers.is_whole &= !is_new;
         }
