@@ -22,3 +22,6 @@
 
 **Still open:** such a case is not found by the other's *name*, as `known_bug_1123` shows. Details have one title, and custom fields are the tenant's own and cannot be marked as guesses.
 A second name in the title would spoil every citation of it. So the fix is a new stored field.
+
+**What was tried.** The other's name was stored in each field that can be a guess, in a real library. In the docket number, as `08-61, 08-62 (Reyes v. Liu)`, it is found. But Holt v. Ohio then also matches `Holt v. Liu` exactly,
+since a match is of words from any field, and the name would be quoted as a part of the number. Among the citations it does the same, and each Cited by warns of an unknown form. A wrong case is worse than a missed one, so neither was kept.
