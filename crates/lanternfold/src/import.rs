@@ -1,6 +1,5 @@
 //! Filling a library with any number of documents. Unlike `put` it lists nothing beforehand, and a repeat stores nothing twice.
 
-mod held;
 mod notes;
 mod source;
 
@@ -24,11 +23,11 @@ use lanternfold_protocol::trust::{Credential, Digest};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
-use self::held::Comparer;
 use self::notes::{Done, Notes};
 use self::source::{Document, Found};
 use crate::exit::{self, Code};
 use crate::open::pdf_command;
+use crate::put::held::{self, Comparer};
 use crate::put::outage::{Prospects, Stored, settle_last};
 use crate::put::window::Window;
 use crate::put::{PDFS_AT_ONCE, is_left_out_as_purged};
@@ -209,7 +208,7 @@ impl Sender {
         let bytes = document.read(client.limits()).await?;
         let Document { name, details, .. } = &*document;
         let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
-        if let Some(snapshot) = comparer.snapshot_with(client, prospects, document, &bytes).await
+        if let Some(snapshot) = comparer.snapshot_with(client, prospects, name, details, &bytes).await
             && held::lacks_no_text(client, pdfs, name, &bytes).await
         {
             return Ok(Sent { snapshot, last_serial: 0, cautions: Vec::from_iter(caution) });

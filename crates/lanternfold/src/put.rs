@@ -1,6 +1,7 @@
 mod exclusions;
 pub(crate) mod file;
 pub(crate) mod folder;
+pub(crate) mod held;
 mod ledger;
 pub(crate) mod outage;
 pub(crate) mod remarks;
@@ -33,6 +34,7 @@ use self::remarks::Remarks;
 use self::sending::{Outcome, listing, send_all};
 use self::window::Window;
 use crate::exit::{self, Code, Failure};
+use crate::open::pdf_command;
 use crate::session::{Session, online};
 use crate::terminal::{shown, with_catalog_bar};
 
@@ -117,10 +119,17 @@ impl Put {
             let unlisted: Vec<_> = uploads.iter().filter(|upload| upload.row.is_none()).map(|it| &*it.path).collect();
             remarks::on_list(list, &unlisted, uploads.len());
         }
-        let mut known = self.ledger(session, &client, uploads.len())?;
-        let unchanged =
-            known.as_mut().map_or(Ok(0), |(ledger, listing)| ledger.sift(&client, &mut uploads, listing))?;
-        let relied_on = known.as_ref().filter(|_| unchanged > 0).map(|(_, listing)| listing.snapshot());
+        let is_folder = !uploads.is_empty() && client.can_write() && self.paths.iter().any(|path| path.is_dir());
+        let mut known = if is_folder { Self::ledger(session, &client)? } else { None };
+        let (unchanged, relied_on) = match &mut known {
+            Some((ledger, listing)) => (ledger.sift(&client, &mut uploads, listing)?, Some(listing.snapshot())),
+            None if is_folder => {
+                let snapshots = online(held::sift(&client, &Sandbox::new(pdf_command()?, 1), &mut uploads))?;
+                (snapshots.len(), snapshots.into_iter().max())
+            }
+            None => (0, None),
+        };
+        let relied_on = relied_on.filter(|_| unchanged > 0);
 
         let Outcome { stored, codes: failed, .. } = send_all(session, &client, &mut uploads, relied_on, remarks)?;
         // After a failure the library may be out of reach, and the ledger is not worth waiting for.
@@ -136,11 +145,8 @@ impl Put {
         exit::summary(&codes, total)
     }
 
-    /// With the listing that it is to be held against. That is worth fetching only for a folder, in a small library.
-    fn ledger(&self, session: &Session, client: &Client, files: usize) -> Result<Option<(Ledger, Arc<Listing>)>> {
-        if files == 0 || !client.can_write() || !self.paths.iter().any(|path| path.is_dir()) {
-            return Ok(None);
-        }
+    /// With the listing that it is to be held against. That is worth fetching only in a small library.
+    fn ledger(session: &Session, client: &Client) -> Result<Option<(Ledger, Arc<Listing>)>> {
         let refreshed = online(with_catalog_bar(client, client.refresh_listing_unless_large()))?;
         match refreshed.map(|snapshot| snapshot.and_then(|_| client.listing())) {
             Ok(Some(listing)) => Ok(Some((Ledger::open(session, client)?, listing))),
