@@ -198,8 +198,9 @@ export function startFinder(library: Library, openings: Openings, early?: EarlyS
       // When only the catalog has changed, the choice stays on its document.
       const kept = now.asked === shown.asked ? documents[chosen] : undefined;
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
-      if (!after) (list.replaceChildren(), (documents = []));
-      list.append(...page.documents.map((hit) => row(hit, documents.push(hit) - 1)));
+      if (!after) documents = [];
+      page.documents.forEach(add);
+      while (list.children.length > documents.length) list.lastChild!.remove();
       if (!shown.page) performance.mark("listed");
       shown = { ...now, page };
       choose(
@@ -242,6 +243,14 @@ export function startFinder(library: Library, openings: Openings, early?: EarlyS
         "count",
         ("hasIndex" in page ? textSummary(query.value, page) : summary(isSearch, page)) + warningsOf(page),
       );
+  }
+
+  /** A row that looks the same stays, or a colleague's write would take it from under a finger. */
+  function add(hit: Hit) {
+    const at = documents.push(hit) - 1;
+    const [made, old] = [row(hit, at), list.children[at] as HTMLElement | undefined];
+    if (!old) list.append(made);
+    else if (old.title !== made.title || old.textContent !== made.textContent) old.replaceWith(made);
   }
 
   function row(hit: Hit, position: number) {

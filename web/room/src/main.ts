@@ -25,6 +25,14 @@ const fetchViewer = () => (viewerFiles ??= loadViewerFiles());
 // A browser may keep a page that was left, with its sign-in and its open document, for whoever presses Back next.
 addEventListener("pagehide", ({ persisted }) => persisted && (document.body.style.display = "none"));
 addEventListener("pageshow", ({ persisted }) => persisted && reload());
+// A tab that finishes changes after signing out still has the key. These come first, so that nothing new is begun with it.
+for (const type of ["dragenter", "dragover", "drop", "hashchange", "popstate"]) {
+  addEventListener(type, (event) => {
+    if (byId("signing-out").hidden) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  });
+}
 
 try {
   showDelay(undefined);
