@@ -1,7 +1,7 @@
 /** Calls to an object in another thread, over a `MessagePort`. */
 
 import { errorOf, type Problem, problemOf } from "./error.ts";
-import { endOfHiding } from "./network/waiting.ts";
+import { afterHiding, endOfHiding } from "./network/waiting.ts";
 
 /** The object's methods, as its caller sees them. */
 export type Remote<T> = {
@@ -57,6 +57,6 @@ export function connect<T, News = never>(
       (_, method) =>
       async (...args: unknown[]) =>
         // The caller may change its arguments meanwhile.
-        endOfHiding()?.then(call.bind(null, method, structuredClone(args))) ?? call(method, args),
+        endOfHiding() ? afterHiding(call.bind(null, method, structuredClone(args))) : call(method, args),
   });
 }

@@ -35,15 +35,25 @@ async function exactlyUntil(end: number) {
 
 /** The pause of this thread's `hidden` work, while there is one. */
 let hiding: { began: number; allowance: number; end: number; over: Promise<void> } | undefined;
+/** The calls that it holds up, each with the end that it had then. */
+const held: { end: number; send: () => void }[] = [];
+let depth = 0;
 
 /** For work that must return at once. Its pause holds up this thread's next call to the library instead. */
 export function hidden<T>(allowance: number, work: () => T): T {
   // Work that follows other work joins its pause, since its own beginning depends on how long that took.
   const pause = (hiding ??= { began: now(), allowance, end: 0, over: Promise.resolve().then(waitOutHiding) });
   pause.allowance = Math.max(pause.allowance, allowance);
+  // A call is put off only once. It leaves at the pause's end, before any work that might run past that.
+  if (depth === 0 && held[0]?.end < pause.end && now() + allowance > pause.end) {
+    while (now() < pause.end);
+    sendHeld();
+  }
   try {
+    depth++;
     return work();
   } finally {
+    depth--;
     pause.end = endOf(pause.began, pause.allowance);
   }
 }
@@ -54,6 +64,15 @@ export const hiddenIfAny = <T>(allowance: number, work: () => T) => (allowance >
 async function waitOutHiding() {
   while (now() < hiding!.end) await exactlyUntil(hiding!.end);
   hiding = undefined;
+  sendHeld();
 }
+
+function sendHeld() {
+  for (const { send } of held.splice(0)) send();
+}
+
+/** For use during a pause. `call` must send before it returns. */
+export const afterHiding = <T>(call: () => Promise<T>) =>
+  new Promise<T>((resolve) => held.push({ end: hiding!.end, send: () => resolve(call()) }));
 
 export const endOfHiding = () => hiding?.over;
