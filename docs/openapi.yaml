@@ -25,10 +25,10 @@ paths:
       summary: Search or list the local catalog
       description: |
         Finds documents by name, title, citation or docket number, as `docs/search.md` describes. Sends nothing to the library,
-        unless that is large: then each call is one private search, and gives at most 12 results.
+        unless that is large: then each call with `q`, even an empty one, is one private search, and gives at most 12 results.
         Here as on every route, a parameter that is not listed gives 400.
         To list the whole library, leave out `q` and pass each page's `next` as `after` until it is null.
-        In a large library those pages are in no order, and end with `cut_short` after about 1,000 documents. Use `lanternfold ls` there.
+        In a large library the first page then fetches the whole list of names, which the servers see, and the room keeps it in memory.
       parameters:
         - { name: q, in: query, schema: { type: string }, description: "Without it every document matches, in name order." }
         - { name: court, in: query, schema: { type: string }, description: "Only courts with these words, such as `9th Cir.`" }
@@ -53,6 +53,8 @@ paths:
                   found: { type: integer, description: "How many of those match. They come first, and the rest are near misses." }
                   next: { type: [string, "null"], description: "Where the next page starts, if there is one" }
                   cut_short: { type: boolean, description: There if more documents may match than were looked at }
+                  indexed: { type: [integer, "null"], description: "Where an index is searched, the snapshot up to which it has every write, or null if there is none" }
+                  unsearched: { type: integer, description: "There, how many documents were written too lately to be searched. A large library counts each put and correction, in any collection" }
                   not_understood: { type: array, items: { type: string }, description: "Typed citations whose reporter is not known, if any" }
                   documents:
                     type: array
@@ -285,9 +287,7 @@ components:
               - { $ref: "#/paths/~1v1~1search/get/responses/200/content/application~1json/schema" }
               - type: object
                 properties:
-                  indexed: { type: [integer, "null"], description: "The snapshot that was searched, or null if there is no index" }
                   without_text: { type: integer, description: "How many documents are not searched in full, such as scans" }
-                  unsearched: { type: integer, description: "How many were written too lately to be searched. Of those after `indexed`, a large library counts each put and correction, in any collection" }
                   left_out: { type: array, items: { type: string }, description: Words that the search had no room for }
     Problem:
       description: |

@@ -1,9 +1,12 @@
-# Bug 1734: the API's way to list the whole library ends at 1,000 in a large one
+# Bug 1734: the API's way to list the whole library ended at 1,000 in a large one
 
-**Open.** A review of the API, made within the project, found it. The last page does say `cut_short`, and the API's description now says so too.
+**Fixed.** A review of the API, made within the project, found it. The last page did say `cut_short`.
 
 **Cause.** A large library's search is private and has 12 results a page, whose cursor lists all that were shown.
 
-**No fix was tried.** A whole list takes the listing, as `ls` fetches it. To do that for a search without words would show servers that it has none, so it needs a route of its own.
+**Fix.** A request that leaves `q` out fetches the listing, as `ls` does, and is answered as in a small library. A request with `q` stays a private search even if that is empty, so nothing that is typed decides what the servers see.
+Only a first page fetches, or one that would be older than what the device has seen. Otherwise the number of pages would show the size of the chosen collection.
 
-**Test.** The case `1734-…`.
+**Cost.** The servers see that a program lists. From then on that room holds every name and an index of them, as in a small library.
+
+**Test.** The case `1734-…`. It used to ask the command for empty words, which is a private search and still ends at 1,000. It now asks the API, and follows every page.

@@ -60,18 +60,18 @@ class Page:
     """Citations of an unknown form, whose other spellings are not found."""
     cut_short: bool = False
     """Whether a word is so common that more documents may match than are counted."""
+    indexed: int | None = None
+    """If an index was searched, the snapshot up to which it has every write. A small library's names need none."""
+    unsearched: int = 0
+    """How many documents were written too lately for that index."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class TextPage(Page):
     """One page of the results of a search of the text."""
 
-    indexed: int | None
-    """The snapshot that was searched, or None if the library has no index."""
     without_text: int
     """How many documents are not searched in full, such as scans."""
-    unsearched: int
-    """How many were written since the index was updated."""
     left_out: Sequence[str]
     """Words that the search had no room for."""
 

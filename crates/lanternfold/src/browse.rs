@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::io::{BufWriter, ErrorKind, Write};
 
 use anyhow::Result;
-use lanternfold_client::search::{Cursor, Page, SearchRequest, TextPage, Years};
+use lanternfold_client::search::{Cursor, NamePage, Page, SearchRequest, TextPage, Years};
 use lanternfold_client::{About, Client, Error, FixedDelay, Form, Listed, Name, TextDelivery};
 use serde::Serialize;
 
@@ -121,7 +121,7 @@ impl Search {
         let (index, refreshed) = kept_catalog(&client, refreshed, |client| client.names(None))?;
         let (delay, page) = index.search(&query, showing.form());
         exit::after(delay, &client);
-        let shown = showing.page(&client, &page);
+        let shown = showing.page(&client, &page.into());
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
         shown.and(refreshed)
@@ -131,6 +131,13 @@ impl Search {
 fn warn_of_unknown_citations(page: &Page) {
     for citation in &page.not_understood {
         eprintln!("Not recognised: {citation} is not a known form of citation, so this search may miss it.");
+    }
+}
+
+fn warn_of_unsearched(count: usize) {
+    if count > 0 {
+        let what = if count == 1 { "document that was" } else { "documents that were" };
+        eprintln!("Not searched: {count} {what} written since the index was last updated.");
     }
 }
 
@@ -149,12 +156,14 @@ impl Showing {
         if self.json { Form::Json } else { Form::Line }
     }
 
-    fn page(&self, client: &Client, page: &Page) -> Result<()> {
+    fn page(&self, client: &Client, found: &NamePage) -> Result<()> {
+        let page = &found.page;
         warn_of_unknown_citations(page);
         if self.json {
-            return self.as_json(client, page);
+            return self.as_json(client, found);
         }
         print_names(page, self.offset, self.near || page.found == 0)?;
+        warn_of_unsearched(found.unsearched.unwrap_or(0));
         if page.found == 0 {
             eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
         }
@@ -185,7 +194,7 @@ fn show(client: &Client, delivery: TextDelivery, about: About, showing: Showing)
 
     exit::after(delivery.delay().with_text_results(showing.limit, showing.form()), client);
     delivery.open().map_err(Into::into).and_then(|found| match about {
-        About::Names => showing.page(client, &found.page),
+        About::Names => showing.page(client, &found.into()),
         _ if found.lacks_cited => Err(Failure::not_found()),
         _ => {
             warn_of_unknown_citations(&found.page);
@@ -221,10 +230,7 @@ fn print_found(found: &TextPage, offset: usize, near: bool) -> Result<()> {
     if !found.left_out.is_empty() {
         eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
-    if found.unsearched > 0 {
-        let what = if found.unsearched == 1 { "document that was" } else { "documents that were" };
-        eprintln!("Not searched: {} {what} written since the index was last updated.", found.unsearched);
-    }
+    warn_of_unsearched(found.unsearched);
     if found.without_text > 0 {
         let what = if found.without_text == 1 { "scan or other file" } else { "scans or other files" };
         eprintln!(

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::{SearchRequest, TextPage};
+use lanternfold_client::search::{NamePage, SearchRequest, TextPage};
 use lanternfold_client::vetting::Vetted;
 use lanternfold_client::{About, Class, Details, FixedDelay, Form, Name, Names, Options, Profile, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
@@ -98,7 +98,7 @@ impl Client {
         if self.wait(py, self.client.refresh_listing_unless_large())?.is_none() {
             let unindexed = || raised_as("Refused", "this large library's names have not been indexed yet");
             return self.search_index(py, About::Names, request, |found| {
-                page_of.call1(py, (text_of(&found.indexed.map(|_| found.page).ok_or_else(unindexed)?),))
+                page_of.call1(py, (text_of(&found.indexed.map(|_| NamePage::from(found)).ok_or_else(unindexed)?),))
             });
         }
         let names = py.detach(|| {

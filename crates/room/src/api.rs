@@ -65,10 +65,20 @@ pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
-async fn search(Extension(backend): Extension<Arc<Backend>>, query: Parameters<SearchRequest>) -> Reply {
+/// Whether `q` is there is the caller's choice of a search or a list. What it holds, even nothing, is secret.
+#[derive(Deserialize)]
+struct Words {
+    q: Option<String>,
+}
+
+async fn search(
+    Extension(backend): Extension<Arc<Backend>>,
+    query: Parameters<SearchRequest>,
+    words: Parameters<Words>,
+) -> Reply {
     let mut query = query.0;
     query.limit = query.limit.min(MAX_RESULTS);
-    let (delay, page) = backend.search(query).await?;
+    let (delay, page) = if words.0.q.is_some() { backend.search(query).await? } else { backend.list(query).await? };
     Ok(pace::within(delay, Json(page)))
 }
 

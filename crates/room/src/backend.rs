@@ -1,14 +1,14 @@
 //! Everything that the reading room sends to the library starts here.
 //!
-//! There are three causes: the clock, a request for a status, a refresh or a write, and an opening, which is one
-//! retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
+//! There are three causes: the clock, a request for a status, a refresh, a large library's list or a write, and an opening,
+//! which is one retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_client::search::{Page, SearchRequest, TextPage};
+use lanternfold_client::search::{NamePage, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
 use lanternfold_client::{
     About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Receipt, Retrieved, Seen,
@@ -151,14 +151,14 @@ impl Backend {
     }
 
     /// With the pause in which the page is to be passed on.
-    pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, Page), Problem> {
+    pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, NamePage), Problem> {
         if self.library.is_large() {
             let limit = query.limit;
             // It runs to its end even if the caller leaves.
             let found = tokio::spawn(async move { self.library.search_text(About::Names, query).await }).await??;
             let delay = FixedDelay::for_passing_on().with_text_results(limit, Form::Json);
             let why = "This large library's names have not been indexed yet.";
-            return found.indexed.map(|_| (delay, found.page)).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
+            return found.indexed.map(|_| (delay, found.into())).ok_or_else(|| Problem::new(Kind::NoCatalog, why));
         }
         self.library.require_member()?;
         let (least, seen) = (self.least_snapshot(), self.library.newest_seen());
@@ -166,8 +166,27 @@ impl Backend {
             let why = "The catalog has not caught up with what this device has read or written yet. Try again shortly.";
             return Err(Problem::new(Kind::NoCatalog, why));
         }
+        self.search_listing(query).await
+    }
+
+    /// The same for a request without words. A large library's index has no whole list, so its listing is fetched.
+    pub async fn list(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, NamePage), Problem> {
+        if !self.library.is_large() {
+            return self.search(query).await;
+        }
+        // Not for every page, whose number would show the collection's size.
+        let held = self.search_index.indexed().map(|indexed| indexed.snapshot);
+        if query.after.is_none() || held.is_none() || held < self.library.newest_seen() {
+            self.library.refresh_listing().await?;
+        }
+        self.library.require_member()?;
+        self.update().await;
+        self.search_listing(query).await
+    }
+
+    async fn search_listing(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, NamePage), Problem> {
         let results = spawn_blocking(move || self.search_index.search(&query)).await?;
-        results.ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))
+        results.map(|(delay, page)| (delay, page.into())).ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))
     }
 
     async fn has_reached(self: &Arc<Self>, snapshot: Option<u64>) -> bool {

@@ -46,6 +46,10 @@ pub struct Header {
     /// In a large library, that snapshot's tally of writes: since when, and how many. It is stored after the other fields.
     #[serde(skip)]
     pub tally: Option<(u64, u32)>,
+    /// The indexer has read all of those documents that were written by this snapshot. It is stored last, and only if it is
+    /// an earlier one. Being one number, it cannot pass for a tally.
+    #[serde(skip)]
+    pub read: u64,
     /// Whether it is of the format before this one, which knows less of phrases and of names.
     #[serde(skip)]
     pub is_former: bool,
@@ -167,7 +171,8 @@ impl Header {
 
     /// A format's number, and then the fields in postcard, sealed for everybody.
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
-        let plain = [encode(self), self.tally.as_ref().map(encode).unwrap_or_default()].concat();
+        let read = (self.read < self.snapshot).then(|| encode(&self.read));
+        let plain = [Some(encode(self)), self.tally.as_ref().map(encode), read].map(Option::unwrap_or_default).concat();
         Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
     }
 
@@ -176,8 +181,10 @@ impl Header {
         let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMER_FORMAT].contains(format);
         let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
         let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
-        let (header, rest) = take(&plain)?;
-        let header = Self { is_former: format != FORMAT, tally: decode(rest).ok(), ..header };
+        let (header, rest) = take::<Self>(&plain)?;
+        let (tally, rest) = take(rest).map_or((None, rest), |(tally, rest)| (Some(tally), rest));
+        let read = decode(rest).unwrap_or(header.snapshot);
+        let header = Self { is_former: format != FORMAT, tally, read, ..header };
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
     }
 

@@ -94,15 +94,18 @@ impl Search {
     }
 
     /// The `page` that the local API would give, each document's score, and its place among the records. It also
-    /// tells when the last of the names was `written`, which is the cited document's if there is one.
+    /// tells when the last of the names was `written`, which is the cited document's if there is one, and at which
+    /// snapshot the results were `described`.
     pub fn page(self, snapshot: f64, tally: &[u8], hints: Vec<Array>) -> Outcome<JsValue> {
         let hint = |(name, parts): (_, Array)| {
             Hint::posted(name, &[0, 1].map(|at| Uint8Array::new(&parts.get(at)).to_vec())).map_err(Problem::input)
         };
         let hints = self.0.names().into_iter().zip(hints).map(hint).collect::<Result<Vec<_>, _>>()?;
+        let described = self.0.described_at();
         let (page, places) = self.0.page(snapshot as u64, decode(tally).map_err(Problem::input)?, &hints)?;
         let written = hints.last().map(Hint::redescribed_at);
-        Ok(with_field(&json!({ "places": places, "written": written }), "ranked", with_scores(&page)))
+        let fields = json!({ "places": places, "written": written, "described": described });
+        Ok(with_field(&fields, "ranked", with_scores(&page)))
     }
 
     /// The same from a listing, for a new search with the subject of one that has fetched these blocks. The `filter` is

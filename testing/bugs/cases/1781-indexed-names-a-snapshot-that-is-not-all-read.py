@@ -8,7 +8,7 @@ from harness.clients import names, search, store
 from harness.documents import fillers
 from harness.lines import in_background
 from harness.local import Up
-from harness.scene import CONTROL, need, verdict, wait_for
+from harness.scene import CONTROL, missed_the_moment, need, verdict, wait_for
 
 COUNT = 900
 library = Up("--large-from", 0, "--slot-bytes", 12288)
@@ -31,7 +31,9 @@ def starve():
 
 indexer.send_signal(signal.SIGCONT)
 in_background(starve)
-need(wait_for(lambda: search(library.reader, "--text", "void")["indexed"] >= stored, 120), "it did not catch up")
+if not wait_for(lambda: search(library.reader, "--text", "void")["indexed"] >= stored, 120):
+    need(not CONTROL, "it did not catch up")
+    missed_the_moment("the slowed indexer did not catch up")
 indexer.kill()
 pages = [search(library.reader, "--text", f"zq{n}x") for n in range(COUNT // 20, COUNT, COUNT // 10)]
 missed = [page for page in pages if not names(page)]

@@ -237,7 +237,10 @@ export class Reader {
    */
   async locate(names: string[], options: InCollection = {}): Promise<Hint[]> {
     if (!Array.isArray(names)) throw new ReaderError("input", "names are given as an array");
-    return this.#locate(names, Array(names.length).fill(this.#collectionIn(checkOptions(options, ["collection"]))));
+    return this.#locate(
+      [...names],
+      Array(names.length).fill(this.#collectionIn(checkOptions(options, ["collection"]))),
+    );
   }
 
   async #locate(names: string[], collections: (string | null)[]): Promise<Hint[]> {
@@ -280,7 +283,8 @@ export class Reader {
   /**
    * Searches the documents' text privately: peers see that a search was made, and nothing of its subject. Documents that
    * `listing` lacks are left out, so keep it current. The promise settles at a moment that was set before ranking began.
-   * `filter` is asked about every document of the listing. A large library needs no listing, so there `Listing.empty` will do.
+   * `filter` is asked about every document of the listing. A large library needs no listing, so there `Listing.empty` will do,
+   * and `filter` sees only the best 12. Give `fetchText` a `court` or a `year` instead.
    */
   async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
     if (!(listing instanceof Listing)) throw new ReaderError("input", "a search takes a listing, or `Listing.empty`");
@@ -296,7 +300,9 @@ export class Reader {
   async fetchText(subject: Subject, request: SearchRequest = {}): Promise<TextDelivery> {
     checkOptions(subject, ["text", "names", "citing", "citations", "inCollection", "collection"]);
     checkOptions(request, ["q", "court", "year", "after", "offset", "limit"]);
-    const within = { ...subject, collection: this.#collectionIn(subject) };
+    // They are used only once the header has come, and the caller may change its own meanwhile.
+    const within = structuredClone({ ...subject, collection: this.#collectionIn(subject) });
+    request = { ...request };
     // Its results are those of the listing, which is the chosen collection's.
     if (!("names" in subject) && within.collection !== this.#collection)
       throw new ReaderError("input", "choose a collection before you search its text");
@@ -347,8 +353,8 @@ export class Reader {
     return withinPause(RANKING_MS, () => {
       if (failure) throw failure;
       const hints = located.slice(0, names.length).map((hint) => [...hint.parts]);
-      const { ranked, places, written } = inModule(() => search.page(switched, tally, hints));
-      const found = { ...ranked, hints: places.map((at: number) => located[at]) };
+      const { ranked, places, written, described } = inModule(() => search.page(switched, tally, hints));
+      const found = { ...ranked, described, hints: places.map((at: number) => located[at]) };
       return { subject, switched, found: "citing" in subject ? { ...found, citedWritten: written } : found };
     });
   }
@@ -453,6 +459,8 @@ export class Reader {
     );
     // Anything else would be stored as other bytes. `instanceof` would refuse one that another frame had made.
     if (bytes?.[Symbol.toStringTag] !== "Uint8Array") throw new ReaderError("input", "a document must be a Uint8Array");
+    // A worker is handed shared memory itself, which the caller may fill anew before that has read it.
+    if (bytes.buffer[Symbol.toStringTag] !== "ArrayBuffer") bytes = new Uint8Array(bytes);
     const title = heading?.pdfTitle && startOf(heading.pdfTitle);
     const write = {
       ...rest,

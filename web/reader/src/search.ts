@@ -34,6 +34,8 @@ interface Ranked {
   hints?: Hint[];
   /** In a large library, the last snapshot that gave the cited document's name other bytes or details. */
   citedWritten?: number;
+  /** In a large library, the snapshot that the results' details are of. */
+  described?: number;
 }
 
 /** A search and the page that is wanted, as for the local API of docs/search.md. */
@@ -117,22 +119,26 @@ function resultsOf(
     const advice = "everybody's have no such document; for one of the chosen collection, add `inCollection: true`";
     throw new ReaderError("input", subject.inCollection ? "the chosen collection has no such document" : advice);
   }
-  const { found: total, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
+  const { found, indexed, without_text: withoutText, unsearched, left_out: leftOut } = page;
   const [documents, near]: TextResults["documents"][] = [[], []];
   page.documents.forEach((hit, at) => {
-    const listed = listedOf(hit, listing);
+    // A listing from before the library turned large may have another case under this name.
+    const listed = listedOf(hit, delivery.found ? Listing.empty : listing);
     if (delivery.found && filter && !filter(listed)) return;
     const hint = hints && { hint: hints[at], fingerprint: hit.fingerprint };
     const { inferred = false, unconfirmed, outdated } = hit;
     const doubts = { ...(unconfirmed && { unconfirmed }), ...(outdated && { outdated }) };
     (hit.near ? near : documents).push({ ...listed, score: scores[at], inferred, ...doubts, ...hint });
   });
+  // A large library brings one page, and the filter can say nothing of the others. A small one shows only what is listed.
+  const isSifted = delivery.found && filter;
+  const hasUnseen = delivery.found ? filter && page.total > page.documents.length : listing.snapshot < (indexed ?? 0);
   return {
-    total,
+    total: isSifted ? documents.length : found,
     documents,
     ...(near.length > 0 && { near }),
     ...(page.not_understood && { notUnderstood: page.not_understood }),
-    ...(page.cut_short && { cutShort: true }),
+    ...((page.cut_short || hasUnseen) && { cutShort: true }),
     ...(indexed !== null && { indexed }),
     withoutText,
     unsearched,

@@ -127,13 +127,13 @@ export interface TextResults {
   near?: TextResults["documents"];
   /** If there are any, citations whose reporter or form is not known, so that their other spellings are not found. */
   notUnderstood?: string[];
-  /** It is there if a list of the index was not read to its end, so that more documents may match. */
+  /** It is there if a list of the index was not read to its end, the listing is older than `indexed`, or a `filter` saw only a large library's best 12, so that more documents may match. */
   cutShort?: true;
-  /** The snapshot whose documents were searched. It is absent if the library has no index yet. */
+  /** All documents that were written by this snapshot, and not since, were searched. It is absent if the library has no index yet. */
   indexed?: number;
   /** How many documents are not searched in full, as they are scans, have no text, or have far too much for their size. */
   withoutText: number;
-  /** So many documents were not searched, since they were written after the index was last updated. */
+  /** So many documents were not searched, since they were written after the index was last updated or the indexer has yet to read them. */
   unsearched: number;
   /** Typed words that were ignored, since a search has room for only so many. */
   leftOut: string[];

@@ -78,7 +78,8 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     const sure = found.hits.filter(({ near, unconfirmed }) => !near && !unconfirmed);
     if (sure.length > 0) return show(title, "The library lists this under that citation or name.", sure);
     const detail = found.hits.length > 0 ? NOT_KNOWN : "The library does not list a case under this citation or name.";
-    show(title, detail, found.hits, reported && button("Look in the library’s text", () => infer(title, reported)));
+    const further = reported && button("Look in the library’s text", () => infer(title, reported));
+    show(title, detail + gapsOf(found), found.hits, further);
   }
 
   openings.onCitation = async (citation) => {

@@ -251,7 +251,7 @@ export class Library {
     const delivery = await this.#attempt(this.#reader.fetchText(subject, requestOf(query)));
     if (delivery instanceof ReaderError) return delivery;
     if (!delivery.found) return new ReaderError("unavailable", "this large library has not been indexed yet");
-    const { page, hints, lacksCited, citedWritten = 0 } = delivery.found;
+    const { page, hints, lacksCited, citedWritten = 0, described } = delivery.found;
     if (lacksCited || citedWritten > seen) return changedSinceOpening();
     const found = textPageOf(page, Listing.empty);
     return {
@@ -260,7 +260,7 @@ export class Library {
         ...hit,
         collection: hints![at].collection,
         hint: hints![at],
-        snapshot: page.indexed!,
+        snapshot: described!,
       })),
     };
   }

@@ -173,6 +173,11 @@ impl TextSearch {
         self.header.has_records
     }
 
+    /// The snapshot that the records are of. The indexer may have yet to read some of its documents.
+    pub fn described_at(&self) -> u64 {
+        self.header.snapshot
+    }
+
     pub(crate) fn index(&self) -> &TextIndex {
         &self.index
     }
@@ -358,7 +363,7 @@ impl TextSearch {
         page.not_understood.extend(plan.not_understood.iter().cloned());
         let (without_text, left_out) = (plan.without_text() as u32, plan.left_out.clone());
         let unsearched = unsearched + if self.is_by_name() { 0 } else { plan.unread() as usize };
-        TextPage { page, indexed: Some(self.header.snapshot), without_text, unsearched, left_out, lacks_cited }
+        TextPage { page, indexed: Some(self.header.read), without_text, unsearched, left_out, lacks_cited }
     }
 
     fn cited(&self) -> Option<&Name> {

@@ -25,7 +25,7 @@ pub struct TextPage {
     /// As for any search. Its pages end after 1,000 results, whatever the total.
     #[serde(flatten)]
     pub page: Page,
-    /// The snapshot whose documents were searched, or `None` if the library has no index yet.
+    /// All documents that were written by this snapshot, and not since, were searched. `None` if the library has no index yet.
     pub indexed: Option<u64>,
     /// How many documents are not searched in full, as they are scans, have no text, or have far too much for their size.
     /// `is:scan` lists them.
@@ -38,6 +38,32 @@ pub struct TextPage {
     /// The library has no document of the name whose citations were looked for.
     #[serde(skip)]
     pub lacks_cited: bool,
+}
+
+/// One page of the results of a search by name. Only a large library's has more than the page, since it is of the index.
+#[derive(Serialize)]
+pub struct NamePage {
+    /// As for any search.
+    #[serde(flatten)]
+    pub page: Page,
+    /// See [`TextPage::indexed`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub indexed: Option<u64>,
+    /// See [`TextPage::unsearched`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsearched: Option<usize>,
+}
+
+impl From<Page> for NamePage {
+    fn from(page: Page) -> Self {
+        Self { page, indexed: None, unsearched: None }
+    }
+}
+
+impl From<TextPage> for NamePage {
+    fn from(TextPage { page, indexed, unsearched, .. }: TextPage) -> Self {
+        Self { page, indexed, unsearched: Some(unsearched) }
+    }
 }
 
 impl TextPage {

@@ -43,6 +43,8 @@ pub struct Order {
     pub names: Vec<Name>,
     /// An index whose documents need not be read again.
     pub known: Vec<Contents>,
+    /// That index has the text of all that was written by this snapshot.
+    pub known_read: u64,
     /// What has not been read by then is left without its text.
     pub deadline: Option<Instant>,
 }
@@ -51,6 +53,8 @@ pub struct Order {
 pub struct Draft {
     pub order: Order,
     pub builder: Builder,
+    /// See [`lanternfold_text::Header::read`].
+    pub read: u64,
     pub has_text: bool,
     /// Whether any PDF lacks text.
     pub has_scans: bool,
@@ -64,6 +68,8 @@ pub struct Draft {
 #[derive(Clone)]
 pub struct Stored {
     pub snapshot: u64,
+    /// See [`lanternfold_text::Header::read`].
+    pub read: u64,
     /// See [`lanternfold_text::Header::contents`].
     pub hash: [u8; 8],
     /// See [`lanternfold_text::Header::tally`].
@@ -79,8 +85,8 @@ impl Maker {
         self.cache.mend().map_err(|error| self.failure(error))?;
         let scratch = Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY };
         let builder = Builder::new(scratch, catalog.is_large());
-        let mut draft =
-            Draft { order, builder, has_text: false, has_scans: false, unread: Vec::new(), cached: Vec::new() };
+        let (read, unread, cached) = (catalog.snapshot(), Vec::new(), Vec::new());
+        let mut draft = Draft { order, builder, read, has_text: false, has_scans: false, unread, cached };
         let mut batch = BTreeMap::new();
         if draft.order.earlier.is_empty() {
             for (_, listing) in catalog.listings() {
@@ -124,8 +130,13 @@ impl Maker {
             Contents::find(&mut draft.order.known, listed.collection.0, listed.name).map_err(|it| self.failure(it))?;
         let has_copy = copy_of_text(&draft.order.catalog, listed).is_some();
         let is_lost = |it: &Document| self.doubts_cache.load(Relaxed) && self.text(it).is_err();
-        let is_read = |it: &Document| it.content != [0; 32] && it.fingerprints[1].is_some() == has_copy && !is_lost(it);
+        let is_read = |it: &Document| it.content != [0; 32] && it.fingerprints[1].is_some() == has_copy;
         match known.filter(|known| known.serial == listed.serial && is_read(known)) {
+            Some(known) if is_lost(&known) => {
+                // Nothing says how long ago it was written.
+                draft.order.known_read = 0;
+                batch.insert(name, listed);
+            }
             Some(known) => self.add(draft, &name, listed, known)?,
             None => _ = batch.insert(name, listed),
         }
@@ -171,6 +182,10 @@ impl Maker {
                 return Err(Error::Library(error));
             }
             catalog = self.client.admin().catalog(Some(catalog)).await?;
+        }
+        // Otherwise those that are left have been replaced, and no search shows them.
+        if !batch.is_empty() && is_late() {
+            draft.read = draft.read.min(draft.order.known_read);
         }
         for (name, listed) in batch {
             self.add(draft, &name, listed, Document { is_unread: true, ..Document::default() })?;
@@ -220,7 +235,7 @@ impl Maker {
 
     /// Builds a draft, and stores its blocks as a new generation.
     pub async fn store(self: &Arc<Self>, draft: Draft, id: GenerationId) -> Result<Stored, Error> {
-        let Draft { order: Order { catalog, mut earlier, .. }, builder, .. } = draft;
+        let Draft { order: Order { catalog, mut earlier, .. }, builder, read, .. } = draft;
         let layout = builder.layout(self.client.members().roster.scheme.block_bytes());
         if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
             return Err(Error::SmallSlots);
@@ -239,7 +254,7 @@ impl Maker {
         }
         let tally = catalog.tally();
         let generation = Generation { id, blocks: count };
-        Ok(Stored { snapshot: catalog.snapshot(), hash, tally, part, generation, contents })
+        Ok(Stored { snapshot: catalog.snapshot(), read, hash, tally, part, generation, contents })
     }
 
     pub fn failure(&self, error: io::Error) -> Error {

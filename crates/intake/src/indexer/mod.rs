@@ -56,6 +56,8 @@ pub struct Indexer {
     /// What it last read, published or not. Until it has read everything once it publishes nothing, which could replace a
     /// whole index by part of one.
     known: Vec<Contents>,
+    /// Unless that is empty, it has the text of all that was written by this snapshot.
+    known_read: u64,
     /// Each name that has changed since the snapshot `changed_since`, with one that is no earlier than its last change.
     changed: BTreeMap<Name, u64>,
     changed_since: u64,
@@ -153,7 +155,7 @@ impl Indexer {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
         let maker = Arc::new(Maker { client, settings, cache, doubts_cache: false.into() });
         let (catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed) = Default::default();
-        Ok(Self { maker, catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed })
+        Ok(Self { maker, catalog, epochs, done, known, known_read: 0, changed, changed_since, own, lingering, obeyed })
     }
 
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.
@@ -339,7 +341,8 @@ impl Indexer {
     fn order(&self, catalog: &Catalog, earlier: &[Stored]) -> Option<Order> {
         let names = earlier.last().map_or(Some(Vec::new()), |last| self.changed_after(last.snapshot))?;
         let earlier = earlier.iter().map(|part| part.contents.clone()).collect();
-        Some(Order { catalog: catalog.clone(), earlier, names, known: self.known.clone(), deadline: None })
+        let (known, known_read) = (self.known.clone(), if self.known.is_empty() { 0 } else { self.known_read });
+        Some(Order { catalog: catalog.clone(), earlier, names, known, known_read, deadline: None })
     }
 
     /// Makes an index of a main part alone, unless the library's will do. Returns the number of new blocks.
@@ -374,6 +377,7 @@ impl Indexer {
             || Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).is_ok_and(will_do)
         {
             self.known = vec![draft.builder.into_contents().map_err(|error| self.maker.failure(error))?];
+            self.known_read = draft.read;
             return Ok((0, unread));
         }
         let main = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
@@ -444,11 +448,12 @@ impl Indexer {
         let client = &self.maker.client;
         let mut new = Own { switched: 0, base, recent, previous: Vec::new(), jobs: [None, None], outdated_since: None };
         self.known = new.parts().map(|part| part.contents.clone()).collect();
-        let &Stored { snapshot, hash: contents, tally, .. } = new.parts().last().expect("it has a main part");
+        let &Stored { snapshot, read, hash: contents, tally, .. } = new.parts().last().expect("it has a main part");
+        self.known_read = read;
         let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
         let parts = new.parts().map(|stored| stored.part.clone()).collect();
         let tally = tally.map(|tally| (tally.since, tally.writes));
-        let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, is_former: false };
+        let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, read, is_former: false };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
         // A generation that is listed, with no blocks as yet, stays open for storing.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, UNIX_EPOCH};
 
 use lanternfold_client::search::SearchRequest;
@@ -107,6 +107,32 @@ async fn documents_that_no_indexer_has_seen_count_as_unsearched() {
             assert_eq!(unsearched().await, [count, count]);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexed_reaches_no_write_that_the_indexer_had_no_time_to_read() {
+    let (small, stalling) = (Small::start_with(Some(0)).await, Once::new());
+    // It is asked about each document before any is read, and so uses up that update's time.
+    let mut indexer = small.indexer_ignoring("cache", PURGING, move |listed| {
+        if listed.name.starts_with("new") {
+            stalling.call_once(|| std::thread::sleep(Duration::from_millis(3100)));
+        }
+        false
+    });
+    let search = async || {
+        let query = SearchRequest { text: "quashed".into(), ..SearchRequest::default() };
+        let found = small.writer.search_text(About::Words, query).await.unwrap();
+        (found.indexed.unwrap(), found.page.documents.len(), found.unsearched)
+    };
+    let before = indexer.update(Goal::Following).await.unwrap().unwrap().snapshot;
+    futures::future::join_all((0..3).map(|number| small.put(format!("new {number}"), "quashed"))).await;
+    let stored = indexer.update(Goal::Following).await.unwrap().unwrap().snapshot;
+    assert_eq!(search().await, (before, 1, 2));
+
+    while search().await.0 < stored {
+        indexer.update(Goal::Following).await.unwrap().expect("it has more to read");
+    }
+    assert!(matches!(search().await, (_, 3, 0)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ import { titleOf, whereIs } from "../collections.ts";
 import { button, byId, fill, input, make, number, onClick, setText } from "../dom.ts";
 import { summary } from "../finder.ts";
 import type { Library } from "../library.ts";
-import { type Hit, type Page, type Version, keyOf } from "../search/index.ts";
+import { type Hit, type Page, type Version, gapsOf, keyOf } from "../search/index.ts";
 import type { Batch } from "./batch.ts";
 import { areSame } from "./details.ts";
 import type { Questions } from "./questions.ts";
@@ -106,7 +106,8 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
     const own = page.documents.filter((hit) => hit.collection === collection);
     const [documents, others] = [[...earlier.documents, ...own], earlier.others + page.documents.length - own.length];
     const found = documents.filter(({ near }) => !near).length;
-    show({ documents, total: documents.length, found, others, next: page.next });
+    const results = { documents, total: documents.length, found, others, next: page.next };
+    show(results, wordsFor(results) + gapsOf({ unsearched: page.unsearched }));
   }
 
   async function find() {
