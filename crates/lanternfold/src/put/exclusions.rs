@@ -28,8 +28,11 @@ impl Pattern {
                 globs.push(if text.trim_end_matches('/').contains('/') { from_top } else { format!("**/{from_top}") });
             }
             let plain = PathBuf::from_iter(parts.iter().take_while(|part| !is_wild(part)));
+            // What arrives in the folder must not take away a meaning that leads through it.
             if globs.is_empty() || plain.as_os_str().is_empty() || !folder.join(plain).exists() {
                 globs.extend(by_way_of(text, folder, prefix).map_err(|why| refusal(&why))?);
+            } else {
+                globs.extend(by_way_of(text, folder, "").unwrap_or_default());
             }
             for glob in globs {
                 Self::new(&glob).map(|pattern| patterns.push(pattern)).unwrap_or_else(|why| mistake = Some(why));

@@ -1,0 +1,13 @@
+# Bug 1926: a new entry in the folder switched `--exclude` off
+
+**Fixed for a path through the folder.** Found by a review of `sync`, made within the project. `sync srv/matters --exclude 'matters/*/privileged'` published those folders once somebody had unpacked another `matters` into it.
+
+**Cause.** A pattern was read as [a way through the folder](bug-1871-exclude-still-published.md) only if the folder had nothing called like its start.
+
+**Fix.** That reading always counts.
+
+**Cost.** In a folder `matters` that holds another, `matters/old` now leaves out `old` in both. To mean the inner one alone, write `matters/matters/old`.
+
+**Limit.** A pattern that begins with the `--prefix`, which the guide does not offer, still means a folder of that name once there is one. Earlier releases read it only so.
+
+**Test.** The case `1926-…`.
