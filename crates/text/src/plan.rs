@@ -92,6 +92,10 @@ impl SearchPlan {
             }
         }
         plan.is_partial = plan.needs.len() < wanted.len();
+        if let Some((rest, is_in_a_phrase)) = &question.rest {
+            plan.left_out.push(rest.clone());
+            plan.doubts_phrase |= is_in_a_phrase;
+        }
 
         // The blocks that are left go to the long lists in turn, and to those of words such as `the` last.
         for is_common in [false, true] {

@@ -9,8 +9,9 @@ use crate::hashes::{Run, Term, former_pair};
 use crate::readings::Readings;
 use crate::words;
 
-/// What is typed beyond this is ignored.
+/// What is typed beyond this is left out.
 const MOST_CHARACTERS: usize = 1000;
+const QUOTATION_MARKS: [char; 3] = ['"', '“', '”'];
 /// More than a search has blocks for, but in a small library several share one.
 pub(crate) const MOST_NEEDS: usize = 48;
 /// Typed alone, it lists the documents that have no text.
@@ -24,6 +25,8 @@ pub struct Question {
     /// Those that matter most come first, since a search may not have blocks for all.
     pub(crate) needs: Vec<Need>,
     pub(crate) not_understood: Vec<String>,
+    /// How the rest of too long a text begins, and whether that is within a phrase.
+    pub(crate) rest: Option<(String, bool)>,
 }
 
 #[derive(Clone)]
@@ -102,14 +105,21 @@ impl Question {
         if text.trim() == MACHINE_READ {
             return Self::of(vec![(0, Kind::Word(Term::machine_read()), MACHINE_READ.into())]);
         }
-        let text: String = text.chars().take(MOST_CHARACTERS).collect();
+        let end = text.char_indices().nth(MOST_CHARACTERS).map(|(end, _)| end);
+        // Half a word is another word.
+        let end = end.map_or(text.len(), |end| text[..end].rfind(char::is_whitespace).unwrap_or(end));
+        let (text, rest) = text.split_at(end);
+        let rest = (!rest.trim().is_empty()).then(|| {
+            let start = String::from_iter(rest.trim_start().chars().take(40));
+            (format!("all from “{start}” on"), text.matches(QUOTATION_MARKS).count() % 2 == 1)
+        });
         let mut needs = Vec::new();
-        for (at, run) in text.split(['"', '“', '”']).enumerate() {
+        for (at, run) in text.split(QUOTATION_MARKS).enumerate() {
             add_run(&mut needs, run, at % 2 == 1);
         }
         let is_unknown = |cited: &Cited| !cited.citations().all(Citation::is_known);
-        let not_understood = find_typed_citations(&text).into_iter().filter(is_unknown).map(|cited| cited.written);
-        Self { not_understood: not_understood.collect(), ..Self::of(needs) }
+        let not_understood = find_typed_citations(text).into_iter().filter(is_unknown).map(|cited| cited.written);
+        Self { not_understood: not_understood.collect(), rest, ..Self::of(needs) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
@@ -146,7 +156,7 @@ impl Question {
             weight: 1,
             marks: labels.iter().filter(|other| other.key == *key).fold(0, |marks, other| marks | other.marks),
         };
-        Self { needs: labels.iter().unique_by(|label| &label.key).map(need).collect(), not_understood: Vec::new() }
+        Self { needs: labels.iter().unique_by(|label| &label.key).map(need).collect(), ..Self::of(Vec::new()) }
     }
 
     /// Within an order of importance the longer words come first, as they tend to be the rarer.
@@ -159,7 +169,7 @@ impl Question {
                 None => needs.push(Need { kind, label, weight: 1, marks: 0 }),
             }
         }
-        Self { needs, not_understood: Vec::new() }
+        Self { needs, not_understood: Vec::new(), rest: None }
     }
 }
 
