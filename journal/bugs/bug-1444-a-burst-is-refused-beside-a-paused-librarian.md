@@ -7,4 +7,5 @@
 **Fix.** With that of [bug 1443](bug-1443-node-writes-waited-for-a-paused-librarian.md) the silence is found in 2 s, and the case `1444-…` has passed.
 
 **What is left.** On busy cores it also showed before that bug was made, probably since one second is too short there.
-[The recorder](../measurements/loosened-recorder.md) also met it on starved cores with no librarian paused: a write's first call has 1.5 s by the wall clock, whether or not its thread gets a processor.
+[The recorder](../measurements/loosened-recorder.md) also met it on starved cores with no librarian paused: a write's first call had 1.5 s, whether or not its thread got a processor.
+Since the fix of [bug 1800](bug-1800-a-starved-node-reader-spirals.md), neither limit counts time in which that thread is held up. Librarians that are starved themselves can still miss them.

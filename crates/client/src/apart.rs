@@ -168,7 +168,8 @@ impl Apart {
         aim: impl AsyncFn(Vec<u8>) -> Option<Bytes>,
         spool: impl Fn(Spooled) + Send + Sync + 'static,
     ) -> Result<Vec<u8>, Error> {
-        let (aimer, mut orders) = handover::channel(spool);
+        let (mut aimer, mut orders) = handover::channel(spool);
+        aimer.takes_turns = true;
         let aim_on_order = async move {
             let mut number = 0;
             while let Some((order, aimed)) = orders.recv().await {

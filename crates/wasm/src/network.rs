@@ -115,6 +115,7 @@ impl NetworkHalf {
         _ = line.client.set(Arc::downgrade(&apart));
         let (half, follows) = (Rc::new(Half::new(apart, line)), Rc::<Cell<bool>>::default());
         spawn(watch(half.clone(), follows.clone()));
+        spawn(watch_the_thread(half.line.clone()));
         Ok(Self { half, upkeep: OnceCell::new(), follows, latest: Cell::default() })
     }
 
@@ -348,6 +349,18 @@ async fn watch(half: Rc<Half>, follows: Rc<Cell<bool>>) {
         // Where writes do not settle, news would save no round trip, so only the upkeep then asks, for the listing's sake.
         if follows.get() && half.client().members().roster.settling_ms > 0 {
             half.client().steps().follow();
+        }
+    }
+}
+
+/// Replies wait unread while this thread is held up. If that counted against the nodes, it would make itself more work.
+async fn watch_the_thread(line: Rc<Line>) {
+    loop {
+        line.pace.until_awaited(true).await;
+        tokio::select! {
+            biased;
+            () = line.pace.until_awaited(false) => {}
+            () = line.clock.watch_the_thread() => {}
         }
     }
 }

@@ -45,6 +45,13 @@ impl Pace {
         self.operations.get() > 0
     }
 
+    /// Resolves once that is so, or is no longer so.
+    pub async fn until_awaited(&self, is_awaited: bool) {
+        while self.is_awaited() != is_awaited {
+            self.changed.notified().await;
+        }
+    }
+
     /// Runs something that the caller or its `keepCurrent` has asked for.
     pub async fn awaiting<T>(&self, operation: impl Future<Output = T>) -> T {
         self.change(&self.operations, self.operations.get() + 1);

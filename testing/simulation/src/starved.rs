@@ -21,7 +21,7 @@ fn known_bug_1800_a_write_completes_although_the_devices_first_calls_take_second
     let report = run(1, Shape::small, async |load| {
         sleep(SECOND).await;
         let (profile, network) = load.library.network_of(Role::Writer);
-        // As when its one thread makes a dozen connections at once, with a tenth of a core.
+        // Its timers are on time, as when other threads make its connections. `held-up.test.ts` has a thread that is late.
         let connected = Instant::now() + 6 * SECOND;
         let slow = Taps(network, Arc::new(move |_, _, reply| sleep_until(connected).then(|()| reply).boxed()));
         let writer = load.library.open(&profile, Options::default(), Arc::new(slow));

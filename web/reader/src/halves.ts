@@ -2,7 +2,7 @@
 
 import { useModule } from "./module.ts";
 import { type News, openNetworkHalf, type Setup } from "./network/half.ts";
-import { type Handover, SecretHalf } from "./secret.ts";
+import { type Cipher, type Handover, SecretHalf } from "./secret.ts";
 import type { Store } from "./store.ts";
 import { connect, serve } from "./threads.ts";
 
@@ -11,11 +11,15 @@ export type Start = { caller: MessagePort; other: MessagePort; module: WebAssemb
   { half: "secret" } | { half: "network"; setup: Setup }
 );
 
-export function becomeHalf(start: Start, openStore: (state: string, library: string) => Store) {
+export function becomeHalf(
+  start: Start,
+  openStore: (state: string, library: string) => Store,
+  cipherOfRanges?: Cipher,
+) {
   const { caller, other, module } = start;
   const loaded = Promise.resolve(module).then(useModule);
   if (start.half === "secret") {
-    const half = loaded.then(() => new SecretHalf());
+    const half = loaded.then(() => new SecretHalf(cipherOfRanges));
     serve(caller, half);
     serve(other, half);
   } else {

@@ -17,8 +17,8 @@ export interface Handover {
   takeOrder(retrieval: number, order: Bytes): Promise<number>;
   /** Points the order's queries at the wanted slot. */
   aim(retrieval: number): Promise<Uint8Array>;
-  /** Takes the masks off the replies to the next range, or after all of those off the others. */
-  unmask(retrieval: number, replies: Uint8Array, isRange: boolean): Promise<void>;
+  /** Takes the masks off the replies to the next ranges, and after the last of those off the `others`. Returns the time of each. */
+  unmask(retrieval: number, ranges: Uint8Array[], others?: Uint8Array): Promise<number[]>;
   /** Decodes, verifies and expands. It succeeds whatever it finds. */
   open(retrieval: number): Promise<void>;
   /** Gives the caller what was opened, if anything was, and forgets the retrieval. */
@@ -37,6 +37,14 @@ export type Wanted =
   | { names: string[]; collections: (string | null)[] }
   | (Pick<TextIndex, "generations"> & { round: Round; numbers: [number, number][] });
 
+/** Encrypts with AES-128-CTR. */
+export type Cipher = (key: Bytes, counter: Bytes, plain: Bytes) => Uint8Array | Promise<Uint8Array>;
+
+const webCipher: Cipher = async (raw, counter, plain) => {
+  const key = await crypto.subtle.importKey("raw", raw, "AES-CTR", false, ["encrypt"]);
+  return new Uint8Array(await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 32 }, key, plain));
+};
+
 /** Where a keystream's counter starts. */
 const COUNTER = Uint8Array.from({ length: 16 }, (_, at) => (at === 15 ? 2 : 0));
 
@@ -53,6 +61,12 @@ class Retrieval {
 export class SecretHalf implements Handover {
   readonly #half = new wasm.SecretHalf();
   readonly #retrievals = new Map<number, Retrieval>();
+  readonly #cipherOfRanges: Cipher;
+
+  /** The pause for opening is as long as the unmasking. That of ranges has room for a quicker cipher, and one slot's has not. */
+  constructor(cipherOfRanges = webCipher) {
+    this.#cipherOfRanges = cipherOfRanges;
+  }
 
   /** For the caller, who learns from the reply that this half has loaded. */
   ready() {}
@@ -84,17 +98,20 @@ export class SecretHalf implements Handover {
     return steps.aim(await wish);
   }
 
-  async unmask(number: number, replies: Uint8Array, isRange: boolean): Promise<void> {
+  async unmask(number: number, ranges: Uint8Array[], others?: Uint8Array): Promise<number[]> {
     const { steps } = this.#retrieval(number);
-    const { keys, length }: { keys: Bytes; length: number } = steps.takeReplies(replies, isRange);
-    const zeros = new Uint8Array(length);
-    const keystream = async (_: unknown, at: number) => {
-      const key = await crypto.subtle.importKey("raw", keys.slice(16 * at, 16 * at + 16), "AES-CTR", false, [
-        "encrypt",
-      ]);
-      return new Uint8Array(await crypto.subtle.encrypt({ name: "AES-CTR", counter: COUNTER, length: 32 }, key, zeros));
+    const unmaskOne = async (replies: Uint8Array, isRange: boolean) => {
+      const began = now();
+      const { keys, length }: { keys: Bytes; length: number } = steps.takeReplies(replies, isRange);
+      const [zeros, cipher] = [new Uint8Array(length), isRange ? this.#cipherOfRanges : webCipher];
+      const keystream = async (_: unknown, at: number) => cipher(keys.slice(16 * at, 16 * at + 16), COUNTER, zeros);
+      steps.unmask(await Promise.all(Array.from({ length: keys.length / 16 }, keystream)));
+      return now() - began;
     };
-    steps.unmask(await Promise.all(Array.from({ length: keys.length / 16 }, keystream)));
+    const times = [];
+    for (const range of ranges) times.push(await unmaskOne(range, true));
+    if (others) times.push(await unmaskOne(others, false));
+    return times;
   }
 
   async open(number: number): Promise<void> {

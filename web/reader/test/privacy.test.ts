@@ -99,7 +99,7 @@ test("the network half goes on at one of few moments, however long the secret ha
     const work = () => new Promise<never>((done) => setTimeout(done, workMs - 0.5));
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
-    const secret: Handover = { takeOrder: async () => 0, aim: work, unmask: async () => {}, open: work, release };
+    const secret: Handover = { takeOrder: async () => 0, aim: work, unmask: async () => [], open: work, release };
     const delay = new FixedDelay(secret);
     void delay.aim(0, new Uint8Array()).then(release);
     // It is held up by the first, which must not show in it either.
@@ -122,8 +122,9 @@ test("a relay that makes unmasking slow does not use up the quiet that is meant 
   let [refreshing, releasedAt] = [Promise.resolve(0), Infinity];
   const unmask = secret.unmask.bind(secret);
   mock.method(secret, "unmask", async (...args: Parameters<typeof unmask>) => {
-    await unmask(...args);
+    const times = await unmask(...args);
     await sleep(2 * QUIET_MS);
+    return times;
   });
   mock.method(secret, "release", async () => {
     [releasedAt, sentAt.length] = [performance.now(), 0];

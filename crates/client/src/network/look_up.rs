@@ -44,7 +44,7 @@ impl NetworkHalf {
         let Prepared { sealed, secrets } = ready.prepared;
         let (narrow, finding, time_left) = (span.narrowed(&scheme)?, Finding::InTheIndex, attempt.time_left());
         let Aim { number, bytes } =
-            aimer.aim(Order { part: 0, head, index, finding, scheme, narrow, keyring, secrets }).await?;
+            attempt.aim(aimer, Order { part: 0, head, index, finding, scheme, narrow, keyring, secrets }).await?;
 
         let ways = (None, Queries::Enclosed(sealed.clone()));
         let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };

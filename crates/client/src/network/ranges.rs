@@ -170,7 +170,7 @@ impl Ranges<'_> {
             keyring: keyring.clone(),
             secrets,
         };
-        let Aim { number, bytes } = self.aimer.aim(order).await?;
+        let Aim { number, bytes } = attempt.aim(self.aimer, order).await?;
         let queries = Aimed { head, sealed, aim: bytes, span, axes };
         let id = parked.unwrap_or_else(fresh::random);
         Ok(Set { route: attempt.route.clone(), number, queries, id, has_left: false, _room })

@@ -96,7 +96,8 @@ impl NetworkHalf {
                     }
                     sleep(ROLL_CALL_LIMIT).await;
                 }
-                _ => sleep(WATCH_PAUSE).await,
+                // A thread that is held up must not make itself more work.
+                _ => _ = relay.clock().stopwatch().before(WATCH_PAUSE, pending::<()>()).await,
             }
         };
         let relays = self.relays.in_order(&self.members(), 0);

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternfold_protocol::catalog::{ChunkId, Name, Shelved};
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::StoreChunk;
-use lanternfold_protocol::runtime::{Instant, sleep};
+use lanternfold_protocol::runtime::sleep;
 use lanternfold_protocol::timing::{
     LARGE_CALL, RETRY_PAUSE, WATCH_PAUSE, WRITER_CALL_LIMIT, WRITER_PATIENCE_IN_DOUBT, WRITER_SHORT_PATIENCE,
 };
@@ -78,7 +78,7 @@ impl NetworkHalf {
     /// return. An outage of the servers ends it as soon as it does any write.
     async fn send_chunk(&self, chunk: &StoreChunk) -> Result<(), Error> {
         let (mut failing_since, mut failures, mut told) = (None, 0, None);
-        let (started, mut in_vain) = (Instant::now(), Vec::new());
+        let (started, mut in_vain) = (self.network.clock().stopwatch(), Vec::new());
         loop {
             let (members, turn) = (self.members(), self.librarian.load(Relaxed));
             let in_office = Vec::from_iter(in_office(&members));
@@ -96,7 +96,7 @@ impl NetworkHalf {
                 Refusal::Busy | Refusal::Throttled => true,
                 Refusal::Unavailable(_) if started.elapsed() >= WRITER_SHORT_PATIENCE => {
                     in_vain.extend(tried);
-                    self.turn_from(&members, &mut in_vain, Instant::now() + WATCH_PAUSE).await
+                    self.turn_from(&members, &mut in_vain, WATCH_PAUSE).await
                 }
                 _ => {
                     _ = self.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
@@ -107,9 +107,12 @@ impl NetworkHalf {
             };
             let was_silent = is_silence(&refusal);
             told = Some(refusal).filter(|_| !was_silent).or(told);
-            if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() > WRITER_PATIENCE_IN_DOUBT {
+            if !may_pass
+                || failing_since.get_or_insert_with(|| self.network.clock().stopwatch()).elapsed()
+                    > WRITER_PATIENCE_IN_DOUBT
+            {
                 // A try may be so long that those who failed before it are back, as when they restart in turn.
-                if was_silent && self.turn_from(&members, &mut in_vain, Instant::now() + LARGE_CALL).await {
+                if was_silent && self.turn_from(&members, &mut in_vain, LARGE_CALL).await {
                     continue;
                 }
                 self.check_librarians(RETRY_PAUSE).await;

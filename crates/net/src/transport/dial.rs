@@ -20,7 +20,7 @@ use lanternfold_protocol::{
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
@@ -165,7 +165,9 @@ impl Line {
         let socket = Socket::new(self.open_socket().await?, self.clone())?;
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
+        let began = Instant::now();
         let mut stream = self.arriving(self.within(LINK_PATIENCE, connector.connect(name, socket))).await?;
+        self.dialer.clock.iter().for_each(|clock| clock.note_handshake(began.elapsed()));
         stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         self.calls.note_connected();
         Ok(stream)

@@ -19,6 +19,8 @@ const OPENING_A_SLOT_MS = 4;
 /** No device takes longer to look a name up, or to unmask one set of replies. One that seems to was paused meanwhile. */
 const LONGEST_LOOK_UP_MS = 150;
 const LONGEST_UNMASKING_MS = 900;
+/** A busy device waits long for each message between the halves, and other retrievals wait for each step. */
+const RANGES_IN_A_STEP = 64;
 
 export class FixedDelay {
   readonly #secret: Handover;
@@ -44,29 +46,38 @@ export class FixedDelay {
   }
 
   /** Has the replies opened, if there are any, and then lets the caller have the outcome. */
-  finish(retrieval: number, replies?: Uint8Array): Promise<void> {
+  async finish(retrieval: number, replies?: Uint8Array): Promise<void> {
     const ranges = this.#spools.get(retrieval) ?? [];
     this.#spools.delete(retrieval);
+    const release = () => this.#secret.release(retrieval);
+    if (!replies) return this.#inTurn(release);
+    const bytes = ranges.reduce((sum, range) => sum + range.length, replies.length);
+    const least = OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10);
+    let took = 0;
+    try {
+      while (ranges.length > RANGES_IN_A_STEP) {
+        took += await this.#inTurn(() => this.#unmask(retrieval, ranges.splice(0, RANGES_IN_A_STEP)));
+      }
+    } catch (error) {
+      await this.#inTurn(release);
+      throw error;
+    }
     return this.#inTurn(async () => {
       try {
-        if (!replies) return;
-        const bytes = ranges.reduce((sum, range) => sum + range.length, replies.length);
-        const least = OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10);
-        let took = 0;
-        while (ranges.length > 0) took += await this.#unmask(retrieval, ranges.shift()!, true);
-        took += await this.#unmask(retrieval, replies, false);
+        took += await this.#unmask(retrieval, ranges.splice(0), replies);
         await atFixedMoment(Math.max(least, took), () => this.#secret.open(retrieval));
       } finally {
-        await this.#secret.release(retrieval);
+        await release();
       }
     });
   }
 
   /** Returns how long that took the device. */
-  async #unmask(retrieval: number, replies: Uint8Array, isRange: boolean): Promise<number> {
+  async #unmask(retrieval: number, ranges: Uint8Array[], others?: Uint8Array): Promise<number> {
     const began = now();
-    await this.#secret.unmask(retrieval, replies, isRange);
-    return Math.min(now() - began, LONGEST_UNMASKING_MS);
+    const times = await this.#secret.unmask(retrieval, ranges, others);
+    const unpaused = times.reduce((sum, time) => sum + Math.min(time, LONGEST_UNMASKING_MS), 0);
+    return Math.min(now() - began, Math.max(unpaused, LONGEST_UNMASKING_MS));
   }
 
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
