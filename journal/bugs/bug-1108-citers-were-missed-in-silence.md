@@ -12,4 +12,8 @@ Every shelf also lists its documents by the parties and years that they cite, an
 
 **What is left** is not silent, since the answer is cut short. Those lists give only near misses, as the reader cannot compare the court and the volume, which `known_bug_1108_…` shows. A case beyond the 4,096 is still missed.
 
+**What was tried for that.** Shelves also listed each citer under the cited court, in the same block, and the directory had the case's court. `Vale v. Orr, 12 S. Ct. 5 (1990)` then matched, and the Ninth Circuit's did not.
+But so did `Vale v. Orr, 901 U.S. 7 (1990)`, which is another case than the one at 900 U.S. 250. To tell those apart takes a list for each reporter too, and the directory's word that the case has no namesake.
+A wrong authority is worse than a near miss, so it was undone.
+
 The tests are `citers_are_those_of_the_case_…` and `a_shelf_that_does_not_know_a_case_lists_…` in `crates/text/tests/shelves.rs`, `a_case_is_cited_in_any_spelling_…` in `searching.rs` there, and `a_collections_case_is_cited_by_a_document_of_everybodys`.

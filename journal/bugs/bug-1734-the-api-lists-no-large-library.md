@@ -9,4 +9,4 @@ Only a first page fetches, or one that would be older than what the device has s
 
 **Cost.** The servers see that a program lists. From then on that room holds every name and an index of them, as in a small library.
 
-**Test.** The case `1734-…`. It used to ask the command for empty words, which is a private search and still ends at 1,000. It now asks the API, and follows every page.
+**Tests.** `a_large_library_is_sent_a_search_for_any_words_…` records what the room asks for. And the case `1734-…`. It used to ask the command for empty words, which is a private search and still ends at 1,000. It now asks the API, and follows every page.

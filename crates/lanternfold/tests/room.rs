@@ -26,6 +26,7 @@ const CATALOG: [(&str, &[u8]); 2] = [("Reyes-v-Alder.txt", b"affirmed"), ("spoil
 
 struct Recorder {
     has_catalog: bool,
+    is_large: Mutex<bool>,
     /// In place of the usual one.
     listing: Mutex<Option<Arc<Listing>>>,
     /// Of the index.
@@ -79,7 +80,7 @@ impl Library for Recorder {
         self.listing.lock().unwrap().clone().or_else(|| self.has_catalog.then(usual))
     }
     fn is_large(&self) -> bool {
-        false
+        *self.is_large.lock().unwrap()
     }
     fn snapshot(&self) -> Option<u64> {
         self.has_catalog.then(|| *self.snapshot.lock().unwrap())
@@ -191,6 +192,7 @@ impl Visit {
         let (sender, calls) = mpsc::unbounded_channel();
         let library = Arc::new(Recorder {
             has_catalog,
+            is_large: Mutex::default(),
             listing: Mutex::default(),
             snapshot: Mutex::default(),
             seen: Mutex::default(),
@@ -499,4 +501,20 @@ async fn a_list_that_stays_older_than_a_retrieval_is_withheld_and_fetched_anew_h
         assert_eq!(visit.ask("GET", "search", "").await.status, 200);
     };
     futures::future::join_all(["Reyes-v-Alder.txt", "gone", "spoiled.txt", "long.pdf"].map(case)).await;
+}
+
+#[tokio::test]
+async fn a_large_library_is_sent_a_search_for_any_words_and_a_refresh_for_a_lists_first_page_alone() {
+    let mut visit = Visit::start(true, 9).await;
+    *visit.library.is_large.lock().unwrap() = true;
+    for words in ["search?q=", "search?q=+", "search?q=Reyes"] {
+        visit.ask("GET", words, "").await;
+        visit.expect(&["search", "answer"]).await;
+    }
+    visit.ask("GET", "search?court=Ohio", "").await;
+    let first = visit.ask("GET", "search?limit=1", "").await.json();
+    visit.expect(&["refresh", "refresh"]).await;
+    let second = visit.ask("GET", &format!("search?after={}", first["next"].as_str().unwrap()), "").await.json();
+    assert_eq!(second["documents"][0]["name"], "spoiled.txt");
+    assert!(visit.calls.try_recv().is_err(), "a later page has sent something");
 }
