@@ -35,6 +35,8 @@ Most of those 131 are spelled as one word elsewhere in their document or in the 
 Files that LibreOffice made of one invented opinion showed what the real ones had hidden. It does not raise a note's own number, nor put a space or a rule of dashes beside it, so nearly every note was quoted as body.
 
 **Tried and dropped.** A soft hyphen proves nothing, since these opinions print "as-applied" with one. A larger word list took away only 6% of the doubts.
+To doubt every listed word whose halves are both words would catch "eye-witness". It added 118 doubts to 406 in the texts' bodies, nearly all in words such as "per-son" and "some-times".
+With only long second halves it added 27, such as "man-dated" and "them-selves".
 
 **Tests.** `web/room/test/exactness.test.ts`, `testing/browser/exactness.test.js`, and `words_that_run_from_right_to_left_…` in `crates/pdf`.
 

@@ -16,6 +16,8 @@ Servo's `selectors` was weighed. It wants a whole tree in the viewer's fixed mem
 **Then.** `:has()` and the places from the last of a name are worked out. The first reading notes 64 bits for each element, and one pass from the page's end joins them, so no tree is needed.
 With those known, an unknown test marks its words again, if it picks its elements by a name or an attribute. Words far beyond the left edge, or clipped to nothing, are left out, unless another offset or a margin may bring them back, which a review found to lose shown words (bug 1873). A few words of no size or opacity are marked.
 
-**What is left:** words stay, with no mark, in a box that has no room for them, under another box, or in a whole block of no opacity, which a script may fade in. That takes laying the page out.
+Words are also left out of a block of no height or width that cuts off what it holds, unless padding, a least size, `flex` or an animation may give it room. `words_are_hidden_by_a_box_that_has_no_room` was the expected failure.
+
+**What is left:** words stay, with no mark, under another box, in a box that has only too little room, or in a whole block of no opacity, which a script may fade in. That takes laying the page out, or running its scripts.
 
 **Tests.** `selectors_and_queries_hide_and_show_…`, whose sheets were checked in Chromium, `words_stay_that_a_sheet_…`, `words_say_so_where_…`, `words_are_hidden_by_…`, `known_bug_1380_…` and the case `1380-…`.

@@ -17,5 +17,7 @@ We tried a model of the rule on 100 random curves of each kind, drawn right acro
 
 **Test.** `a_signatures_flourish_does_not_hide_…`.
 
-**What is left.** Close loops of a thick pen are a scribble, whoever meant them. `known_bug_1585_…` shows it.
+**Then.** A PDF in which a pen has hidden letters counts as partly read, so an upload and `is:scan` tell of it. That marks those that were scribbled on purpose too. The test is `a_pdf_counts_as_partly_read_if_a_pen_…`.
+
+**What is left.** Close loops of a thick pen are a scribble, whoever meant them, and the words under them are not found. `known_bug_1585_…` shows it.
 Its strokes are those of a scribble, which must hide its words. Ink's colour was weighed as a sign, and rejected: people scribble in blue too, and the worse mistake is to publish what was struck out.

@@ -13,4 +13,4 @@
 
 **Limits.** A heading that shares no title with the one before, and lacks a known one for the name or the text, is a row to any reader. Nor is a stuck heading with another separator noticed, though the rows below it are refused.
 
-**Tests.** The case `1587-…`, and `a_heading_that_is_stuck_to_a_row_…`.
+**Tests.** The case `1587-…`, and `a_heading_that_is_stuck_to_a_row_…`. `known_bug_1587_…` shows the first limit.

@@ -13,7 +13,7 @@ Refusing every pattern that matches no file was rejected, since `*.bak` rightly 
 **What failed.** A review of this fix found two faults before it was released. Bug 1870: further meanings left out nearly everything, since `*\?*` was also read with a slash, `* ` was trimmed, and `matters/*` lost its start.
 Now a space or a backslash beside a wildcard is meant, and no further meaning is the whole folder. Bug 1871: `/srv/**/sealed` lost its `**`, and `matters/sealed` worked only from the folder above.
 Mending that let `archive/**/*.txt` mean any folder below an archive (bug 1878), so such a start must now lead there from where the command runs.
-So `sync archive/matters --exclude 'archive/**/*.txt'` still leaves out every text, as a shell would read that pattern.
+So `sync archive/matters --exclude 'archive/**/*.txt'` still leaves out every text, as a shell would read that pattern. `known_bug_1878_…` shows it.
 
 **Cost.** `sync a --exclude a/b` now also excludes `b` at the top while there is no `a/a/b`. A script that passes an empty pattern now fails. A misspelt name still excludes nothing, which `--dry-run` shows.
 

@@ -97,10 +97,16 @@ fn read_message(message: &Message, prose: &mut Prose) {
         }
     });
     // Where a body is there twice, mail programs show its HTML, and the other may be only a stub.
-    let before = prose.bytes();
+    let (before, hidden_before) = (prose.bytes(), prose.hidden_stretches);
     message.html_bodies().filter(|part| part.is_text()).for_each(|part| read_part(message, part, prose));
     if prose.bytes() == before {
-        message.text_bodies().filter(|part| part.is_text()).for_each(|part| read_part(message, part, prose));
+        let mut plain = message.text_bodies().filter(|part| part.is_text() && !part.is_text_html());
+        if prose.hidden_stretches == hidden_before {
+            plain.for_each(|part| read_part(message, part, prose));
+        } else if plain.any(|part| !part.contents().trim_ascii().is_empty()) {
+            // It has the words that the HTML hides.
+            prose.unread("plain copy");
+        }
     }
     for part in message.attachments().filter(|part| !is_trimming(message, part)) {
         prose.paragraph("");

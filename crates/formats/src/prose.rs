@@ -30,6 +30,8 @@ pub struct Prose {
     /// Whether the encoding of some of it had to be guessed.
     is_guessed: bool,
     is_partial: bool,
+    /// How often words of a web page were left out since they are hidden.
+    pub hidden_stretches: usize,
 }
 
 /// As much of the formatting as changes what the words say.

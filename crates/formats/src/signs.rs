@@ -77,3 +77,9 @@ pub fn picked(font: &str, code: Option<u32>) -> String {
 pub fn check_box(is_ticked: bool) -> &'static str {
     if is_ticked { "☒" } else { "☐" }
 }
+
+/// Whether it is one emoji or a few, with what joins and varies them.
+pub fn is_emoji(text: &str) -> bool {
+    let is_picture = |sign| matches!(sign, '\u{2600}'..='\u{27bf}' | '\u{2b50}' | '\u{1f000}'..='\u{1faff}');
+    text.contains(is_picture) && text.chars().all(|sign| is_picture(sign) || "\u{200d}\u{fe0f}".contains(sign))
+}

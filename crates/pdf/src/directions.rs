@@ -9,6 +9,9 @@ use crate::glyphs::{Glyph, WORD_GAP};
 const ARABIC_MARK: char = '\u{61c}';
 /// Words that a number follows, such as section, page, article and annex.
 const NUMBERED: &str = "סעיף סעיפים תקנה עמוד פרק פסקה נספח מספר תיק טופס مادة فقرة صفحة فصل بند رقم ملحق";
+/// Words for a street, which its name and then a house's number follow.
+const STREETS: &str = "רחוב שדרות شارع";
+const MOST_WORDS_OF_A_STREET: usize = 4;
 const BRACKETS: [[&str; 2]; 4] = [["(", ")"], ["[", "]"], ["{", "}"], ["«", "»"]];
 
 pub fn runs_leftwards(text: &str) -> bool {
@@ -64,11 +67,17 @@ fn join_numbers_to_their_words(seen: &[Glyph], levels: &mut [Level]) {
         if start == space || !is_figure(start) || !is_figure(space - 1) || levels[start] != Level::ltr() {
             continue;
         }
-        let letters = Vec::from_iter(seen[space + 1..].iter().take_while(|glyph| runs_leftwards(&glyph.text)));
-        let word = String::from_iter(letters.iter().rev().flat_map(|glyph| glyph.text.nfkc()));
+        let mut words = seen[space + 1..].split(|glyph| glyph.text == " ").map_while(|word| {
+            let letters = Vec::from_iter(word.iter().take_while(|glyph| runs_leftwards(&glyph.text)));
+            (!letters.is_empty()).then(|| String::from_iter(letters.iter().rev().flat_map(|glyph| glyph.text.nfkc())))
+        });
         // With an article or a preposition before it.
-        let is_it = |numbered| word.strip_suffix(numbered).is_some_and(|before| before.chars().count() <= 2);
-        if NUMBERED.split(' ').any(is_it) && (start == 0 || seen[start - 1].text == " ") {
+        let is_among = |word: String, all: &str| {
+            all.split(' ').any(|it| word.strip_suffix(it).is_some_and(|before| before.chars().count() <= 2))
+        };
+        let is_numbered = words.next().is_some_and(|word| is_among(word, NUMBERED))
+            || words.take(MOST_WORDS_OF_A_STREET - 1).any(|word| is_among(word, STREETS));
+        if is_numbered && (start == 0 || seen[start - 1].text == " ") {
             levels[start..space].fill(Level::rtl().new_explicit_next_ltr().expect("it is the third level"));
             levels[space] = Level::rtl();
         }

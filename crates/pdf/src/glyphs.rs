@@ -111,19 +111,35 @@ fn accented(letter: &Glyph, accent: &Glyph) -> Option<Glyph> {
 }
 
 /// Notes the letters that a level rule strikes out. One that runs on beyond them belongs to a table or a form.
-pub fn strike(glyphs: &mut [Glyph], rule: Rect) {
+pub fn strike(glyphs: &mut [Glyph], rule: Rect, all_rules: &[Rect]) {
     let is_crossed = |glyph: &Glyph| {
         (0.18..0.45).contains(&((glyph.start.y - rule.center().y) / glyph.size))
             && (rule.x0..rule.x1).contains(&glyph.middle().x)
             && glyph.direction.x > 0.99
             && rule.height() <= (glyph.size / 9.0).max(2.0)
     };
-    let crossed = Vec::from_iter(glyphs.iter_mut().filter(|glyph| is_crossed(glyph)));
+    let crossed = Vec::from_iter(glyphs.iter().filter(|glyph| is_crossed(glyph)));
     let begins = crossed.iter().any(|glyph| (glyph.start.x - rule.x0).abs() < glyph.size / 2.0);
     let ends = crossed.iter().any(|glyph| (glyph.end.x - rule.x1).abs() < glyph.size / 2.0);
     let width: f64 = crossed.iter().map(|glyph| glyph.end.x - glyph.start.x).sum();
     let has_word = crossed.iter().any(|glyph| glyph.text.contains(char::is_alphanumeric));
-    if begins && ends && has_word && width > rule.width() * 0.6 {
-        crossed.into_iter().for_each(|glyph| glyph.is_struck = true);
+    let size = crossed.iter().map(|glyph| glyph.size).fold(0.0, f64::max);
+    if begins && ends && has_word && width > rule.width() * 0.6 && !is_an_underline(rule, size, glyphs, all_rules) {
+        glyphs.iter_mut().filter(|glyph| is_crossed(glyph)).for_each(|glyph| glyph.is_struck = true);
     }
+}
+
+/// Whether a rule through letters of this size goes on under a larger one beside them. They are then a subscript.
+fn is_an_underline(rule: Rect, size: f64, glyphs: &[Glyph], all_rules: &[Rect]) -> bool {
+    let level = rule.center().y;
+    let beside = glyphs.iter().filter(|glyph| {
+        let gap = (rule.x0 - glyph.end.x).max(glyph.start.x - rule.x1);
+        glyph.size > size * 1.05
+            && gap < glyph.size / 2.0
+            && (0.0..0.3).contains(&((level - glyph.start.y) / glyph.size))
+    });
+    beside.take(4).any(|glyph| {
+        let is_under = |other: &Rect| (other.x0..other.x1).contains(&glyph.middle().x);
+        all_rules.iter().any(|other| is_under(other) && (other.center().y - level).abs() < glyph.size / 10.0)
+    })
 }

@@ -21,7 +21,7 @@ pub struct Inspection {
     pub pages: Vec<String>,
     /// For each of those, whether it is a picture whose words have not been read.
     pub are_scans: Vec<bool>,
-    /// See [`has_unread_parts`].
+    /// It [has unread parts](has_unread_parts), or words were left out for a pen's strokes.
     pub is_partial: bool,
     /// Whether it has more than [`MAX_PAGES`].
     pub is_too_long: bool,
@@ -49,11 +49,13 @@ impl Inspection {
             _ if pixels + MOST_PIXELS_A_PAGE > MOST_PIXELS => None,
             _ => all.text_within(page, MOST_PIXELS_A_PAGE).inspect(|text| pixels += text.pixels_searched),
         });
+        let mut has_scribble = false;
+        let texts = texts.inspect(|text| has_scribble |= text.has_scribble);
         let (pages, are_scans): (Vec<_>, _) = texts.map(|text| (text.plain(), text.is_scan)).unzip();
         let rest = Some(Progress { page: from.page + pages.len(), parts: from.parts + 1 }).filter(|it| it.page < end);
         let title = pdf.metadata().title.as_deref().and_then(decode_text);
         let title = title.map(|title| title.chars().take(TITLE_CHARACTERS).collect());
-        let (is_partial, is_too_long) = (has_unread_parts(pdf), pdf.pages().len() > MAX_PAGES);
+        let (is_partial, is_too_long) = (has_scribble || has_unread_parts(pdf), pdf.pages().len() > MAX_PAGES);
         (Self { title, pages, are_scans, is_partial, is_too_long }, rest)
     }
 

@@ -57,6 +57,8 @@ pub struct PageText {
     pub undrawn: Vec<Lettering>,
     /// Whether it has a picture or outlines whose words have not been read, whatever courts have stamped on it.
     pub is_scan: bool,
+    /// Whether words were left out for a pen's strokes, which may be only a signature.
+    has_scribble: bool,
     pixels_searched: u64,
 }
 
@@ -93,12 +95,13 @@ impl<'pdf> Pages<'pdf> {
         let pixels_searched = most_pixels - printed.pixels_left + printed.pixels_overspent;
         let (pictured, has_unseen, mut undrawn) = (printed.pictured, printed.has_unseen(), printed.undrawn());
         let (fields, specks) = (std::mem::take(&mut printed.fields), std::mem::take(&mut printed.specks));
+        let has_scribble = printed.has_scribble;
         let mut lines = lines::of(printed.legible().into_iter());
         order::for_reading(&mut lines, height);
         lines.extend(lines::of(fields.iter().flat_map(Lettering::glyphs)));
         undrawn.extend(fields);
         let is_scan = scans::is_scan(&lines, height, pictured, &specks, has_unseen);
-        Some(PageText { lines, undrawn, is_scan, pixels_searched })
+        Some(PageText { lines, undrawn, is_scan, has_scribble, pixels_searched })
     }
 
     /// At `scale` pixels to the point, on white. `None` if there is no such page.

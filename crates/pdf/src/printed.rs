@@ -68,6 +68,8 @@ pub struct Printed {
     /// How many more tiles of patterns may be looked into.
     tiles_left: usize,
     stroke_tests: usize,
+    /// Whether a pen has hidden letters. A scribble cannot be told from a signature over them.
+    pub has_scribble: bool,
     /// The bounds of what can be painted, and its shape unless it fills them.
     clips: Vec<(Rect, Option<Rc<Shape>>)>,
     /// For each open group, how it is blended if it is opaque.
@@ -123,7 +125,7 @@ impl Printed {
         let letters = self.letters.into_iter().filter(|it| !it.is_covered() && (it.leaves_mark || counts(&it.glyph)));
         let mut glyphs = Vec::from_iter(letters.map(|letter| letter.glyph));
         glyphs::drop_overprints(&mut glyphs);
-        self.rules.into_iter().for_each(|rule| glyphs::strike(&mut glyphs, rule));
+        self.rules.iter().for_each(|&rule| glyphs::strike(&mut glyphs, rule, &self.rules));
         glyphs::join_accents(glyphs)
     }
 
@@ -323,6 +325,7 @@ impl Printed {
         for run in self.letters.chunk_by_mut(|last, next| last.ink.is_heavy() == next.ink.is_heavy()) {
             let dense = run.iter().filter(|letter| letter.ink.is_dense()).count();
             if 3 * dense >= run.len() && scribbles::is_long(&run[0].glyph, &run[run.len() - 1].glyph) {
+                self.has_scribble |= run.iter().any(|letter| !letter.is_covered() && !letter.glyph.is_blank());
                 run.iter_mut().for_each(|letter| letter.hidden = ALL_SPOTS);
             }
         }

@@ -344,6 +344,7 @@ fn words_that_run_from_right_to_left_are_read_so_in_whatever_order_they_are_draw
         (".ברהב 5,100 םליש )רכושה(", "(השוכר) שילם 5,100 בהרב."),
         ("The court cited 12 ףיעס in its ruling.", "The court cited סעיף 12 in its ruling."),
         ("The court heard 12 םידע in all that week.", "The court heard 12 עדים in all that week."),
+        ("The tenant lives at 12 לצרה בוחר in that town.", "The tenant lives at רחוב הרצל 12 in that town."),
         ("םליש (רכושה)", "(השוכר) שילם"),
         ("They call it ןיד תיב in court.", "They call it בית דין in court."),
         ("רכושה תא Acme Inc העבת", "תבעה Acme Inc את השוכר"),
@@ -376,6 +377,15 @@ fn a_signatures_flourish_does_not_hide_the_name_that_it_crosses() {
         (0..12).map(|at| 88 + 5 * at).map(|x| format!("{} 705 {} 700 {} 702.5 c ", x + 2, x + 3, x + 5)),
     );
     assert_eq!(read(&format!("{SENTENCE} 0 0 0.6 RG 3 w 88 702.5 m {wave} S"), 0), ["The secret is out.\n"]);
+}
+
+#[test]
+fn a_pdf_counts_as_partly_read_if_a_pen_has_hidden_words_and_not_if_it_only_crosses_them() {
+    for (step, is_partial) in [(4, true), (30, false)] {
+        let strokes = String::from_iter((1..12).map(|at| format!("{} {} l ", 90 + step * at, 694 + at % 2 * 20)));
+        let read = Inspection::of(&pdf(&format!("{SENTENCE} 0 0 0.6 RG 3 w 90 694 m {strokes} S"), ""), 1);
+        assert_eq!([read.is_partial, !read.pages[0].contains("secret")], [is_partial; 2]);
+    }
 }
 
 #[test]
@@ -419,6 +429,19 @@ fn words_with_a_line_through_them_say_so() {
     }
     let large = format!("2.5 0 0 2.5 -100 -1200 cm {SENTENCE} 94 702.5 30 1.1 re f");
     assert_eq!(read(&large, 0), ["The [struck out: secret] is out.\n"]);
+}
+
+#[test]
+fn an_underline_that_passes_through_a_subscript_does_not_strike_it_out() {
+    let words = "BT /F 11 Tf 72 700 Td (CO) Tj /F 7 Tf -3 Ts (2) Tj /F 11 Tf 0 Ts ( rose) Tj ET";
+    for (rules, expected) in [
+        ("72 698.5 16.5 0.6 re f 88.5 698.5 3.9 0.6 re f", "CO2 rose\n"),
+        ("88.5 698.7 3.9 0.4 re f 92.4 698.5 24 0.6 re f", "CO2 rose\n"),
+        ("88.5 698.5 3.9 0.6 re f", "CO[struck out: 2] rose\n"),
+        ("72 703 16.5 0.6 re f 88.5 698.5 3.9 0.6 re f", "[struck out: CO2] rose\n"),
+    ] {
+        assert_eq!(read(&format!("{words} {rules}"), 0), [expected], "{rules}");
+    }
 }
 
 #[test]

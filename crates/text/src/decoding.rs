@@ -86,7 +86,12 @@ impl Decoded<'_> {
             garbled::is_misspelt(word) || opens_no_quote && garbled::must_close_a_quote(word, may_open_alike)
         };
         let mut lines = (1..).zip(self.text.lines().flat_map(|line| line.split('\r')));
-        lines.find_map(|(number, line)| Some((number, line.split([' ', '\t', ',', ';', '|', '"']).find(is_garbled)?)))
+        lines.find_map(|(number, line)| {
+            let mut words = line.split([' ', '\t', ',', ';', '|', '"']);
+            let is_spanish = |&(before, word): &(&str, &str)| garbled::is_a_spanish_noun(before, word);
+            let spanish = words.clone().tuple_windows().find(is_spanish).map(|(_, word)| word);
+            Some((number, words.find(is_garbled).or(spanish)?))
+        })
     }
 }
 

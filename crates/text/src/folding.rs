@@ -1,6 +1,6 @@
 //! Plain letters for accented and foreign ones. The search of names, the search of the text and Find share one table.
 
-use std::borrow::Cow;
+use crate::words::without_unseen;
 
 /// `ss` for `ß`, and `L` for `Ł`. An ideograph stays as it is, since in a text too many share one sound.
 pub fn plain_letters(letter: char) -> impl Iterator<Item = char> {
@@ -15,8 +15,9 @@ const ORDINALS: [(&str, &str); 5] = [("st", "st"), ("nd", "d"), ("rd", "d"), ("d
 /// Calls `found` with each word of a name and the text that follows it. A word is a run of letters in lower-case ASCII, a number
 /// without its leading zeros, or an ordinal such as `9th`.
 pub fn split_name(text: &str, mut found: impl FnMut(&str, &str)) {
+    let text = without_unseen(text);
     // They would become letters.
-    let text = if text.is_ascii() { Cow::Borrowed(text) } else { text.replace(['§', '¶'], " ").into() };
+    let text = if text.is_ascii() { text } else { text.replace(['§', '¶'], " ").into() };
     let text = deunicode::deunicode_with_tofu_cow(&text, " ");
     let bytes = text.as_bytes();
     let end_of = |start: usize, is_in: fn(&u8) -> bool| start + bytes[start..].iter().take_while(|b| is_in(b)).count();

@@ -110,6 +110,15 @@ pub fn must_close_a_quote(word: &str, may_open_alike: bool) -> bool {
     })
 }
 
+/// Whether it looks like an English possessive, but is `país` or one of its few kin from a Macintosh, after a Spanish word.
+pub fn is_a_spanish_noun(before: &str, word: &str) -> bool {
+    let is_among = |word: &str, all: &str| all.split(' ').any(|it| word.eq_ignore_ascii_case(it));
+    word.trim_end_matches(['.', ':', '?', '!', ')'])
+        .strip_suffix("’s")
+        .is_some_and(|stem| is_among(stem, "pa par an as sol lu"))
+        && is_among(before, "en de del el al un su mi este ese otro nuestro desde hasta para por con y sr. sra.")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

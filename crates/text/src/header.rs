@@ -35,7 +35,7 @@ pub(crate) enum Sealed {
 pub struct Header {
     /// The snapshot whose documents it indexes.
     pub snapshot: u64,
-    /// A hash of all their names, bytes and details, by which any indexer can tell whether it is up to date.
+    /// A hash of all their names, bytes and details, and [`crate::READING`], by which any indexer can tell whether it is up to date.
     pub contents: [u8; 8],
     /// Whether it is for devices that hold no listing. Otherwise documents are numbered by their serials.
     pub has_records: bool,
@@ -94,6 +94,9 @@ pub struct Shelf {
     /// Whether it has the lists of [`Term::described`]. Those that do end with their strangers' titles.
     #[serde(skip)]
     pub(crate) has_prints: bool,
+    /// Whether a sign of no width parts its words. Those where none does end with a [`crate::READING`].
+    #[serde(skip)]
+    pub parts_at_unseen: bool,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -199,8 +202,19 @@ impl Header {
                 let (shelf, rest) = take(&plain)?;
                 let ((serials, strangers), rest) = if is_former { Default::default() } else { take(rest)? };
                 let has_prints = !rest.is_empty();
-                let strangers = Strangers { titles: if has_prints { decode(rest)? } else { Vec::new() }, ..strangers };
-                shelves.push(Shelf { collection, part, salt, is_former, serials, strangers, has_prints, ..shelf });
+                let (titles, reading) = if has_prints { take(rest)? } else { Default::default() };
+                let (strangers, parts_at_unseen) = (Strangers { titles, ..strangers }, reading.is_empty());
+                shelves.push(Shelf {
+                    collection,
+                    part,
+                    salt,
+                    is_former,
+                    serials,
+                    strangers,
+                    has_prints,
+                    parts_at_unseen,
+                    ..shelf
+                });
             }
         }
         Ok(shelves)

@@ -51,9 +51,12 @@ pub use plan::{Address, SearchPlan};
 pub use question::{Label, Question};
 pub use rank::{Doubt, Found, Identity, Ranking};
 pub use text::{Extent, Text};
+pub use words::without_unseen;
 
-/// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
+/// Changes with anything after which a reader would misread the blocks, the stemmer too.
 pub const FORMAT: u8 = 8;
+/// Rises with that, and whenever files are read or cut into words otherwise. An indexer then reads them all anew.
+pub const READING: u8 = 9;
 /// An index of this format is still searched, until an indexer has made it anew.
 const FORMER_FORMAT: u8 = 7;
 

@@ -57,7 +57,8 @@ impl Mention {
 impl Caption {
     /// Of a case as a citation names it. Words that are written out are preferred, since a title has those too.
     fn cited(parties: &str) -> Option<Self> {
-        let words = words::split(parties);
+        let parties = words::without_unseen(parties);
+        let words = words::split(&parties);
         let (first, second) = sides(&words)?;
         let is_short = |word: &Word| word.gap.starts_with(['.', '’', '\'']) || word.before.ends_with(['’', '\'']);
         let is_plain = |word: &Word| word.is_letters() && !words::is_common(&word.text) && word.text != "ex";
@@ -68,7 +69,8 @@ impl Caption {
     /// Those that a title may be cited by. A citation may shorten the first party to any of its words, the second to a
     /// surname, and either to its initials.
     pub fn all_of(title: &str) -> Vec<Self> {
-        let words = words::split(title);
+        let title = words::without_unseen(title);
+        let words = words::split(&title);
         let Some((first, second)) = sides(&words) else { return Vec::new() };
         let before = first.iter().map(|word| word.text.clone()).chain(initials(first));
         let name = leader(second);
@@ -86,7 +88,8 @@ impl Caption {
 
     /// Every word that may stand for one of a title's parties, if it names any.
     pub fn parties_of(title: &str) -> Option<Vec<String>> {
-        let words = words::split(title);
+        let title = words::without_unseen(title);
+        let words = words::split(&title);
         let (first, second) = sides(&words)?;
         Some(words.iter().map(|word| word.text.clone()).chain(initials(first)).chain(initials(second)).collect())
     }

@@ -50,9 +50,11 @@ impl SearchPlan {
     /// With at most `room` blocks. All but a few microseconds of its work are the same for any question.
     pub fn new(shelves: Vec<Shelf>, question: &Question, room: usize) -> Self {
         let is_former = shelves.iter().any(|shelf| shelf.is_former);
-        let doubts_phrase = is_former && question.needs.iter().any(|need| need.kind == Kind::FormerPair(None));
+        let parts_at_unseen = shelves.iter().any(|shelf| shelf.parts_at_unseen);
+        let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen).unwrap_or(&question.needs);
+        let doubts_phrase = is_former && asked.iter().any(|need| need.kind == Kind::FormerPair(None));
         let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
-        let wanted = question.needs.iter().filter_map(in_format).collect_vec();
+        let wanted = asked.iter().filter_map(in_format).collect_vec();
         let pages_of = |kind: Kind| {
             let pages = |shelf: &Shelf| {
                 let of_list = black_box(shelf.pages_of_term(kind.term().unwrap_or(Term(0))));

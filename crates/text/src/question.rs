@@ -24,6 +24,8 @@ const MACHINE_READ: &str = "is:machine-read";
 pub struct Question {
     /// Those that matter most come first, since a search may not have blocks for all.
     pub(crate) needs: Vec<Need>,
+    /// What takes their place [where signs of no width part words](crate::Shelf::parts_at_unseen), if it has any.
+    pub(crate) parted_needs: Option<Vec<Need>>,
     pub(crate) not_understood: Vec<String>,
     /// How the rest of too long a text begins, and whether that is within a phrase.
     pub(crate) rest: Option<(String, bool)>,
@@ -119,7 +121,9 @@ impl Question {
         }
         let is_unknown = |cited: &Cited| !cited.citations().all(Citation::is_known);
         let not_understood = find_typed_citations(text).into_iter().filter(is_unknown).map(|cited| cited.written);
-        Self { not_understood: not_understood.collect(), rest, ..Self::of(needs) }
+        let parted_needs =
+            text.contains(words::is_unseen).then(|| Self::typed(&text.replace(words::is_unseen, " ")).needs);
+        Self { parted_needs, not_understood: not_understood.collect(), rest, ..Self::of(needs) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
@@ -169,7 +173,7 @@ impl Question {
                 None => needs.push(Need { kind, label, weight: 1, marks: 0 }),
             }
         }
-        Self { needs, not_understood: Vec::new(), rest: None }
+        Self { needs, parted_needs: None, not_understood: Vec::new(), rest: None }
     }
 }
 

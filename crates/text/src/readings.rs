@@ -8,7 +8,7 @@ use std::borrow::Cow;
 
 use foldhash::HashSet;
 
-use crate::words::{APOSTROPHES, MOST_CHARACTERS, SOFT_HYPHEN, Word};
+use crate::words::{APOSTROPHES, MOST_CHARACTERS, SOFT_HYPHEN, Word, is_unseen};
 use crate::{asides, pages, statutes};
 
 const HYPHENS: [char; 4] = ['-', '\u{2010}', '\u{2011}', SOFT_HYPHEN];
@@ -166,22 +166,28 @@ enum Break {
     Bracket,
     /// As in `O'Brien` and `Hawaiʻi`.
     Apostrophe,
+    /// Only signs of no width, so that the two look like one word.
+    Unseen,
 }
 
 /// Whether `next` may be the rest of this word, and if so what stands between them.
 fn break_between([word, next]: &[Word; 2]) -> Option<Break> {
-    if word.gap == " " || !word.is_letters() {
+    let has_unseen = !word.gap.is_ascii() && word.gap.contains(is_unseen);
+    let gap = if has_unseen { Cow::Owned(word.gap.replace(is_unseen, "")) } else { word.gap.into() };
+    if has_unseen && gap.trim_matches(SOFT_HYPHEN).is_empty() {
+        return (!word.is_raised && !next.is_raised).then_some(Break::Unseen);
+    } else if gap == " " || !word.is_letters() {
         return None;
     } else if !next.is_letters() {
-        return (word.gap == "]" && without_mark(&next.text) != next.text).then_some(Break::Bracket);
-    } else if matches!(word.gap, "[" | "]" | "[]") {
+        return (gap == "]" && without_mark(&next.text) != next.text).then_some(Break::Bracket);
+    } else if matches!(&*gap, "[" | "]" | "[]") {
         return (next.text != "sic").then_some(Break::Bracket);
-    } else if word.gap.strip_prefix(APOSTROPHES) == Some("") {
+    } else if gap.strip_prefix(APOSTROPHES) == Some("") {
         return (!CONTRACTED.contains(&&*next.text)).then_some(Break::Apostrophe);
     } else if !word.ends_line() {
         return None;
     }
-    match word.gap.trim() {
+    match gap.trim() {
         "-" | "\u{2010}" | "\u{2011}" => Some(Break::Hyphen),
         "\u{ad}" => Some(Break::SoftHyphen),
         "" => Some(Break::Bare),
@@ -221,6 +227,7 @@ fn joins(words: &[Word]) -> Vec<Join> {
         let is_one = whole.contains(&*[start, rest].concat());
         match kind {
             Break::Bracket => Join { is_likely: true, is_in_doubt: start.len().min(rest.len()) > 2 },
+            Break::Unseen => Join { is_likely: words[at].is_european && words[at + 1].is_european, is_in_doubt: true },
             Break::Apostrophe => Join { is_likely: true, is_in_doubt: true },
             Break::Bare if words[at + 1].is_capitalised() => Join { is_likely: false, is_in_doubt: is_one },
             _ if words[at + 1].is_capitalised() => Join { is_likely: false, is_in_doubt: true },

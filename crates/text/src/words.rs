@@ -1,5 +1,6 @@
 //! Cuts text into words, and stems them.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -31,6 +32,8 @@ pub struct Word<'a> {
     /// Where in `text` its first capital was.
     pub capital_at: Option<usize>,
     pub is_raised: bool,
+    /// See [`is_european`].
+    pub is_european: bool,
 }
 
 impl Word<'_> {
@@ -63,6 +66,35 @@ fn has_line_end(gap: &str) -> bool {
     gap.bytes().any(|byte| matches!(byte, b'\n' | b'\r' | b'\x0c'))
 }
 
+/// Spaces and joiners of no width, and the marks of a text's direction.
+pub fn is_unseen(sign: char) -> bool {
+    matches!(sign, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{61c}' | '\u{feff}')
+}
+
+/// Whether it is a digit, or a Latin, Greek or Cyrillic letter. In Thai and in Persian, an unseen sign parts two words.
+pub fn is_european(letter: char) -> bool {
+    letter.is_alphanumeric() && matches!(letter, ..'\u{530}' | '\u{1e00}'..'\u{2000}')
+}
+
+/// Without the unseen signs within its words. One stays between a small letter and a capital, which may begin another.
+pub fn without_unseen(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() || !text.contains(is_unseen) {
+        return text.into();
+    }
+    let (mut kept, takes_no_room) = (String::new(), |sign| is_unseen(sign) || sign == SOFT_HYPHEN);
+    for (at, sign) in text.char_indices() {
+        let is_within = |last: char| {
+            let next = text[at..].chars().take(MOST_CHARACTERS).find(|&next| !takes_no_room(next));
+            is_european(last)
+                && next.is_some_and(|next| is_european(next) && !(last.is_lowercase() && next.is_uppercase()))
+        };
+        if !(takes_no_room(sign) && kept.ends_with(is_within)) {
+            kept.push(sign);
+        }
+    }
+    kept.into()
+}
+
 /// Chinese and Japanese have no spaces. So each of their letters counts as a word, and their words are found as phrases.
 fn is_unspaced(letter: char) -> bool {
     matches!(letter, '\u{3040}'..='\u{30ff}' | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
@@ -84,7 +116,15 @@ pub fn split(text: &str) -> Vec<Word<'_>> {
             if is_alone || !(is_open && words.last().is_some_and(|word| word.is_raised == is_raised)) {
                 let before = &text[words.last().map_or(0, |word| word.range.end.min(at))..at];
                 words.last_mut().into_iter().for_each(|word| word.gap = before);
-                words.push(Word { text: String::new(), range: at..end, before, gap: "", capital_at: None, is_raised });
+                words.push(Word {
+                    text: String::new(),
+                    range: at..end,
+                    before,
+                    gap: "",
+                    capital_at: None,
+                    is_raised,
+                    is_european: is_european(character),
+                });
                 (is_open, length) = (true, 0);
             }
             let word = words.last_mut().expect("one is open");

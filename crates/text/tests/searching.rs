@@ -497,7 +497,7 @@ fn an_index_of_the_former_format_is_searched_and_vouches_for_no_phrase_that_it_c
     let parts = stored["parts"].as_array().unwrap().iter().map(|it| it.as_array().unwrap().iter().map(bytes).collect());
     let header = Header::open(&bytes(&stored["header"]), &ALL_KEYS).unwrap();
     let (shelf, index) = (opinions(), Index { header, parts: parts.collect(), contents: Vec::new() });
-    assert!(index.header.is_former);
+    assert!(index.header.is_former && index.shelves(EVERYBODY, &ALL_KEYS).unwrap()[0].parts_at_unseen);
     assert_eq!(shelf.search(&index, "deportation"), ["brief"]);
     assert_eq!(shelf.search(&index, "\"right of counsel\""), ["strickland"]);
     assert_eq!(shelf.case_of(&index, "466 U.S. 668"), Some(("strickland", Identity::Given)));
@@ -682,10 +682,78 @@ fn a_macintosh_accent_does_not_pass_for_the_end_of_a_quote_that_never_began() {
 }
 
 #[test]
+fn a_macintosh_accent_does_not_pass_for_a_possessive_after_a_spanish_word() {
+    let is_garbled = |file: &[u8]| lanternfold_text::decode(file).unwrap().garbled_word().is_some();
+    assert!(is_garbled(b"Vive en Par\x92s\r") && is_garbled(b"Sale del pa\x92s.\r"), "it was misread in silence");
+    assert!(!is_garbled(b"It is Sol\x92s, or my pa\x92s\r") && !is_garbled(b"Juan de Soto\x92s en McDonald\x92s\r"));
+}
+
+#[test]
 #[should_panic = "it was misread in silence"]
 fn known_bug_1118_a_macintosh_accent_passes_for_an_apostrophe() {
-    let decoded = lanternfold_text::decode(b"Vive en Par\x92s\r").unwrap();
-    assert!(decoded.text.contains("París") || decoded.garbled_word().is_some(), "it was misread in silence");
+    let decoded = lanternfold_text::decode(b"We met Sol\x92s\r").unwrap();
+    assert!(decoded.text.contains("Solís") || decoded.garbled_word().is_some(), "it was misread in silence");
+}
+
+#[test]
+fn signs_of_no_width_split_no_word_and_lose_none() {
+    for unseen in ["\u{ad}", "\u{200b}", "\u{200c}", "\u{200d}", "\u{2060}", "\u{feff}", "\u{200e}", "\u{ad}\u{200b}"] {
+        let (clean, text) = ("wrongful eviction of 1983", "wrong|ful e|vic|tion of 19|83".replace('|', unseen));
+        let mut shelf = Shelf::default();
+        shelf.put("clean", clean);
+        shelf.put("pasted", &text);
+        let index = shelf.index(LAYOUT);
+        for typed in [clean, &text] {
+            assert_eq!(shelf.search(&index, &format!("\"{typed}\"")), ["clean", "pasted"], "{unseen:?}");
+            assert_eq!(find_phrase(&text, typed).len(), 1);
+        }
+        let mut name = Vec::new();
+        lanternfold_text::split_name(&format!("Casta{unseen}ñeda"), |word, _| name.push(word.to_owned()));
+        assert_eq!(name, ["castaneda"], "{unseen:?}");
+        shelf.put_case("ruling", "Castañeda v. Partida", 2011, &[], "Reversed.");
+        shelf.put("brief", &format!("See Casta{unseen}ñeda v. Par{unseen}tida, 565 U. S. 1 (2011)."));
+        assert_eq!(citing(&shelf, "ruling", None), ["brief"], "{unseen:?}");
+    }
+    let mut shelf = Shelf::default();
+    shelf.put("parted", "Smith\u{200b}Jones ผม\u{200b}มา\u{200b}จาก\u{200b}ไทย\u{200b}เอง");
+    for typed in ["Jones", "\"Smith Jones\"", "มา", "\"มา\u{200b}จาก\u{200b}ไทย\u{200b}เอง\""]
+    {
+        assert_eq!(shelf.search(&shelf.index(LAYOUT), typed), ["parted"], "{typed}");
+    }
+}
+
+#[test]
+fn an_index_in_which_signs_of_no_width_part_words_is_asked_for_the_parts() {
+    let mut shelf = Shelf::default();
+    shelf.put("pasted", "An evic tion notice.");
+    let (index, question) = (shelf.index(LAYOUT), Question::typed("\"evic\u{200b}tion notice\""));
+    for parts_at_unseen in [false, true] {
+        let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
+        assert!(!std::mem::replace(&mut shelves[0].parts_at_unseen, parts_at_unseen));
+        let found = index.rank(&SearchPlan::new(shelves, &question, BLOCKS_PER_SEARCH)).unwrap().found;
+        assert_eq!(found.iter().any(|it| it.doubt.is_none()), parts_at_unseen);
+    }
+}
+
+fn is_a_citer(text: &str) -> bool {
+    let mut shelf = Shelf::default();
+    shelf.put_case("ruling", "Cavazos v. Whitmore", 2011, &[], "Reversed.");
+    shelf.put("brief", text);
+    citing(&shelf, "ruling", None) == ["brief"]
+}
+
+#[test]
+#[should_panic = "it is not listed"]
+fn known_bug_1107_a_name_is_broken_without_a_hyphen() {
+    assert!(is_a_citer("See Cavazos v. Whit-\nmore, 565 U. S. 1 (2011)."));
+    assert!(is_a_citer("See Cavazos v. Whit\nmore, 565 U. S. 1 (2011)."), "it is not listed");
+}
+
+#[test]
+#[should_panic = "it is not listed"]
+fn known_bug_1107_a_dash_stands_for_a_blank_page() {
+    assert!(is_a_citer("See Cavazos v. Whitmore, 565 U. S. ___ (2011)."));
+    assert!(is_a_citer("See Cavazos v. Whitmore, 565 U. S. — (2011)."), "it is not listed");
 }
 
 #[test]

@@ -238,3 +238,8 @@ test("Find follows the body, and the footnotes, across pages and marks", async (
   assert.deepEqual(await found("559 U.S."), ["559 U. S.", "559 U. S."]);
   assert.deepEqual(await found("assistance of the"), []);
 });
+
+test("Find sees a word through signs of no width", async () => {
+  const { matcher } = readingOf(["An eviction, an evic\u200btion and an e\u200d\u2060viction."]);
+  assert.equal((await matcher.find("eviction", async () => undefined)).all.length, 3);
+});

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use html5gum::StartTag;
 use simplecss::Declaration;
 
-use super::selectors::{Children, Family, Passed};
-use super::sheets::{Sheets, declarations, hides};
+use super::selectors::{Children, Family, Part, Passed};
+use super::sheets::{GIVERS_OF_ROOM, Sheets, declarations, hides};
 use super::{BLOCKS, is_one_of};
 use crate::pictures;
 use crate::prose::Look;
 use crate::signs::SignFont;
 
-const UNSEEN: &str = "datalist desc metadata annotation noembed noframes script style template title xml";
+pub const UNSEEN: &str = "datalist desc metadata annotation noembed noframes script style template title xml";
 /// They have no end.
 const EMPTY: &str = "area base br col embed frame hr img input link meta param source track wbr";
 /// A tag of the first kind ends an open element of the second, unless one of the third was opened since.
@@ -33,12 +33,16 @@ const MOST_DEPTH: usize = 512;
 pub struct Element {
     pub name: String,
     attributes: BTreeMap<String, String>,
-    /// In small letters.
+    /// In small letters, but for `content`.
     style: BTreeMap<String, String>,
     /// Whether it is hidden if the rules that perhaps apply to it do so.
     may_be_hidden: bool,
     /// Neither it nor anything within it is laid out.
     pub is_gone: bool,
+    /// It is within a box that has no room for anything, or is one.
+    pub has_no_room: bool,
+    /// Whether it would be hidden if it had room.
+    is_veiled: bool,
     /// It is a box of its own, whose words do not run into its neighbours'.
     pub is_apart: bool,
     pub look: Look,
@@ -76,6 +80,29 @@ impl Element {
 
     pub fn is_empty(&self) -> bool {
         is_one_of(EMPTY, &self.name)
+    }
+
+    pub fn is_list(&self) -> bool {
+        is_one_of("ol ul menu", &self.name)
+    }
+
+    /// Whether it is a block of no height or no width, which cuts off what it holds.
+    fn is_shut(&self, is_an_item: bool) -> bool {
+        let is_nought = |name| self.style(name).and_then(pictures::points) == Some(0.0);
+        let cuts = |name| self.style(name).is_some_and(|it| is_one_of("hidden clip", it));
+        // An item may grow from nothing.
+        let is_shut = |[side, most, overflow]: [&'static str; 3]| {
+            (is_nought(most) || is_nought(side) && !is_an_item) && (cuts(overflow) || cuts("overflow"))
+        };
+        let gives_room = |(name, value): (&String, &String)| {
+            GIVERS_OF_ROOM.iter().any(|own| name.starts_with(own)) && !is_one_of("0 0px none", value)
+        };
+        let is_a_block = self.style("display").map_or(is_one_of(BLOCKS, &self.name) && self.name != "table", |it| {
+            is_one_of("block inline-block flex grid flow-root list-item", it)
+        });
+        [["height", "max-height", "overflow-y"], ["width", "max-width", "overflow-x"]].into_iter().any(is_shut)
+            && is_a_block
+            && !self.style.iter().any(gives_room)
     }
 
     /// By how many points it is moved up within its line.
@@ -116,10 +143,14 @@ impl Element {
         let is_nought = |name| self.style(name).and_then(pictures::points) == Some(0.0);
         let is_faded = is_one_of("font span", &self.name) && (is_nought("opacity") || is_nought("font-size"));
         let has_line = self.style("text-decoration").map(|lines| lines.split(' ').any(|line| line == "line-through"));
+        self.is_veiled = self.is_gone
+            || is_invisible.unwrap_or(parent.is_some_and(|it| it.is_veiled))
+            || ink.is_some() && ink == self.style("background");
+        let may_escape = self.style("position").is_some_and(|it| hides("position", it));
+        self.has_no_room =
+            parent.is_some_and(|it| it.has_no_room) && !may_escape || can_hide && self.is_shut(is_an_item);
         self.look = Look {
-            is_hidden: self.is_gone
-                || is_invisible.unwrap_or(outer.is_hidden)
-                || ink.is_some() && ink == self.style("background"),
+            is_hidden: self.is_veiled || self.has_no_room,
             may_be_hidden: outer.may_be_hidden || self.may_be_hidden && can_hide || is_faded,
             is_struck: outer.is_struck || has_line.unwrap_or(is_one_of("del s strike", &self.name)),
             is_raised: outer.is_raised || self.name == "sup" || self.style("vertical-align") == Some("super"),
@@ -184,12 +215,25 @@ impl<'a> Elements<'a> {
         family.namesakes = *self.names.entry(element.name.clone()).or_insert(count);
         (family.depth, family.links) = (self.open.len() as u16, self.sheets.selectors.links_of(&passed));
 
-        let (style, hiding) = (self.style(&element, &passed, true), self.style(&element, &passed, false));
+        let (style, hiding) = (self.style(&element, &passed, None, true), self.style(&element, &passed, None, false));
         let may_be_hidden = ["display", "visibility"].into_iter().any(|name| {
             let is_closed = name == "display" && element.get("hidden").is_some();
             hiding.get(name) != style.get(name) && hiding.get(name).map_or(is_closed, |value| hides(name, value))
         }) || is_put_away(&hiding) && !is_put_away(&style);
         self.reopen([Element { style, may_be_hidden, passed, ..element }].into_iter());
+    }
+
+    /// What the sheets add to the innermost, as if it were one more element within it. And whether they only perhaps do.
+    pub fn part(&self, part: Part) -> Option<(Element, bool)> {
+        let own = self.open.last().filter(|own| self.sheets.has_content && !own.is_gone && !own.is_empty())?;
+        let has_content =
+            |style: &BTreeMap<String, String>| style.get("content").is_some_and(|it| !is_one_of("none normal", it));
+        let styles =
+            [true, false].into_iter().map(|is_shown| (self.style(own, &own.passed, Some(part), is_shown), !is_shown));
+        let (style, is_in_doubt) = styles.into_iter().find(|(style, _)| has_content(style))?;
+        let mut element = Element { style, ..Element::default() };
+        element.inherit(Some(own));
+        (!element.is_gone).then_some((element, is_in_doubt))
     }
 
     /// Notes that the innermost has letters or spaces of its own.
@@ -200,9 +244,15 @@ impl<'a> Elements<'a> {
     }
 
     /// `is_shown` is as for [`Sheets::declarations`].
-    fn style(&self, element: &Element, passed: &Passed, is_shown: bool) -> BTreeMap<String, String> {
-        let own = declarations(element.get("style").unwrap_or_default());
-        let mut all = Vec::from_iter(self.sheets.declarations(passed, is_shown).chain(own));
+    fn style(
+        &self,
+        element: &Element,
+        passed: &Passed,
+        part: Option<Part>,
+        is_shown: bool,
+    ) -> BTreeMap<String, String> {
+        let own = declarations(element.get("style").filter(|_| part.is_none()).unwrap_or_default());
+        let mut all = Vec::from_iter(self.sheets.declarations(passed, part, is_shown).chain(own));
         all.sort_by_key(|declaration| declaration.important);
         let style = all.iter().map(|Declaration { name, value, .. }| {
             let name = name.to_ascii_lowercase();
@@ -212,7 +262,7 @@ impl<'a> Elements<'a> {
                 "background-color" => "background",
                 name => name,
             };
-            (short.into(), value.to_ascii_lowercase())
+            (short.into(), if short == "content" { String::from(*value) } else { value.to_ascii_lowercase() })
         });
         style.collect()
     }

@@ -1,5 +1,6 @@
 //! Web pages, and the fragments of them that courts' sites and mail programs save.
 
+mod counters;
 mod elements;
 mod selectors;
 mod sheets;
@@ -9,8 +10,9 @@ use std::borrow::Cow;
 use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
 use mail_parser::decoders::base64::base64_decode;
 
-use self::elements::{Element, Elements};
-use self::selectors::{Family, Truth};
+use self::counters::{Counters, Generated, LIST_ITEM, changes};
+use self::elements::{Element, Elements, UNSEEN};
+use self::selectors::{Family, Part, Truth};
 use self::sheets::Sheets;
 pub use self::sheets::declarations;
 use crate::prose::{Gap, Look, Prose};
@@ -25,9 +27,14 @@ const RAW: &str = "iframe noscript script style textarea title";
 /// A picture of unknown size is taken for an ornament if it is called one of these.
 const ORNAMENTS: &str = "arrow avatar badge banner bullet button crest icon logo pixel seal signature spacer .svg";
 
+/// Styles of lists that count, apart from those whose names begin with `decimal`, `lower` or `upper`.
+const FOREIGN_NUMBERS: &str =
+    "arabic-indic armenian cjk-decimal cjk-ideographic devanagari georgian hebrew persian thai";
+
 struct Reader<'a> {
     prose: &'a mut Prose,
     elements: Elements<'a>,
+    counters: Counters,
     /// A mail's pictures are judged as its attachments.
     is_mail: bool,
     /// What stands before the next words, which may be in a paragraph within their item.
@@ -143,7 +150,8 @@ pub fn read_text(page: &str, prose: &mut Prose, is_mail: bool) {
 
 /// Returns [`Elements::families`].
 fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -> Vec<Family> {
-    let mut reader = Reader { prose, elements, is_mail, number: None, options: Vec::new() };
+    let mut reader =
+        Reader { prose, elements, counters: Counters::default(), is_mail, number: None, options: Vec::new() };
     for token in tokens(page) {
         match token {
             Token::String(text) => reader.text(&String::from_utf8_lossy(&text)),
@@ -153,8 +161,9 @@ fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -
         }
     }
     // Where it was never closed, a browser may have guessed at its end.
-    let is_cut =
-        reader.elements.open.iter().find(|open| open.is_gone).is_some_and(|it| !is_one_of("p li dd dt", &it.name));
+    let hidden = reader.elements.open.iter().find(|open| open.is_gone || open.has_no_room);
+    let is_cut = hidden.is_some_and(|it| !is_one_of("p li dd dt", &it.name));
+    reader.add_ends(0);
     let families = reader.elements.families;
     prose.look = Look::default();
     if is_cut {
@@ -166,6 +175,9 @@ fn read_with(elements: Elements, page: &str, prose: &mut Prose, is_mail: bool) -
 impl Reader<'_> {
     fn text(&mut self, text: &str) {
         self.elements.note_text();
+        if self.prose.look.is_hidden && !text.trim().is_empty() && self.elements.find(UNSEEN, "").is_none() {
+            self.prose.hidden_stretches += 1;
+        }
         let within = self.elements.find("select iframe pre textarea", "").map(|at| &*self.elements.open[at].name);
         match (within, self.options.last_mut()) {
             (Some("select"), Some((entry, _))) => *entry += text,
@@ -198,7 +210,9 @@ impl Reader<'_> {
         self.elements.push(tag);
         self.prose.look = self.elements.look();
         if !self.elements.is_gone() {
+            self.counters.count(&self.elements.open[depth], depth);
             self.show(depth);
+            self.add(Part::Before);
         }
         let element = &self.elements.open[depth];
         if tag.self_closing && !is_one_of(RAW, &element.name) || element.is_empty() {
@@ -231,14 +245,69 @@ impl Reader<'_> {
                 let what = if name == "img" { "picture" } else { "embedded file" };
                 self.write(|prose| prose.unread(what));
             }
+            // Mail programs and social sites show an emoji as a picture of it.
+            "img" if let Some(emoji) = element.get("alt").filter(|alt| signs::is_emoji(alt)).map(String::from) => {
+                self.write(|prose| prose.plain_words(&emoji));
+            }
             name if is_block(element) => {
                 self.prose.gap(Gap::Paragraph);
-                if name == "li" {
+                if name == "li" || element.style("display") == Some(LIST_ITEM) {
                     self.number = self.count_item(at);
+                    self.add(Part::Marker);
                 }
             }
             _ => {}
         }
+    }
+
+    /// What the sheets add to the innermost element.
+    fn add(&mut self, part: Part) {
+        let Some((added, is_in_doubt)) = self.elements.part(part) else { return };
+        let open = &self.elements.open;
+        let own = &open[open.len() - 1];
+        if part == Part::Marker {
+            if own.style("display").is_some_and(|it| it != LIST_ITEM) {
+                return;
+            }
+            self.number = None;
+        } else if !is_in_doubt {
+            self.counters.count(&added, open.len());
+        }
+        let generated = self.counters.generate(added.style("content").unwrap_or_default(), open);
+        let Some(Generated { text, has_number }) = generated.filter(|_| !added.look.is_hidden) else { return };
+        // Words that lie apart, are faint or have a font of their own are tips, icons and signals to scripts.
+        let is_set = |name| added.style(name).is_some_and(|it| !is_one_of("static relative inherit", it));
+        if !has_number && (is_in_doubt || ["position", "opacity", "font-family"].into_iter().any(is_set)) {
+            return;
+        }
+        let text = text.filter(|_| !is_in_doubt);
+        if part == Part::Marker || part == Part::Before && own.name == "li" && self.number.is_none() {
+            return self.number = Some(text);
+        }
+        // A margin usually parts it from the element's own words.
+        let is_apart = !added.look.is_raised && text.as_ref().is_none_or(|it| it.contains(char::is_alphanumeric));
+        let (gap, outer) = (if is_apart { Gap::Space } else { Gap::None }, self.prose.look);
+        self.write(|prose| {
+            prose.gap(gap);
+            prose.look = added.look;
+            match text {
+                Some(text) => prose.plain_words(&text),
+                None => prose.unread("number"),
+            }
+            prose.look = outer;
+            prose.gap(gap);
+        });
+    }
+
+    /// What the sheets add after the open elements from this place on, the innermost first.
+    fn add_ends(&mut self, depth: usize) {
+        let mut closed = Vec::new();
+        while self.elements.open.len() > depth {
+            self.prose.look = self.elements.look();
+            self.add(Part::After);
+            closed.extend(self.elements.open.pop());
+        }
+        self.elements.open.extend(closed.into_iter().rev());
     }
 
     fn may_have_words(&self, element: &Element) -> bool {
@@ -264,21 +333,34 @@ impl Reader<'_> {
 
     /// `None` unless it is in a numbered list. Within that, `None` if its number cannot be worked out.
     fn count_item(&mut self, at: usize) -> Option<Option<String>> {
-        let list = self.elements.find("ol", "ul menu")?;
+        let list = self.elements.find("ol ul menu", "").filter(|&list| list < at).or(at.checked_sub(1))?;
         let [list, item] = self.elements.open.get_disjoint_mut([list, at]).ok()?;
+        item.style("display").is_none_or(|it| it == LIST_ITEM).then_some(())?;
         let number = |element: &Element, key| element.get(key).and_then(|value| value.trim().parse::<u32>().ok());
-        let step = if list.get("reversed").is_some() { -1 } else { 1 };
-        let first = number(list, "start").or((step == 1).then_some(1));
-        list.count = number(item, "value").or(list.count.map_or(first, |last| last.checked_add_signed(step)));
-        let style = [&*item, list].into_iter().find_map(|it| it.style("list-style").or(it.get("type")));
-        let style = style.and_then(|style| style.split(' ').find(|word| !word.ends_with("side"))).unwrap_or("1");
-        if is_one_of("none disc circle square", style) || item.style("display").is_some_and(|it| it != "list-item") {
-            return None;
-        }
-        Some(
-            list.count
-                .and_then(|count| Some(numerals::spelled_in_columns(count, numerals::beginning_with(style))? + ".")),
-        )
+        let styled = |element: &Element, property, usual| {
+            changes(element, property, usual).find(|it| it.0 == LIST_ITEM).map(|it| it.1)
+        };
+        let step = styled(item, "counter-increment", 1).unwrap_or(if list.get("reversed").is_some() { -1 } else { 1 });
+        let first = match styled(list, "counter-reset", 0) {
+            Some(before) => before.saturating_add(step).try_into().ok(),
+            None => number(list, "start").or(step.try_into().ok()),
+        };
+        let own = styled(item, "counter-set", 0).and_then(|own| own.try_into().ok()).or(number(item, "value"));
+        list.count = own.or(list.count.map_or(first, |last| last.checked_add_signed(step)));
+        let is_ordered = list.name == "ol";
+        let style =
+            [&*item, list].into_iter().find_map(|it| it.style("list-style").or(it.get("type").filter(|_| is_ordered)));
+        let style = style.and_then(|style| style.split(' ').find(|word| !word.ends_with("side")));
+        let style = style.or(is_ordered.then_some("1"))?;
+        let format = numerals::beginning_with(style);
+        let has_numbers = match is_ordered {
+            true => !is_one_of("none disc circle square", style),
+            false => {
+                ["decimal", "lower-", "upper-"].iter().any(|start| style.starts_with(start))
+                    || is_one_of(FOREIGN_NUMBERS, style)
+            }
+        };
+        has_numbers.then(|| list.count.and_then(|count| Some(numerals::spelled_in_columns(count, format)? + ".")))
     }
 
     fn end(&mut self, name: &str) {
@@ -298,6 +380,7 @@ impl Reader<'_> {
     }
 
     fn close_to(&mut self, depth: usize) {
+        self.add_ends(depth);
         let closed = self.elements.open.split_off(depth);
         let is_cell = closed.iter().any(|it| is_one_of("td th", &it.name));
         for element in closed.iter().rev().filter(|element| !element.is_gone) {
@@ -317,7 +400,7 @@ impl Reader<'_> {
                     }
                 }
                 name if is_block(element) => {
-                    self.number.take_if(|_| name == "li");
+                    self.number.take_if(|_| name == "li" || element.style("display") == Some(LIST_ITEM));
                     self.prose.gap(Gap::Paragraph);
                 }
                 _ => {}

@@ -48,6 +48,16 @@ pub struct Selector {
     pub specificity: u64,
     /// It picks its elements by a name or an attribute, and so not all of a page.
     pub is_narrow: bool,
+    /// It is for this part of its elements, and not for them.
+    pub part: Option<Part>,
+}
+
+/// What a sheet can add to an element.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Marker,
+    Before,
+    After,
 }
 
 /// The steps that some elements have passed.
@@ -79,6 +89,7 @@ pub struct Family {
 
 enum Test {
     Fixed(Truth),
+    Part(Part),
     Name(String),
     /// A name, the sign before `=` or that itself, a value, and whether capitals count.
     Attribute(String, Option<char>, String, bool),
@@ -203,6 +214,7 @@ impl Selectors {
             if rest.is_empty() || rest.starts_with([',', ')']) {
                 return Some(Selector { specificity, ..selector });
             }
+            selector.part.is_none().then_some(())?;
             relative = Some(Test::Relative(sign(rest), selector.last_step));
         }
     }
@@ -218,10 +230,11 @@ impl Selectors {
         }
         tests.first()?;
         let is_narrow = tests.iter().any(|test| matches!(test, Test::Name(_) | Test::Attribute(..)));
+        let part = tests.iter().find_map(|test| if let Test::Part(part) = test { Some(*part) } else { None });
         tests.extend(relative);
         self.steps.push(tests);
         *rest = rest.trim_start();
-        Some(Selector { last_step: self.steps.len() - 1, specificity, is_narrow })
+        Some(Selector { last_step: self.steps.len() - 1, specificity, is_narrow, part })
     }
 
     /// What follows `:has(`, and its specificity.
@@ -274,10 +287,12 @@ impl Selectors {
                 return Some((if name == "not" { Test::None(list) } else { Test::Any(list) }, weight.unwrap_or(0)));
             }
             let argument = bracketed(rest)?;
-            let test = if is_part || name.starts_with('-') || is_one_of(NEVER, &name) {
-                Test::Fixed(Truth::No)
-            } else {
-                state(&name, argument)
+            let test = match &*name {
+                "marker" if nesting == 0 && is_part => Test::Part(Part::Marker),
+                "before" if nesting == 0 => Test::Part(Part::Before),
+                "after" if nesting == 0 => Test::Part(Part::After),
+                _ if is_part || name.starts_with('-') || is_one_of(NEVER, &name) => Test::Fixed(Truth::No),
+                _ => state(&name, argument),
             };
             (test, of_class)
         } else {
@@ -302,6 +317,7 @@ impl Test {
         let any = |list: &[Selector]| list.iter().map(|&it| passed.has(it)).max().unwrap_or_default();
         match *self {
             Self::Fixed(truth) => truth,
+            Self::Part(_) => Truth::Yes,
             Self::Name(ref name) => Truth::of(element.name.eq_ignore_ascii_case(name)),
             Self::Attribute(ref name, sign, ref wanted, is_exact) => {
                 Truth::of(element.get(name).is_some_and(|value| {

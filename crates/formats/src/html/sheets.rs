@@ -5,12 +5,15 @@ use std::rc::Rc;
 use simplecss::{Declaration, DeclarationTokenizer};
 
 use super::is_one_of;
-use super::selectors::{Passed, Selector, Selectors, Truth};
+use super::selectors::{Part, Passed, Selector, Selectors, Truth};
 use crate::pictures;
 
 const PROPERTIES: &str = "display visibility text-decoration text-decoration-line vertical-align font-family \
     list-style list-style-type width height color background background-color position left clip opacity top bottom float \
-    right inset transform margin-left padding-left";
+    right inset transform margin-left padding-left content counter-reset counter-increment counter-set \
+    overflow overflow-x overflow-y max-height max-width";
+/// What may give a box more room than its height or its width says. Properties that begin so matter too.
+pub const GIVERS_OF_ROOM: [&str; 5] = ["padding", "min-", "flex", "animation", "aspect-ratio"];
 /// The screen, in pixels.
 const SIDES: [(&str, f64); 2] = [("width", 1280.0), ("height", 800.0)];
 const OF_THE_SCREEN: &str =
@@ -31,6 +34,8 @@ pub struct Sheets {
     rules: Vec<Rule>,
     /// Their names, the weakest first.
     layers: Vec<String>,
+    /// Whether any rule has `content`.
+    pub has_content: bool,
 }
 
 struct Rule {
@@ -106,25 +111,44 @@ impl Sheets {
         let layers =
             statements.clone().filter_map(|it| it.trim().strip_prefix("@layer")).filter(|_| block.layer.is_none());
         layers.flat_map(|names| names.split(',')).for_each(|name| _ = self.layer(name.trim()));
-        let matters = |one: &&str| declarations(one).any(|it| is_one_of(PROPERTIES, it.name));
+        let matters = |one: &&str| {
+            declarations(one).any(|it| {
+                // A font of icons has thousands of these rules, each with a letter for private use.
+                let is_an_icon =
+                    it.value.len() == 7 && matches!(it.value.get(1..3), Some("\\e" | "\\f" | "\\E" | "\\F"));
+                is_one_of(PROPERTIES, it.name) && !is_an_icon
+                    || GIVERS_OF_ROOM.iter().any(|own| it.name.starts_with(own))
+            })
+        };
         let kept = Vec::from_iter(statements.filter(matters)).join(";");
         if let Some(selectors) = block.selectors.as_ref().filter(|_| !kept.is_empty()) {
             let (selectors, layer) = (self.selectors.add(selectors), block.layer.unwrap_or(usize::MAX));
+            self.has_content |= declarations(&kept).any(|it| is_one_of("content", it.name));
             self.rules.push(Rule { selectors, holds: block.holds, layer, declarations: kept });
         }
     }
 
-    /// Those for an element, the weakest first. Of a rule that perhaps applies, only what shows words counts if they are to be
+    /// Those for an element or a part of it, the weakest first. Of a rule that perhaps applies, only what shows words counts if they are to be
     /// taken as shown, and otherwise only what hides them.
-    pub fn declarations(&self, passed: &Passed, is_shown: bool) -> impl Iterator<Item = Declaration<'_>> {
+    pub fn declarations(
+        &self,
+        passed: &Passed,
+        part: Option<Part>,
+        is_shown: bool,
+    ) -> impl Iterator<Item = Declaration<'_>> {
         let applying = self.rules.iter().filter_map(|rule| {
-            let each = rule.selectors.iter().map(|&it| (passed.has(it), it.specificity, it.is_narrow));
+            let each = rule
+                .selectors
+                .iter()
+                .filter(|it| it.part == part)
+                .map(|&it| (passed.has(it), it.specificity, it.is_narrow));
             let (truth, specificity, is_narrow) = each.max()?;
             // A test that is not known may pass for every element of a page, which must not all be in doubt.
             let is_shown = is_shown || truth == Truth::Perhaps && !is_narrow;
             let counts = move |it: &Declaration| {
                 truth.min(rule.holds) == Truth::Yes
-                    || is_one_of("display visibility position left clip", it.name)
+                    || !is_shown && is_one_of("content", it.name)
+                    || is_one_of("display visibility position left clip max-height max-width", it.name)
                         && hides(it.name, it.value) != is_shown
             };
             // Among important ones, the order of the layers is reversed.
@@ -142,6 +166,7 @@ impl Sheets {
 pub fn hides(name: &str, value: &str) -> bool {
     match &*name.to_ascii_lowercase() {
         "position" => is_one_of("absolute fixed", value),
+        "max-height" | "max-width" => pictures::points(value) == Some(0.0),
         "left" => pictures::points(value).is_some_and(|points| points <= OFF_THE_SCREEN_POINTS),
         "clip" => value.strip_prefix("rect(").is_some_and(|sides| {
             let mut sides = sides.split([',', ' ', ')']).filter(|side| !side.is_empty());

@@ -60,3 +60,19 @@ fn what_is_raised_together_stays_raised_only_if_it_is_all_numbers() {
         assert_eq!(line(format!("<p>{written}")), read);
     }
 }
+
+#[test]
+fn an_emoji_is_read_once_however_its_file_keeps_it() {
+    let both = |kind: &str, new: &str, old: &str| {
+        format!(
+            r#"<AlternateContent><Choice Requires="{kind}">{new}</Choice><Fallback>{old}</Fallback></AlternateContent>"#
+        )
+    };
+    let fonts = both("w16se", r#"<rFonts ascii="Segoe UI Emoji"/>"#, r#"<rFonts ascii="Segoe UI Emoji"/>"#);
+    let sign = r#"<w16se:symEx w16se:font="Segoe UI Emoji" w16se:char="1F44D"/>"#;
+    for emoji in [both("w16se", sign, "<t>👍</t>"), sign.into(), both("w99", "<w99:sign/>", "<t>👍</t>")] {
+        assert_eq!(line(docx(&format!("<p>{}<r><rPr>{fonts}</rPr>{emoji}</r></p>", run("Agreed ")), "")), "Agreed 👍");
+        assert_eq!(line(docx(&format!("<p><r><rPr><vanish/></rPr>{emoji}</r></p>"), "")), "");
+    }
+    assert_eq!(line("<p>Agreed <img src=a.png width=16 alt=👍><img src=logo.png alt=Logo>"), "Agreed 👍");
+}

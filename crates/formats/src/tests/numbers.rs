@@ -56,3 +56,58 @@ fn notes_count_as_their_section_says() {
         assert_eq!(line(file), "[7] [i] [*]");
     }
 }
+
+#[test]
+fn numbers_that_a_style_sheet_makes_are_read() {
+    let items = "<ol><li>Rent<ol><li>May<li>June</ol><li><p>Heat</ol>";
+    for (sheet, body, expected) in [
+        (
+            r#"ol{list-style:none;counter-reset:n} li{counter-increment:n} li:before{content:"" counters(n,".") ") "}"#,
+            items,
+            "1) Rent 1.1) May 1.2) June 2) Heat",
+        ),
+        (
+            r#"li::marker{content:"(" counter(list-item,lower-roman) ")"}"#,
+            items,
+            "(i) Rent (i) May (ii) June (ii) Heat",
+        ),
+        ("ol{counter-reset:list-item 6}", "<ol><li>Rent</ol>", "7. Rent"),
+        ("ul{list-style:upper-alpha}", "<ul><li>Rent<li>Heat</ul>", "A. Rent B. Heat"),
+        ("p{display:list-item;list-style:decimal}", "<div><p>Rent<p>Heat</div>", "1. Rent 2. Heat"),
+        (
+            r"body{counter-reset:p 11} p::before{counter-increment:p;content:'\b6  ' counter(p)}",
+            "<p>5 days<p hidden>x<p>Heat",
+            "¶ 12 5 days ¶ 13 Heat",
+        ),
+        ("i::after{counter-increment:n;content:counter(n);vertical-align:super}", "1983<i></i>.", "1983¹."),
+        ("p::before{content:attr(data-n) '.'} b::before{content:'$'}", "<p data-n=4>Pay <b>5</b>", "4. Pay $5"),
+        (r"li::before{content:'\25cf  '} p::after{content:''} i:before{content:'\f101'}", "<ul><li><p><i>A</ul>", "A"),
+        ("p::after{content:'Tip';opacity:0} p::before{content:'wide';display:none}", "<p>Rent", "Rent"),
+    ] {
+        assert_eq!(line(format!("<style>{sheet}</style><body>{body}")), expected, "{sheet}");
+    }
+    for sheet in ["p::before{content:counter(n,hebrew)}", "@supports (a:b) {p::before{content:counter(n)}}"] {
+        assert_eq!(partial(format!("<style>{sheet}</style><p>Rent")), "[unread: number] Rent");
+    }
+}
+
+#[test]
+fn rich_text_has_its_numbers_whether_or_not_it_writes_them_out() {
+    let file = |body: &str| {
+        r"{\rtf1{\*\listtable{\list{\listlevel\levelnfc0\levelstartat7{\leveltext\'02\'00.;}{\levelnumbers\'01;}}
+        {\listlevel\levelnfc4{\leveltext\'04\'00(\'01);}}\listid5}{\list{\listlevel\levelnfc23{\leveltext\'01\u-3913 ?;}}\listid6}}
+        {\*\listoverridetable{\listoverride\listid5\ls1}{\listoverride\listid6\ls2}
+        {\listoverride\listid5{\lfolevel\listoverridestartat\levelstartat1}\ls3}}"
+            .to_owned()
+            + body
+            + "}"
+    };
+    let body = r"\pard\ls1 Rent{\footnote\pard Id.\par} due\par\ilvl1 May\par June\par\pard Also\par
+        \pard\ls1\ldblquote Heat\par\pard\ls2 Dot\par\pard\ls3 Anew\par";
+    assert_eq!(line(file(body)), "7. Rent due 7(a) May 7(b) June Also 8. “Heat • Dot 1. Anew Id.");
+    for group in [r"\listtext", r"\*\listtext", r"\pntext"] {
+        assert_eq!(line(file(&format!(r"{{{group} 7.\tab}}\pard\ls1 Rent\par"))), "7. Rent");
+    }
+    assert_eq!(partial(file(r"{\*\pn\pnlvlbody\pndec}Rent\par\pard Heat")), "[unread: number] Rent Heat");
+    assert_eq!(line(file(r"{\*\pn\pnlvlblt{\pntxtb\'b7}}Rent\par")), "Rent");
+}

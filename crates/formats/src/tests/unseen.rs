@@ -198,9 +198,34 @@ fn a_few_words_of_no_size_or_opacity_are_marked() {
 }
 
 #[test]
+fn words_are_hidden_by_a_box_that_has_no_room() {
+    let page = |style: &str, inner: &str| format!("<p>Granted<div style='{style}'><b style='{inner}'>Denied</b></div>");
+    for style in ["height:0;overflow:hidden", "max-height:0px;overflow-y:hidden;padding:0", "width:0;overflow:clip"] {
+        assert_eq!(line(page(style, "visibility:visible")), "Granted", "they are shown");
+        assert_eq!(line(page(style, "position:fixed")), "Granted Denied");
+    }
+    for more in ["overflow:visible", "padding-bottom:56%", "min-height:2em", "flex:1", "display:inline", "height:9px"] {
+        assert_eq!(line(page(&format!("height:0;overflow:hidden;{more}"), "")), "Granted Denied", "{more}");
+    }
+}
+
+#[test]
 #[should_panic = "they are shown"]
-fn known_bug_1380_words_are_hidden_by_a_box_that_has_no_room() {
-    let page = "<html><p>Granted<div style='height:0;overflow:hidden'>Denied</div>";
-    let read = crate::read(page.as_bytes()).unwrap();
+fn known_bug_1380_words_are_hidden_by_a_block_of_no_opacity() {
+    let read = crate::read(b"<html><p>Granted<div style='opacity:0'>Denied</div>").unwrap();
     assert!(read.text == "Granted\n" || read.is_partial, "they are shown");
+}
+
+#[test]
+fn a_mail_whose_page_is_all_hidden_does_not_show_its_plain_copy() {
+    let both = |page: &str| {
+        let start =
+            "Content-Type: multipart/alternative; boundary=b\n\n--b\n\nSealed.\n--b\nContent-Type: text/html\n\n";
+        mail(format!("{start}{page}\n--b--"))
+    };
+    for page in ["<p hidden>Sealed.</p>", "<span style='color:black;background:black'>Sealed.</span>"] {
+        assert_eq!(partial(both(page)), "[unread: plain copy]");
+        assert_eq!(line(mail(format!("Content-Type: text/html\n\n{page}"))), "");
+    }
+    assert_eq!(line(both("<title>Mail</title><style>p{color:red}</style><p hidden> </p>")), "Sealed.");
 }

@@ -10,6 +10,9 @@ use crate::package::{Element, Package, Step, Then};
 use crate::prose::{Gap, Look, Prose};
 use crate::{pictures, signs};
 
+/// The prefixes of what Word has had since 2010 and is read here: shapes, their groups, and formatting.
+const KNOWN_KINDS: [&str; 7] = ["", "wps", "wpg", "wpc", "wp14", "w14", "a14"];
+
 struct Story<'a> {
     prose: &'a mut Prose,
     document: &'a mut Document,
@@ -28,6 +31,8 @@ struct Story<'a> {
     /// Whether a paragraph has its number. It stays begun past a mark that was deleted.
     is_begun: bool,
     is_in_text: bool,
+    /// How much had been read when something of an unknown kind began, of which there is a copy for older programs.
+    before_unknown: Option<usize>,
 }
 
 /// The paragraph and the run that are open.
@@ -77,6 +82,7 @@ pub fn read(package: &mut Package, part: &str, prose: &mut Prose, document: &mut
         is_begun,
         is_in_text,
         cell_ground: Traits::default(),
+        before_unknown: None,
     };
     package.walk(part, |step| story.take(step))?;
     story.prose.look = Look::default();
@@ -96,6 +102,11 @@ impl Story<'_> {
         }
         match step {
             Step::Open(name, _) if self.root.is_empty() => self.root = name.into(),
+            Step::Open("Choice", choice) if self.deleted.is_none() => {
+                let is_known = choice.text("Requires").split(' ').all(|kind| KNOWN_KINDS.contains(&kind));
+                self.before_unknown = (!is_known).then(|| self.prose.bytes());
+            }
+            Step::Open("Fallback", _) if self.before_unknown.take() == Some(self.prose.bytes()) => {}
             Step::Open(name, _) if self.deleted.is_some() || is_spare(name) => return Then::Skip,
             Step::Close(name) if self.deleted.is_some() => _ = self.deleted.take_if(|deleted| *deleted == name),
             Step::Open(name, element) if self.place.is_in_paragraph_properties => {
@@ -142,6 +153,10 @@ impl Story<'_> {
             "sym" => {
                 let code = u32::from_str_radix(&element.text("char"), 16).ok();
                 self.result(&signs::picked(&element.text("font"), code), Prose::plain_words);
+            }
+            "symEx" => {
+                let code = u32::from_str_radix(&element.text("char"), 16).ok();
+                self.result(&signs::picked("", code), Prose::plain_words);
             }
             "tc" => self.cell_ground = Traits::default(),
             "tcPr" => self.place.is_in_cell_properties = true,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{FORMAT, Text};
+use lanternfold_text::{READING, Text};
 use parking_lot::Mutex;
 
 pub struct Cache {
@@ -39,12 +39,12 @@ impl Cache {
     pub fn get(&self, content: Digest) -> Option<Text> {
         let file = fs::read(self.folder.join(content.to_string())).ok()?;
         let (body, checksum) = file.split_last_chunk()?;
-        let body = body.strip_prefix(&[FORMAT]).filter(|_| crc32fast::hash(body).to_le_bytes() == *checksum)?;
+        let body = body.strip_prefix(&[READING]).filter(|_| crc32fast::hash(body).to_le_bytes() == *checksum)?;
         postcard::from_bytes(body).ok()
     }
 
     pub fn put(&self, content: Digest, text: &Text) -> io::Result<()> {
-        let mut file = postcard::to_extend(text, vec![FORMAT]).expect("a vector grows");
+        let mut file = postcard::to_extend(text, vec![READING]).expect("a vector grows");
         file.extend(crc32fast::hash(&file).to_le_bytes());
         // Another part that is being made may be reading a copy of the same document.
         let mut new = tempfile::NamedTempFile::new_in(&self.folder)?;

@@ -68,6 +68,7 @@ impl Sandbox {
             rest = Option::filter(next, |_| !part.pages.is_empty() && all.pages.len() < most_pages);
             all.pages.append(&mut part.pages);
             all.are_scans.append(&mut part.are_scans);
+            part.is_partial |= all.is_partial;
             all = Inspection { pages: all.pages, are_scans: all.are_scans, ..part };
         }
         Ok(Some(all))

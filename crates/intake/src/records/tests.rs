@@ -297,6 +297,13 @@ fn a_heading_that_is_stuck_to_a_row_or_has_its_own_word_for_the_text_makes_no_ti
 }
 
 #[test]
+#[should_panic = "a title became a text"]
+fn known_bug_1587_a_joined_tables_heading_shares_no_title_with_the_one_before() {
+    let records = read("name,title,text\na,A,x\nmatter,ruling,style\nb,y,B\n");
+    assert!(!records.contains(&"b=B".into()), "a title became a text");
+}
+
+#[test]
 fn a_row_that_could_as_well_be_a_heading_is_not_passed_over_in_silence() {
     for row in ["Court,file,text,Title", "file,scan,text,Affirmed."] {
         let table = format!("name,type,format,text\na,scan,pdf,x\n{row}\nb,scan,pdf,y\n");

@@ -246,4 +246,13 @@ mod tests {
             assert!(!matches(typed, "a.txt"), "{typed}");
         }
     }
+
+    #[test]
+    #[should_panic = "every text is left out"]
+    fn known_bug_1878_a_pattern_for_an_inner_folder_spares_the_rest_below_its_namesake() {
+        // As `sync src/put --exclude 'src/**/*.txt'`, where only a folder `src` within that one is meant.
+        let patterns = Pattern::all_of("src/**/*.txt", "src/put".as_ref(), "").unwrap();
+        assert!(is_excluded(&patterns, "src/old.txt".as_ref()));
+        assert!(!is_excluded(&patterns, "top.txt".as_ref()), "every text is left out");
+    }
 }

@@ -25,7 +25,9 @@ pub struct Line {
 }
 
 pub fn of(text: &str) -> Vec<Line> {
-    let text = text.replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
+    // Within a word a soft hyphen is not seen. Elsewhere it is what a PDF's hyphen has become.
+    let text = pattern!(r"\u{ad}(\p{Ll})").replace_all(text, "$1").replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
+    let text = lanternfold_text::without_unseen(&text).into_owned();
     let text = if text.trim_start().starts_with('<') { without_tags(&text) } else { text };
     let text = pattern!(r"(?m)^( *vs?\.)\)").replace_all(&text, "$1 )");
     let rows: Vec<_> = pattern!(r"\r\n|[\r\n\x0c]").split(&text).collect();

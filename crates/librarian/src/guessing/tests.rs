@@ -196,3 +196,13 @@ fn known_bug_1123_a_ruling_has_the_name_of_a_case_that_it_decides_too() {
         slip("HOLT v. OHIO", "——————\n  * Together with No. 08–62, Reyes v. Liu, on certiorari to another court.");
     assert!(format!("{:?}", of_text(&text)).contains("Reyes v. Liu"), "no detail has its name");
 }
+
+#[test]
+fn a_guessed_title_is_not_split_by_signs_that_cannot_be_seen() {
+    let title =
+        |unseen| of_text(&format!("SUPREME COURT OF OHIO\n\nCasta{unseen}neda v. Partida\n\nNo. 10-209\n")).title;
+    assert!(title("").is_some());
+    for unseen in ["\u{ad}", "\u{200b}", "\u{200d}"] {
+        assert_eq!(title(unseen), title(""));
+    }
+}

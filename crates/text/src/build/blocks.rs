@@ -94,7 +94,7 @@ impl<'a> Binder<'a> {
         let sealed = self.seal(
             Sealed::Shelf { salt: self.salt },
             shelf.collection,
-            &encode(&(&shelf, &shelf.serials, &shelf.strangers, &shelf.strangers.titles)),
+            &encode(&(&shelf, &shelf.serials, &shelf.strangers, &shelf.strangers.titles, crate::READING)),
         )?;
         self.directory.push((shelf.collection, sealed.into()));
         Ok(())

@@ -197,7 +197,7 @@ impl Builder {
 
     /// See [`crate::Header::contents`].
     pub fn hash(&self, earlier: &[Contents]) -> [u8; 8] {
-        self.sum(earlier, |totals| totals.versions).to_le_bytes()
+        self.sum(earlier, |totals| totals.versions).wrapping_add(crate::READING.into()).to_le_bytes()
     }
 
     /// The usual layout for what it has taken.

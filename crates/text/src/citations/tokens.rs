@@ -1,9 +1,7 @@
 //! Cuts text into the pieces of citations. Unlike words, they part letters from digits, as in `146 AD2d 901`.
 
-use crate::words::APOSTROPHES;
+use crate::words::{APOSTROPHES, is_unseen};
 
-/// Spaces and joiners of no width.
-const UNSEEN: [char; 5] = ['\u{200b}', '\u{200c}', '\u{200d}', '\u{2060}', '\u{feff}'];
 /// Pleading paper counts its lines up to this.
 const MOST_LINES: u32 = 99;
 const LINE_ENDS: [char; 3] = ['\n', '\r', '\x0c'];
@@ -148,7 +146,6 @@ fn is_letter(one: char) -> bool {
 pub fn has_only(gap: &str, signs: &str) -> bool {
     // A mail puts `>` before each line that it quotes.
     let is_quoting = |one: char| one == '>' && (gap.contains("\n>") || gap.contains("\n >"));
-    gap.chars().all(|one| {
-        one.is_whitespace() || is_quoting(one) || UNSEEN.contains(&one) || signs.chars().any(|sign| sign == one)
-    })
+    gap.chars()
+        .all(|one| one.is_whitespace() || is_quoting(one) || is_unseen(one) || signs.chars().any(|sign| sign == one))
 }

@@ -15,6 +15,8 @@ const MOST_TERMS = 12;
 const COMMON_WORDS = new Set(COMMON.split(/\s+/));
 const WORD_START = String.raw`(?<![\p{L}\d]|\p{L}[-\u00ad]\n)`;
 const WORD_END = String.raw`(?=(?:e?s|e?d|ing)?(?![\p{L}\d]|[-\u00ad]\n\p{L}))`;
+/** A soft hyphen, spaces and joiners of no width, and the marks of a text's direction. */
+const UNSEEN = String.raw`[\u00ad\u200b-\u200f\u202a-\u202e\u2060-\u2069\u061c\ufeff]`;
 const ALIKE = ["'‘’", '"“”', "-‐–—\u00ad"];
 
 export interface Matches {
@@ -93,7 +95,7 @@ function pattern(query: string, areWholeWords: boolean): RegExp {
     const alike = ALIKE.find((set) => set.includes(character));
     const own = alike ? `[${alike}]` : `\\u{${character.codePointAt(0)!.toString(16)}}`;
     if (at === all.length - 1) return own;
-    if (/\p{L}/u.test(character)) return `${own}(?:[-\u00ad]?\\n|\u00ad|\\[\\]?|\\])?`;
+    if (/\p{L}/u.test(character)) return `${own}(?:[-\u00ad]?\\n|${UNSEEN}+|\\[\\]?|\\])?`;
     return /[.§¶]/.test(character) ? `${own}\\s{0,2}` : `${own}\\n?`;
   };
   const words = query.trim().split(/\s+/);

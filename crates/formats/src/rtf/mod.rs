@@ -1,10 +1,13 @@
 //! Rich text (`.rtf`), by the conventions for a reader in its specification, version 1.9.1.
 
+mod lists;
+
 use std::collections::HashMap;
 
 use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1252};
 use rtf_grimoire::tokenizer::{Token, read_token};
 
+use self::lists::{Lists, Membership};
 use crate::fields::Field;
 use crate::prose::{Gap, Look, Prose};
 use crate::signs::SignFont;
@@ -71,6 +74,10 @@ struct Group {
     colours: [Option<u32>; 3],
     /// How many characters follow a Unicode one, for readers that cannot show it. Usually one.
     stand_ins: Option<usize>,
+    membership: Membership,
+    /// How many notes and text boxes it is within, and whether the paragraph around the innermost had its number.
+    stories: usize,
+    was_begun: bool,
 }
 
 #[derive(Default)]
@@ -102,6 +109,10 @@ struct Reader {
     has_title_page: bool,
     has_facing_pages: bool,
     is_dropped_capital: bool,
+    /// `None` if the file writes its paragraphs' numbers out.
+    lists: Option<Lists>,
+    /// Whether the open paragraph has its number.
+    is_begun: bool,
 }
 
 pub fn read(mut file: &[u8], prose: &mut Prose) -> Option<()> {
@@ -110,7 +121,9 @@ pub fn read(mut file: &[u8], prose: &mut Prose) -> Option<()> {
     // A later section may switch on the header of an earlier one.
     let has = |word: &[u8]| file.windows(word.len()).any(|window| window == word);
     (reader.has_title_page, reader.has_facing_pages) = (has(br"\titlepg"), has(br"\facingp"));
+    reader.lists = (!has(br"\listtext") && !has(br"\pntext")).then(Lists::default);
     while let Ok((rest, token)) = read_token(file) {
+        reader.lists.iter_mut().for_each(|lists| lists.note(&token));
         if matches!(&token, Token::ControlWord { name, .. } if name == "chftn") {
             reader.is_endnote_next = is_endnote_next(rest);
         }
@@ -187,6 +200,9 @@ impl Reader {
                 if self.group.is_picture && !outer.is_picture {
                     self.end_picture();
                 }
+                if self.group.stories > outer.stories {
+                    self.is_begun = self.group.was_begun;
+                }
                 (self.group, self.stand_ins_left) = (outer, 0);
             }
         }
@@ -198,12 +214,24 @@ impl Reader {
         let count = number.and_then(|number| u32::try_from(number).ok());
         let is_in = |words: &str| words.split(' ').any(|own| own == word);
         match word {
+            // They are in a group of their own, and speak of the paragraph around it. Level 11 is a bullet.
+            "pnlvlbody" | "pnlvl" if let Some(outer) = self.outer.last_mut() => {
+                outer.membership.is_old = count < Some(11)
+            }
             _ if self.group.purpose == Purpose::Unseen => {}
+            "pard" => self.group.membership = Membership::default(),
+            "ls" => self.group.membership.list = number,
+            "ilvl" => self.group.membership.level = count.unwrap_or(0),
+            "listtext" | "pntext" => {}
             "par" if std::mem::take(&mut self.is_dropped_capital) => {}
-            "par" | "page" | "column" => self.write(|prose| prose.gap(Gap::Paragraph)),
+            "par" => {
+                self.begin();
+                self.end(|prose| prose.gap(Gap::Paragraph));
+            }
+            "page" | "column" => self.write(|prose| prose.gap(Gap::Paragraph)),
             "sect" => {
                 self.notes.iter_mut().filter(|notes| notes.restarts_in_section).for_each(|notes| notes.count = 0);
-                self.write(|prose| prose.gap(Gap::Paragraph));
+                self.end(|prose| prose.gap(Gap::Paragraph));
             }
             "dropcapli" | "dropcapt" => self.is_dropped_capital = is_on,
             "line" => self.write(Prose::break_line),
@@ -214,7 +242,7 @@ impl Reader {
                 self.group.look.is_lifted = word == "up" && Look::lifts(f64::from(number.unwrap_or(6)) / 2.0)
             }
             "strike" | "striked" => self.group.look.is_struck = is_on,
-            "cell" | "nestcell" => self.write(Prose::break_cell),
+            "cell" | "nestcell" => self.end(Prose::break_cell),
             "trowd" | "row" | "nestrow" => self.write(Prose::break_row),
             "chftn" => {
                 if !self.group.is_aside && !self.group.is_deleted {
@@ -282,6 +310,7 @@ impl Reader {
                 self.group.purpose = Purpose::Unseen;
             }
             _ if is_in(ASIDES) => {
+                self.begin_story();
                 (self.group.is_aside, self.group.is_margin) = (true, !matches!(word, "footnote" | "annotation"));
                 self.write(|prose| prose.gap(Gap::Paragraph));
                 self.write(|prose| prose.plain_words(if word == "annotation" { "Comment: " } else { "" }));
@@ -291,6 +320,9 @@ impl Reader {
                 self.group.is_picture |= word == "pict";
             }
             _ if is_in(WRAPPED) => {
+                if word != "ud" {
+                    self.begin_story();
+                }
                 self.group.purpose = Purpose::Words;
                 self.write(|prose| prose.gap(if word == "ud" { Gap::None } else { Gap::Paragraph }));
             }
@@ -305,6 +337,7 @@ impl Reader {
             }
             _ => {
                 let letter = LETTERS.split(' ').skip_while(|name| *name != word).nth(1);
+                letter.inspect(|_| self.begin());
                 self.write(|prose| prose.plain_words(letter.unwrap_or_default()));
             }
         }
@@ -362,16 +395,46 @@ impl Reader {
                 };
                 let [ink, shade, marker] = self.group.colours.map(colour);
                 let is_blacked_out = marker.map_or(ink.is_some() && ink == shade, |marker| marker == ink.unwrap_or(0));
+                if !text.trim().is_empty() {
+                    self.begin();
+                }
                 self.write(|prose| prose.words(if is_blacked_out { " " } else { &text }));
             }
         }
     }
 
+    /// Counts the paragraph and writes its number, if that is still to do.
+    fn begin(&mut self) {
+        if self.is_shown()
+            && !std::mem::replace(&mut self.is_begun, true)
+            && let Some(lists) = &mut self.lists
+        {
+            let label = lists.next(self.group.membership);
+            self.write(|prose| {
+                prose.look = Look::default();
+                prose.number(label.as_deref());
+            });
+        }
+    }
+
+    fn begin_story(&mut self) {
+        self.group.stories += 1;
+        (self.group.was_begun, self.group.membership) = (std::mem::take(&mut self.is_begun), Membership::default());
+    }
+
+    fn end(&mut self, gap: fn(&mut Prose)) {
+        self.is_begun &= !self.is_shown();
+        self.write(gap);
+    }
+
+    fn is_shown(&self) -> bool {
+        self.group.purpose == Purpose::Words && !self.group.look.is_hidden && !self.group.is_deleted
+    }
+
     fn write(&mut self, write: impl FnOnce(&mut Prose)) {
-        let Group { purpose, is_aside, is_deleted, look, .. } = self.group;
-        if purpose == Purpose::Words && !look.is_hidden && !is_deleted {
-            let prose = &mut self.prose[usize::from(is_aside)];
-            prose.look = look;
+        if self.is_shown() {
+            let prose = &mut self.prose[usize::from(self.group.is_aside)];
+            prose.look = self.group.look;
             write(prose);
         }
     }
