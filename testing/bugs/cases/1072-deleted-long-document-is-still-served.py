@@ -3,12 +3,12 @@ resumes 15 s after the acknowledgment, and the servers send it all the rest. doc
 reach it." With `control` the document is purged instead."""
 
 import os
+import re
 import signal
-import subprocess
 import time
 
 from harness.local import Up
-from harness.programs import must, spawn
+from harness.programs import connections_of, must, spawn
 from harness.scene import CONTROL, NEW, missed_the_moment, no_scene, read, verdict, write
 
 library = Up("--long-documents")
@@ -21,14 +21,7 @@ reader = spawn(
 
 
 def received():
-    lines = subprocess.check_output(["ss", "-HtinpO"], text=True).splitlines()
-    return sum(
-        int(word.split(":")[1])
-        for line in lines
-        if f"pid={reader.pid}," in line
-        for word in line.split()
-        if word.startswith("bytes_received:")
-    )
+    return sum(map(int, re.findall(r"bytes_received:(\d+)", " ".join(connections_of(reader)))))
 
 
 while received() < 500_000:

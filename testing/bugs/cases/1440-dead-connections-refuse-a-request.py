@@ -2,11 +2,10 @@
 Every node is up. The Node reader's next `get` waits 20 s and is refused. With `write`, the local API's next PUT is told
 that no librarian can be reached, however much later it comes. With `control` the connections stay."""
 
-import subprocess
-
 from harness.clients import room, talk_to_node
 from harness.lines import shell
 from harness.local import Up
+from harness.programs import connections_of
 from harness.scene import CONTROL, need, sys, verdict
 
 PROGRAM = """
@@ -21,8 +20,7 @@ shell("nft add table inet lost; nft add chain inet lost out '{ type filter hook 
 
 
 def silence_connections(process):
-    listed = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True).splitlines()
-    own = [line.split()[2:4] for line in listed if f"pid={process.pid}," in line]
+    own = [line.split()[2:4] for line in connections_of(process)]
     need(own, "the device has no connections")
     rules = [
         "add rule inet lost out tcp sport {} tcp dport {} drop".format(*(it.rpartition(":")[2] for it in ends))

@@ -121,6 +121,13 @@ def open_files(process):
     return found
 
 
+def connections_of(process):
+    """Its lines from `ss`. With `-p` that would first read every file of every process, which can take seconds."""
+    marks = {f"ino:{path[8:-1]}" for path in open_files(process) if path.startswith("socket:[")}
+    lines = run("-HtneiO", "state", "established", program="ss").out.splitlines()
+    return [line for line in lines if marks.intersection(line.split())]
+
+
 def megabytes(process):
     return int(read(f"/proc/{process.pid}/statm").split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
 

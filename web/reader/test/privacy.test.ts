@@ -24,7 +24,7 @@ after(() => library.stop());
 
 /** Everything that a new reader sends for one retrieval and in the pause after it, apart from the random bytes. */
 async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {}) {
-  const { reader, relays, librarians } = await library.reader();
+  const { reader, relays, librarians } = await library.reader("reader", { isPatient: true });
   relays[0].conduct = conduct;
   const outcome = await reader.get(name, { slots }).then(
     ({ outcome }) => outcome,
