@@ -10,6 +10,8 @@
 Twelve sheets were compared with what Chromium prints. That showed that an item which is displayed as a block is not counted, which was mended.
 Of 349 pages of programs' manuals, none changed its text or its mark.
 
+**Cost.** With their sheets put into them, 31 such pages took up to 2.7 times as long to read, and 0.8 s at most. None changed its mark.
+
 **Limits.** A sheet in another file is not seen. An RTF file that writes out one number is trusted to write them all.
 
 **Tests.** `numbers_that_a_style_sheet_makes_…`, `rich_text_has_its_numbers_…` and the case `1980-…`.
