@@ -103,6 +103,8 @@ pub struct Occupant {
     pub entry: Entry,
     /// The document, if it is new.
     pub document: Option<Seated>,
+    /// Whether it is put with the bytes that it had. Nothing but its serial shows that an earlier stripe still has them.
+    keeps_serial: bool,
 }
 
 impl Place {
@@ -116,10 +118,15 @@ impl Occupant {
     fn new(keyring: &Keyring, name: Name, bytes: Bytes, length: u32, is_text: bool) -> Self {
         let entry = Entry { slot: Slot(0), stored: bytes.len() as u32, length, slots: 1, is_text };
         let key = keyring.tag(&name);
-        Self { document: Some(Seated { name: key, bytes }), name, key, entry }
+        Self { document: Some(Seated { name: key, bytes }), name, key, entry, keeps_serial: false }
     }
 
-    /// The same for a document that may be long.
+    /// One that lies in the library already.
+    fn seated(name: Name, key: NameKey, entry: Entry) -> Self {
+        Self { name, key, entry, document: None, keeps_serial: false }
+    }
+
+    /// For a document that may be long.
     fn with_lodger(self, lodger: Option<Lodger>) -> Self {
         Self { entry: Entry { slots: lodger.map_or(1, |it| it.stub.slots() as u16), ..self.entry }, ..self }
     }
@@ -265,10 +272,7 @@ impl Seating {
         let occupant = |(name, place): (Name, Place)| {
             let name = &name;
             let entry = self.catalog.get(name).expect("a seated name is in the catalog");
-            (
-                name.clone(),
-                (place.seat as usize, Occupant { name: name.clone(), key: self.key_of(name), entry, document: None }),
-            )
+            (name.clone(), (place.seat as usize, Occupant::seated(name.clone(), self.key_of(name), entry)))
         };
         self.names.get(stripe).into_iter().flat_map(Roll::places).map(occupant).collect()
     }
@@ -316,21 +320,13 @@ impl SeatingPlan<'_> {
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { document, long, text, details, earlier, is_reseal, .. }) = new {
+        if let Some(Put { document, long, text, details, earlier, .. }) = new {
             let details = if earlier == EarlierDetails::Keep { details.over(&old_details) } else { details };
             self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
             self.seat(document);
-            match text {
-                // It is the text that was there, and keeps its serial. Nothing else shows that an earlier stripe still has it.
-                Some(text) if is_reseal => {
-                    let place = self.sketch.seat(text.bulk());
-                    self.put_at(place, text);
-                }
-                Some(text) => self.seat(text),
-                None => {}
-            }
+            text.into_iter().for_each(|text| self.seat(text));
             long.into_iter().for_each(|long| self.wide.seat(*long));
         }
         existed
@@ -458,7 +454,9 @@ impl SeatingPlan<'_> {
 
     /// Gives a new one a seat.
     fn seat(&mut self, occupant: Occupant) {
-        self.overwritten.extend(self.keys.insert(occupant.key().short(), occupant.name.clone()));
+        if !occupant.keeps_serial {
+            self.overwritten.extend(self.keys.insert(occupant.key().short(), occupant.name.clone()));
+        }
         let place = self.sketch.seat(occupant.bulk());
         self.put_at(place, occupant);
     }

@@ -128,7 +128,7 @@ impl Sync {
             }
             let after = if sent.stored.is_empty() { before.clone() } else { listing(&client)? };
             for name in sent.stored.iter().map(|(upload, _)| upload.name.as_str()) {
-                match [&before, &after].map(|listing| listing.get(name).map(|listed| listed.serial)) {
+                match [&before, &after].map(|listing| listing.get(name)) {
                     [None, _] => changes.added.push(name),
                     [old, new] if old == new => changes.unchanged += 1,
                     _ => changes.replaced.push(name),

@@ -36,14 +36,8 @@ impl SeatingPlan<'_> {
     /// The document that `put` would displace, if that may be the same one and it matters whether it is.
     pub fn rival_of(&self, put: &Put) -> Option<Put> {
         let old = self.standing(put.name()).filter(|old| old.length() == put.length())?;
-        let may_guess_again = !put.details.guessed().is_empty();
-        let has_other_details = match put.earlier {
-            EarlierDetails::KeepIfSame => may_guess_again || put.details.over(&old.details) != put.details,
-            EarlierDetails::Keep => may_guess_again,
-            _ => false,
-        };
-        let would_lose_text = old.text.is_some() && put.text.is_none() && put.earlier != EarlierDetails::Clear;
-        (has_other_details || would_lose_text || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
+        let has_other_details = put.details != old.details || !put.details.guessed().is_empty();
+        (has_other_details || old.text.is_some() || put.must_be_a_repeat() || put.is_one_of_many).then_some(old)
     }
 
     /// Seals the [standing](Self::standing) version of a name under the newest generation. It keeps its seat and its serial.
@@ -65,7 +59,7 @@ impl SeatingPlan<'_> {
     fn occupant(&self, name: Name) -> Option<Occupant> {
         let (entry, (stripe, _)) = (self.entry(&name)?, self.seat_of(&name)?);
         let planned = self.rows.get(&stripe).map(|row| row[&name].1.clone());
-        Some(planned.unwrap_or(Occupant { key: self.seating.key_of(&name), name, entry, document: None }))
+        Some(planned.unwrap_or(Occupant::seated(name.clone(), self.seating.key_of(&name), entry)))
     }
 }
 
@@ -138,20 +132,27 @@ impl Put {
             let [new, old] = seats.map(|seat| Opened::new(keyring, limits, name, seat).ok());
             new.zip(old).is_some_and(|(new, old)| new.is_same_as(&old))
         };
-        let has_same_text = || match (&self.text, &own.text, &rival.text) {
+        let has_same_text = match (&self.text, &own.text, &rival.text) {
             (Some(text), Some((_, new)), Some((_, old))) => are_same(&text.name, [new, old]),
             (_, new, old) => new.is_none() && old.is_none(),
         };
         // One that clears what was there, as from a backup, replaces another text too.
-        let is_same = are_same(self.name(), [&own.seat, &rival.seat])
-            && (self.earlier != EarlierDetails::Clear || has_same_text());
+        let is_same =
+            are_same(self.name(), [&own.seat, &rival.seat]) && (self.earlier != EarlierDetails::Clear || has_same_text);
         let details = self.details_as_repeat(&rival.details);
         // This writer may have been unable to read the text that another could.
         let keeps_text = self.must_be_a_repeat() || self.text.is_none() && self.earlier != EarlierDetails::Clear;
         is_same.then(|| {
-            let kept = (keeps_text && rival.text.is_some()).then(|| Self::of_version(scheme, keyring, rival)?.text);
-            let text = kept.flatten().or_else(|| self.text.clone().filter(|_| !self.is_reseal));
-            Self { details, text, earlier: EarlierDetails::Clear, ..self.clone() }
+            let keeps_text = rival.text.is_some() && (keeps_text || has_same_text);
+            // A long one's row tells that it is the same. Without a change of details, only a new serial tells a `sync` of this put.
+            let is_a_correction = self.long.is_none() && !rival.is_text && details != rival.details;
+            // They keep their records too, or those that earlier stripes have might not fit their entries.
+            let old = (keeps_text || is_a_correction).then(|| Self::of_version(scheme, keyring, rival)).flatten();
+            let [old_document, old_text] = old.map_or([None, None], |old| [Some(old.document), old.text]);
+            let kept = |old: Option<Occupant>| old.map(|old| Occupant { keeps_serial: true, ..old });
+            let document = kept(old_document).filter(|_| is_a_correction).unwrap_or_else(|| self.document.clone());
+            let text = kept(old_text).filter(|_| keeps_text).or_else(|| self.text.clone().filter(|_| !self.is_reseal));
+            Self { document, details, text, earlier: EarlierDetails::Clear, ..self.clone() }
         })
     }
 
