@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, WideRow, WideRows};
 use lanternfold_protocol::ranges::Range;
-use lanternfold_protocol::timing::{CATCH_UP_WAIT, HOLD_LIFETIME, RETENTION, lease};
+use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE, HOLD_LIFETIME, RETENTION, lease};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{AccountId, Recent, Refusal};
 use lanternfold_scheme::Scheme;
@@ -86,6 +86,12 @@ impl Leases {
         self.cache.retain(|_, _| false);
     }
 
+    /// The pieces of the rows that a commit, which has yet to be applied, drops. Of those with earlier versions, or of the others.
+    pub fn dropped_by(&self, commit: &Commit, are_kept: bool) -> impl Iterator<Item = Digest> {
+        let rows = commit.wide.dropped.iter().filter_map(|id| Some(&self.rows.get(id)?.0));
+        rows.filter(move |row| row.kept_by.is_some() == are_kept).flat_map(|row| row.roots.iter().copied())
+    }
+
     /// Returns whether it drops a piece that was missing.
     pub fn apply(&mut self, commit: &Commit, volumes: &mut Volumes) -> bool {
         let missing = volumes.missing();
@@ -130,15 +136,32 @@ impl Leases {
     }
 
     pub fn note_shelved(&mut self, upload: (NameTag, [u8; 16]), by: Writer, root: Digest) -> Result<(), Refusal> {
-        let others = || self.shelved.values().flat_map(|(roots, _)| roots).filter(|(other, _)| **other != root);
-        if others().count() >= MOST_SHELVED
-            || others().filter(|(_, whose)| **whose == by).count() >= MOST_SHELVED_BY_ONE
-        {
-            return Err(Refusal::Unavailable("too many long uploads are unfinished; try again in ten minutes".into()));
-        }
+        self.make_room(upload, root, MOST_SHELVED_BY_ONE, |whose| whose == by)?;
+        self.make_room(upload, root, MOST_SHELVED, |_| true)?;
         let (roots, last) = self.shelved.entry(upload).or_insert((BTreeMap::new(), Instant::now()));
         roots.insert(root, by);
         *last = Instant::now();
+        Ok(())
+    }
+
+    /// Drops the stalest of some writers' other uploads, until they have fewer than `most` pieces. Nobody says that an upload was
+    /// turned down or given up. If it was only slow, its writer sends it again.
+    fn make_room(
+        &mut self,
+        upload: (NameTag, [u8; 16]),
+        root: Digest,
+        most: usize,
+        counts: impl Fn(Writer) -> bool,
+    ) -> Result<(), Refusal> {
+        let pieces =
+            |(roots, _): &Shelf| roots.iter().filter(|&(&other, &whose)| other != root && counts(whose)).count();
+        while self.shelved.values().map(pieces).sum::<usize>() >= most {
+            // A purge waits for those that are in doubt.
+            let is_idle = |tag, last: Instant| last.elapsed() > CHORE_PAUSE && !is_in_doubt(&self.purged, tag, last);
+            let idle = self.shelved.iter().filter(|&(&id, it)| id != upload && is_idle(id.0, it.1) && pieces(it) > 0);
+            let stalest = idle.min_by_key(|(_, (_, last))| *last).map(|(&id, _)| id);
+            self.shelved.remove(&stalest.ok_or(Refusal::Unavailable("too many long uploads are under way".into()))?);
+        }
         Ok(())
     }
 
@@ -237,6 +260,24 @@ mod tests {
         advance(2 * RETENTION).await;
         assert_eq!(Vec::from_iter(leases.sweep()), [2, 4].map(|root| Digest([root; 32])));
         assert!(!leases.has_uploads_in_doubt());
+    }
+
+    /// Bug 1702.
+    #[tokio::test(start_paused = true)]
+    async fn a_writer_at_its_limit_loses_its_own_stalest_upload_but_none_that_goes_on() {
+        let mut leases = Leases::default();
+        let shelve = |leases: &mut Leases, writer, upload: u8, piece: usize| {
+            let root = Digest::of(&[&[upload][..], &piece.to_le_bytes()].concat());
+            leases.note_shelved((NameTag::default(), [upload; 16]), (Account::own().id(), writer), root).is_ok()
+        };
+        for (writer, upload) in [(1, 0), (0, 1), (0, 2)] {
+            assert!((0..MOST_SHELVED_BY_ONE / 2).all(|piece| shelve(&mut leases, writer, upload, piece)));
+            advance(CHORE_PAUSE / 4).await;
+        }
+        assert!(!shelve(&mut leases, 0, 3, 0));
+        advance(CHORE_PAUSE).await;
+        assert!(shelve(&mut leases, 0, 3, 0));
+        assert_eq!(Vec::from_iter(leases.shelved.keys().map(|(_, upload)| upload[0])), [0, 2, 3]);
     }
 
     /// Bug 1841.
