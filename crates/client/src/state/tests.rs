@@ -207,3 +207,38 @@ fn a_stored_roster_is_not_replaced_by_an_earlier_one() {
     }
     assert!(stored[1] == [tenants.clone()] && stored[2].last() == Some(&tenants));
 }
+
+/// A store whose power is cut after each write.
+#[derive(Debug, Default)]
+struct Unsteady(MemoryStore);
+
+#[async_trait::async_trait]
+impl Store for Unsteady {
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        self.0.get(key).await
+    }
+
+    async fn get_all(&self, prefix: &str) -> io::Result<Vec<Bytes>> {
+        self.0.get_all(prefix).await
+    }
+
+    async fn put(&self, key: &str, _: Bytes) -> io::Result<()> {
+        self.0.put(key, Bytes::new()).await
+    }
+
+    async fn put_durably(&self, key: &str, value: Bytes) -> io::Result<()> {
+        self.0.put(key, value).await
+    }
+
+    async fn remove_all(&self, prefix: &str) -> io::Result<()> {
+        self.0.remove_all(prefix).await
+    }
+}
+
+/// Bug 1940.
+#[test]
+fn a_keyring_outlasts_a_power_cut() {
+    let (state, owner) = (State::new(Arc::new(Unsteady::default())), SigningKey::generate());
+    block_on(state.keep_keyring(&Keyring::from_seed([1; 32], &[]), &owner));
+    assert!(block_on(state.keyring(&owner)).is_some());
+}
