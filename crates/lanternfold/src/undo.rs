@@ -124,8 +124,13 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
     };
     match undo {
         Undo::Restore(Some(entry)) => {
-            let why = "that is the text of a PDF that has been replaced or deleted since; restore that PDF first";
-            ensure!(!log.as_ref().is_some_and(|log| log.is_stray_text(entry)), Failure(Code::BadInput, why.into()));
+            if let Some(log) = log.as_ref().filter(|log| log.is_stray_text(entry)) {
+                // What `give-up` has kept comes back as a document of its own, so it need only displace no other text.
+                let is_alone = log.entries.iter().any(|one| one.number == entry && one.is_given_up);
+                let why = "that is the text of a PDF that has been replaced or deleted since; restore that PDF first";
+                let fits = is_alone && client.admin().catalog(None).await?.get(&name).is_none();
+                ensure!(fits, Failure(Code::BadInput, why.into()));
+            }
             let client = log.map_or_else(|| client.clone(), |log| client.having_seen(log.snapshot()));
             let outcome = client.admin().restore(name.clone(), Some(entry)).await;
             // The usual advice, to try again, would undo that write.
