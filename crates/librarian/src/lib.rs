@@ -200,7 +200,12 @@ impl Librarian {
         {
             (status.state, status.trouble) = (State::Blocked, Some("the register is slow to respond".into()));
         }
-        // Or nobody would hear of it until a write had failed.
+        // Or nobody would hear of these until a write had failed.
+        if status.state == State::Ready
+            && let Some(obstacle) = self.register.obstacle()
+        {
+            (status.state, status.trouble) = (State::Blocked, Some(obstacle));
+        }
         if status.state == State::Ready
             && !reaches_servers
             && let Some(refusal) = watch::outage(&members)

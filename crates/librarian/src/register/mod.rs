@@ -25,6 +25,11 @@ pub trait Register: Send + Sync {
     fn trouble(&self) -> Option<String> {
         None
     }
+
+    /// Why it would refuse every swap, though it can be read.
+    fn obstacle(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Why the register could not be read or swapped.
