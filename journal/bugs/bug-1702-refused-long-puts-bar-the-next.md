@@ -8,6 +8,6 @@
 
 **Rejected.** Telling the servers of a refusal. That would miss the uploads of a writer that was killed.
 
-**Tests.** The case 1702, and `a_writer_at_its_limit_loses_its_own_stalest_upload_but_none_that_goes_on`.
+**Tests.** The case 1702, and `a_writer_at_its_limit_loses_its_own_stalest_upload_but_none_that_goes_on`. The simulation's `a_writer_who_finishes_no_upload_…` waited for the very refusal. It now counts the pieces on disk, and checks that another writer's older upload stays.
 
 **Cost.** At those limits, a slow upload may have to send its chunks again. The dropped pieces stay on disk for a few seconds beyond the limit.

@@ -328,21 +328,33 @@ fn a_write_can_name_no_chunks_but_its_own_and_no_other_bytes_than_theirs() {
 
 #[test]
 fn a_writer_who_finishes_no_upload_fills_only_their_own_share_of_the_shelf() {
+    /// The pieces that a server keeps of one writer's through one librarian, which are two of these uploads.
+    const SHARE: usize = 512;
     holds_once(shape(), async |load| {
+        let [writer, other] = [(); 2].map(|()| load.person(Role::Writer).client);
+        let (_, waiting) = upload_in_vain(load, &other).await;
+        let most_volumes = || {
+            let disks = load.library.servers().into_iter().map(|server| server.drive.files());
+            disks.map(|disk| disk.keys().filter(|file| file.starts_with("volume-")).count()).max().unwrap()
+        };
+        sleep(3 * RETENTION).await;
+        let before = most_volumes();
         for librarian in load.library.machines_of(&load.library.roster().librarians) {
             librarian.misbehave(async |honest, request| match request {
                 Request::Write(write) if write.name == name("left") => Err(Refusal::Invalid("no".into())),
                 request => honest.handle(request).await,
             });
         }
-        let [writer, other] = [(); 2].map(|()| load.person(Role::Writer).client);
-        let (document, mut refusals) = (dice::bytes(Limits::MOST_SLOTS * writer.limits().slot_bytes), 0);
-        while refusals < 2 {
+        let document = dice::bytes(Limits::MOST_SLOTS * writer.limits().slot_bytes);
+        for _ in 0..6 {
             let error = writer.put(name("left"), document.clone()).await.unwrap_err();
-            refusals += usize::from(error.to_string().contains("unfinished"));
+            assert!(!error.to_string().contains("too many"), "{error}");
         }
+        sleep(3 * RETENTION).await;
+        let (left, librarians) = (most_volumes() - before, load.library.roster().librarians.len());
+        assert!((SHARE / 2..=SHARE * librarians).contains(&left), "{left} pieces are left");
+        assert!(waiting.labels.iter().all(|label| is_on_any_disk(load, &[File::Volume(label.root())])));
         put(&other, "read", Limits::MOST_SLOTS).await;
-        sleep(HOLD_LIFETIME + 60 * SECOND).await;
         put(&writer, "later", 60).await;
     });
 }
