@@ -8,6 +8,6 @@
 
 **Cost.** In a folder `matters` that holds another, `matters/old` now leaves out `old` in both. To mean the inner one alone, write `matters/matters/old`.
 
-**Limit.** A pattern that begins with the `--prefix`, which the guide does not offer, still means a folder of that name once there is one. Earlier releases read it only so.
+**Still open.** A pattern that begins with the `--prefix`, which the guide does not offer, still means a folder of that name once there is one. Earlier releases read it only so, and to keep both readings would have their commands leave out files in silence, which `a_pattern_may_begin_with_…` forbids.
 
-**Test.** The case `1926-…`.
+**Tests.** The case `1926-…`, `a_way_through_the_folder_counts_…` and `known_bug_1926_…`.

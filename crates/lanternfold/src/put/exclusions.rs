@@ -228,6 +228,25 @@ mod tests {
         assert!(!is_excluded(&patterns("/tmp").unwrap(), "2019".as_ref()));
     }
 
+    fn excludes_beside(entry: &str, typed: &str) -> bool {
+        let top = tempfile::tempdir().unwrap();
+        let (folder, above) = (top.path().join("matters"), slashed(top.path()));
+        std::fs::create_dir_all(folder.join(entry.replace('@', above.trim_start_matches('/')))).unwrap();
+        is_excluded(&Pattern::all_of(&typed.replace('@', &above), &folder, "briefs/").unwrap(), "a/sealed".as_ref())
+    }
+
+    #[test]
+    fn a_way_through_the_folder_counts_whatever_the_folder_holds() {
+        assert!(excludes_beside("matters", "matters/*/sealed") && excludes_beside("@", "@/**/sealed"));
+    }
+
+    #[test]
+    #[should_panic = "it is published"]
+    fn known_bug_1926_a_pattern_that_begins_with_the_prefix_counts_beside_a_folder_of_that_name() {
+        assert!(excludes_beside("other", "briefs/*/sealed"));
+        assert!(excludes_beside("briefs", "briefs/*/sealed"), "it is published");
+    }
+
     #[test]
     fn a_pattern_may_begin_with_the_folders_own_name_and_no_such_meaning_takes_all_of_it() {
         let top = tempfile::tempdir().unwrap();
