@@ -40,3 +40,17 @@ On real processes and busy cores, the case `1445-long-…` with `prompt 2000` wa
 **Cost.** One more connection, and a status each second for each slow read.
 
 **Tests.** The simulation's `stalls.rs` has the refusal at 0.5 to 2 Mbit/s, with the same calls at the same times for every name, and eight reads that share the link. `known_bug_1446_…` there is the reader without a relay, which takes 23 s.
+
+## Can the second link's handshake time a decoding?
+
+**It can overlap one, and no leak was shown or ruled out.** A handshake goes on after its call has been cancelled. A wiretap, changed for this alone, dripped a fold until the reader dialled again. It answered that handshake just after the fold's last byte, and the reader finished it in 400 of 400 visits.
+
+It then timed the handshake for a document that expands to 1 MiB against a missing one, with a decoder that was made to sleep through its pause. That leak is known, and was not found in 200, 300 or 110 rounds, on cores with many times too much work. So the real decoder was not measured.
+
+By reading, a handshake is one more reaction of the network half, like [the hang-up](../decisions/a-busy-pause.md):
+
+- It runs on that half's threads, and the decoder's core stays busy until the pause ends. It is a longer computation than a closing, so it may feel shared caches more.
+- `lanternfold get` closes every link before it decodes. A page's second link is no connection of its own, and the page connects only to its host.
+- The first link is no different. A late relay makes a reader dial another relay or the servers, any of which can hold its handshake back. What is new is that a lone relay needs no helper.
+
+Nothing was changed. Dropping the second link with its last call would leave those other handshakes, and dropping them all would make distant nodes be dialled again and again.
