@@ -11,8 +11,8 @@
 For the last, the librarian has only the first writer's word for what the stored chunks hold. To believe that would let a stolen writer's key plant a forgery that no `sync` ever mends, and a test of the simulation forbids it.
 So a device that does not know such a document, and has a file of its length, retrieves its stub. It encrypts the file under the stub's key, and compares the digest, which readers verify too.
 
-`import` keeps no ledger, and compares each such file (`put/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written. A PDF is written unless its text is listed, since leaving it alone once kept a missing text from being supplied (`1183-import-supplies-…`).
-In a large library the text's name is retrieved instead, and `put` of a folder compares as `import` does (`1183-a-large-…`).
+`import` keeps no ledger, and compares each such file (`put/held.rs`, and the case `1183-import-…`). A large library has no list on the device, so there a record of over 4 MiB that gives details is still written. A PDF is written unless [its text is there as it would be made now](bug-2020-a-folder-renewed-no-text.md), since leaving it alone once kept a missing text from being supplied (`1183-import-supplies-…`).
+In a large library `put` of a folder compares as `import` does (`1183-a-large-…`).
 
 **What is left** is the file or record with details in a large library. Only the listing has the present ones for sure, and that takes gigabytes there.
 

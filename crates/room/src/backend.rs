@@ -171,7 +171,7 @@ impl Backend {
 
     /// The same for a request without words. A large library's index has no whole list, so its listing is fetched.
     pub async fn list(self: Arc<Self>, query: SearchRequest) -> Result<(FixedDelay, NamePage), Problem> {
-        if !self.library.is_large() {
+        if !self.library.is_large() || query.follows_the_index() {
             return self.search(query).await;
         }
         // Not for every page, whose number would show the collection's size.
@@ -280,7 +280,7 @@ impl Backend {
         }
         let (receipt, mut cautions) = stored?;
         self.show(receipt).await;
-        let listing = self.library.listing().filter(|_| is_pdf);
+        let listing = self.library.listing().filter(|listing| is_pdf && listing.snapshot() >= receipt.snapshot);
         cautions.extend(listing.and_then(|listing| Caution::of_displaced_text(&name, &listing)));
         cautions.dedup();
         Ok((receipt, cautions))

@@ -1,7 +1,7 @@
 //! No librarian can tell whether a document that goes in chunks is there already. So the device compares it with its stub.
 
 use bytes::Bytes;
-use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Name, Retrieved, Wanted};
+use lanternfold_client::{Cause, Client, Details, EarlierDetails, Error, Name, Wanted};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::offload;
@@ -50,18 +50,16 @@ impl Comparer {
     }
 }
 
-/// Whether it is sure that storing a long document again would not supply a text that it lacks.
+/// Whether it is sure that storing a long document again would neither supply a text nor renew one.
 pub async fn lacks_no_text(client: &Client, pdfs: &Sandbox, name: &Name, bytes: &Bytes) -> bool {
-    let is_there = async || {
-        let text = name.of_text()?;
-        if client.refresh_listing_unless_large().await.ok()?.is_some() {
-            return Some(client.listing()?.get(text.as_str())?.is_text);
-        }
-        // If that is another document, the text would have to give way to it.
-        let delivery = client.steps().fetch(Wanted::new(&text, Class::Plain)).await.ok()?;
-        Some(matches!(delivery.open(), Ok(Retrieved { bytes: Some(_), .. }) | Err(Error::Long { .. })))
+    let held = async || {
+        let delivery = client.steps().fetch(Wanted::new(&name.of_text()?, Class::Plain)).await.ok()?;
+        delivery.open().ok()?.bytes
     };
-    matches!(pdfs.text(bytes.clone()).await, Ok(None)) || is_there().await == Some(true)
+    match pdfs.text(bytes.clone()).await {
+        Ok(Some(text)) => held().await == Some(text.into_bytes()),
+        outcome => outcome.is_ok(),
+    }
 }
 
 /// For a folder's files where there is no listing: takes out those that are there already, and gives a snapshot that has each.
