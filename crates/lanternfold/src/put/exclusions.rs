@@ -29,9 +29,9 @@ impl Pattern {
             }
             let plain = PathBuf::from_iter(parts.iter().take_while(|part| !is_wild(part)));
             // What arrives in the folder must not take away a meaning that leads through it.
-            if globs.is_empty() || plain.as_os_str().is_empty() || !folder.join(plain).exists() {
+            if globs.is_empty() || plain.as_os_str().is_empty() || !folder.join(&plain).exists() {
                 globs.extend(by_way_of(text, folder, prefix).map_err(|why| refusal(&why))?);
-            } else {
+            } else if plainly_leads_to(folder, &Path::new(if text.starts_with('/') { "/" } else { "" }).join(plain)) {
                 globs.extend(by_way_of(text, folder, "").unwrap_or_default());
             }
             for glob in globs {
@@ -82,6 +82,16 @@ fn parts(text: &str) -> Vec<&str> {
 
 fn is_wild(part: &str) -> bool {
     part.contains(['*', '?'])
+}
+
+/// Whether a pattern's start without wildcards has the folder's name, or from here is the folder or one above it.
+fn plainly_leads_to(folder: &Path, start: &Path) -> bool {
+    let in_one_case = |part: &std::ffi::OsStr| folded(&Name::composed(&part.to_string_lossy()));
+    let paths = [folder.canonicalize(), std::path::absolute(folder)];
+    paths.iter().flatten().any(|folder| {
+        start.iter().any(|part| Some(in_one_case(part)) == folder.file_name().map(in_one_case))
+            || start.canonicalize().is_ok_and(|real| folder.starts_with(real))
+    })
 }
 
 /// The pattern from the folder's top, if `text` begins with a way to the folder, the end of its path, or the prefix. One from the
