@@ -251,7 +251,8 @@ impl Reader<'_> {
             }
             name if is_block(element) => {
                 self.prose.gap(Gap::Paragraph);
-                if name == "li" || element.style("display") == Some(LIST_ITEM) {
+                // A browser gives a summary a triangle, and does not count it.
+                if name == "li" || name != "summary" && element.style("display") == Some(LIST_ITEM) {
                     self.number = self.count_item(at);
                     self.add(Part::Marker);
                 }
@@ -269,7 +270,10 @@ impl Reader<'_> {
             if own.style("display").is_some_and(|it| it != LIST_ITEM) {
                 return;
             }
-            self.number = None;
+            let is_unknown = is_in_doubt || added.style("content").is_some_and(|it| it.contains("var("));
+            if self.number.take().is_some() && is_unknown {
+                return self.number = Some(None);
+            }
         } else if !is_in_doubt {
             self.counters.count(&added, open.len());
         }
@@ -277,7 +281,10 @@ impl Reader<'_> {
         let Some(Generated { text, has_number }) = generated.filter(|_| !added.look.is_hidden) else { return };
         // Words that lie apart, are faint or have a font of their own are tips, icons and signals to scripts.
         let is_set = |name| added.style(name).is_some_and(|it| !is_one_of("static relative inherit", it));
-        if !has_number && (is_in_doubt || ["position", "opacity", "font-family"].into_iter().any(is_set)) {
+        let font = open.iter().rev().find_map(|it| it.style("font-family")).unwrap_or_default();
+        let is_an_icon = ["icon", "symbol", "awesome"].iter().any(|kind| font.contains(kind));
+        if !has_number && (is_in_doubt || is_an_icon || ["position", "opacity", "font-family"].into_iter().any(is_set))
+        {
             return;
         }
         let text = text.filter(|_| !is_in_doubt);

@@ -153,13 +153,25 @@ impl Sheets {
             };
             // Among important ones, the order of the layers is reversed.
             let weight = move |is_important: bool| (if is_important { !rule.layer } else { rule.layer }, specificity);
+            // One that perhaps changes a box's room stands for a least size, so that the box is not taken for shut.
+            let counted = move |it| match counts(&it) {
+                true => Some(it),
+                false => {
+                    (is_shown && changes_room(it.name)).then_some(Declaration { name: "min-size", value: "1", ..it })
+                }
+            };
             (truth > Truth::No)
-                .then(|| declarations(&rule.declarations).filter(counts).map(move |it| (weight(it.important), it)))
+                .then(|| declarations(&rule.declarations).filter_map(counted).map(move |it| (weight(it.important), it)))
         });
         let mut applying = Vec::from_iter(applying.flatten());
         applying.sort_by_key(|&(weight, _)| weight);
         applying.into_iter().map(|(_, declaration)| declaration)
     }
+}
+
+fn changes_room(property: &str) -> bool {
+    is_one_of("height width overflow overflow-x overflow-y", property)
+        || GIVERS_OF_ROOM.iter().any(|own| property.starts_with(own))
 }
 
 /// Whether a declaration hides its element. `left` and `clip` do so only together with such a `position`.

@@ -111,3 +111,18 @@ fn rich_text_has_its_numbers_whether_or_not_it_writes_them_out() {
     assert_eq!(partial(file(r"{\*\pn\pnlvlbody\pndec}Rent\par\pard Heat")), "[unread: number] Rent Heat");
     assert_eq!(line(file(r"{\*\pn\pnlvlblt{\pntxtb\'b7}}Rent\par")), "Rent");
 }
+
+#[test]
+fn a_sheet_adds_no_number_or_word_that_a_browser_does_not_show_and_loses_none_in_silence() {
+    let list = "<ol><li>Rent<details open><summary>Dates</summary></details><li>Heat</ol>";
+    assert_eq!(line(format!("<style>summary{{display:list-item}}</style>{list}")), "1. Rent Dates 2. Heat");
+    let marker = "<style>li::marker{content:var(--n)}</style>";
+    assert_eq!(partial(format!("{marker}<ol><li>Rent</ol>")), "[unread: number] Rent");
+    assert_eq!(line(format!("{marker}<ul><li>Rent</ul>")), "Rent");
+    let icon = "<style>i{font-family:'Material Icons'} i::before{content:'home'}</style><p>The <i></i> tenant";
+    assert_eq!(line(icon), "The tenant");
+    for opening in ["height:auto", "overflow:visible", "min-height:2em"] {
+        let sheet = format!("p{{height:0;overflow:hidden}} @supports (display:grid){{p{{{opening}}}}}");
+        assert_eq!(line(format!("<style>{sheet}</style><p>Rent</p>")), "Rent", "{opening}");
+    }
+}
