@@ -27,7 +27,7 @@ use self::notes::{Done, Notes};
 use self::source::{Document, Found};
 use crate::exit::{self, Code};
 use crate::open::pdf_command;
-use crate::put::held::{self, Comparer};
+use crate::put::held::Comparer;
 use crate::put::outage::{Prospects, Stored, settle_last};
 use crate::put::window::Window;
 use crate::put::{PDFS_AT_ONCE, is_left_out_as_purged};
@@ -209,7 +209,7 @@ impl Sender {
         let Document { name, details, .. } = &*document;
         let Vetted { heading, caution } = details::vet(name, &bytes, pdfs).await.map_err(Error::Unread)?;
         if let Some(snapshot) = comparer.snapshot_with(client, prospects, name, details, &bytes).await
-            && held::lacks_no_text(client, pdfs, name, &bytes).await
+            && comparer.lacks_no_text(client, pdfs, name, &bytes).await
         {
             return Ok(Sent { snapshot, last_serial: 0, cautions: Vec::from_iter(caution) });
         }

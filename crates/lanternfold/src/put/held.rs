@@ -48,17 +48,18 @@ impl Comparer {
         }
         client.not_held(vec![name.clone()], snapshot).await.ok()?.is_empty().then_some(snapshot)
     }
-}
 
-/// Whether it is sure that storing a long document again would neither supply a text nor renew one.
-pub async fn lacks_no_text(client: &Client, pdfs: &Sandbox, name: &Name, bytes: &Bytes) -> bool {
-    let held = async || {
-        let delivery = client.steps().fetch(Wanted::new(&name.of_text()?, Class::Plain)).await.ok()?;
-        delivery.open().ok()?.bytes
-    };
-    match pdfs.text(bytes.clone()).await {
-        Ok(Some(text)) => held().await == Some(text.into_bytes()),
-        outcome => outcome.is_ok(),
+    /// Whether it is sure that storing a long document again would neither supply a text nor renew one.
+    pub async fn lacks_no_text(&self, client: &Client, pdfs: &Sandbox, name: &Name, bytes: &Bytes) -> bool {
+        let held = async || {
+            let _turn = self.turn.lock().await;
+            let delivery = client.steps().fetch(Wanted::new(&name.of_text()?, Class::Plain)).await.ok()?;
+            delivery.open().ok()?.bytes
+        };
+        match pdfs.text(bytes.clone()).await {
+            Ok(Some(text)) => held().await == Some(text.into_bytes()),
+            outcome => outcome.is_ok(),
+        }
     }
 }
 
@@ -75,7 +76,7 @@ pub(super) async fn sift(client: &Client, pdfs: &Sandbox, uploads: &mut Vec<Uplo
             let bytes = std::fs::read(&upload.path).ok()?.into();
             let snapshot =
                 comparer.snapshot_with(client, &prospects, &upload.name, &Details::default(), &bytes).await?;
-            lacks_no_text(client, pdfs, &upload.name, &bytes).await.then_some(snapshot)
+            comparer.lacks_no_text(client, pdfs, &upload.name, &bytes).await.then_some(snapshot)
         };
         match compare.await {
             Some(snapshot) => snapshots.push(snapshot),
