@@ -1,22 +1,11 @@
-# Bug 1744: an expired version stayed whole in `data.before`
+# Bug 1744: an expired version stays whole in `data.before`
 
-**Fixed** for the copies that a purge clears. Found by a test of the operator's tools, made within the project. `salvage` of the upgrade's copies gave a version whose time was up.
+**Open.** Found by a test of the operator's tools, made within the project. `salvage` of the upgrade's copies gave a version whose time was up. The guide said that it was erased as by a purge, and now says what happens.
 
-**Cause.** A server cleared its copies only after a purge, as [bug 1070](bug-1070-a-purge-left-the-document-in-copies.md) chose.
+**Cause.** A server clears its copies only after a purge, as [bug 1070](bug-1070-a-purge-left-the-document-in-copies.md) chose. To do the same at each expiry would strip a busy library's copy within an hour of the upgrade.
 
-**Fix.** It carries each expiry into them, once it has erased the version from its own folder and a write quorum holds everything.
+**The attempt** is commit `5f25db77`, which was taken back. A version that was kept before the copy was made took only its volume and its row with it. A later one lies in a stripe that a server cannot name, so its expiry cleared the copy as a purge does. The case passed in four variants.
 
-| The version was replaced or deleted | The copy loses |
-| --- | --- |
-| Before the copy was made | Only its volume and its row |
-| Afterwards, or in the 16 s before | All that the server has erased, as after a purge. The version lies in one of its stripes, and a server cannot tell which |
+**Why it was taken back.** It caused [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), a loss. A next try must spare every copy that is older than a `give-up`, and a server cannot yet tell that commit from a deletion.
 
-So a copy keeps all its documents for `restore_days`. A volume that is dropped before its time, as by `give-up`, does not count: the copy may be all that is left of it.
-
-**Rejected.** Clearing as after a purge at each expiry. In a busy library that would strip the copy within an hour of the upgrade.
-
-**Tests.** The case 1744, also with `earlier`, `later` and `none`, and those of `server/src/expiry.rs`.
-
-**Cost.** Where `restore_days` is 0, the first write that replaces, deletes or moves a document clears `data.before` and the founding `shards`. The server then lists its copies once a second while such writes go on.
-
-**Limits.** Other copies, such as `data.old`, stay as they are. A server that is stopped within seconds of an expiry, and of a checkpoint, may leave that version until one that is later than the copy expires.
+**Test.** The case 1744 shows it.

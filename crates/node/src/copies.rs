@@ -93,10 +93,6 @@ impl Copies for Nearby {
         copies
     }
 
-    fn read(&self, copy: &Copy, file: File) -> io::Result<Vec<u8>> {
-        fs::read(copy.path.join(file.to_string()))
-    }
-
     fn remove(&self, copy: &Copy, files: &[File]) -> io::Result<()> {
         // No server can be founded from a part of it. The piece that it is known by goes last.
         let files = if copy.purpose == Purpose::Founding { &copy.files } else { files };

@@ -1,15 +1,12 @@
-//! Carrying a purge or an [expiry](crate::expiry) into the copies of a server's folder, and saying what a purge leaves in those
-//! that it may not touch.
+//! Carrying a purge into the copies of a server's folder, and saying what is left in those that it may not touch.
 //!
 //! A file's name says what it holds, so a copy loses just the files that the server has erased from its own folder. The rest are
 //! all that a server would use if it went back to that copy.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use lanternfold_protocol::catalog::Manifest;
 use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::timing::CHORE_PAUSE;
@@ -17,16 +14,12 @@ use lanternfold_protocol::trust::{Epoch, EpochCause};
 use tokio::time::sleep;
 
 use crate::Server;
-use crate::expiry::Expiry;
 use crate::store::File;
 
-/// The copies on a server's machine. Every call may block.
+/// The copies on a server's machine. Both calls may block.
 pub trait Copies: Send + Sync {
     /// Those that are there now.
     fn find(&self) -> Vec<Copy>;
-
-    /// One of its files.
-    fn read(&self, copy: &Copy, file: File) -> io::Result<Vec<u8>>;
 
     /// Removes at least these files from one.
     fn remove(&self, copy: &Copy, files: &[File]) -> io::Result<()>;
@@ -69,21 +62,6 @@ impl Copy {
         self.files.iter().filter_map(|file| if let File::Manifest(id) = file { Some(id.number) } else { None })
     }
 
-    /// The files that it may have expired versions in. One that has been cleared has no manifest to tell its age by.
-    fn files_reached_by(&self, expiries: &[Expiry], copies: &dyn Copies) -> Vec<File> {
-        let mut ids = Vec::from_iter(
-            self.files.iter().filter_map(|&it| if let File::Manifest(id) = it { Some(id) } else { None }),
-        );
-        ids.sort();
-        let read = |&id| Manifest::parse_as(id, copies.read(self, File::Manifest(id)).ok()?.into()).ok();
-        let newest = ids.iter().rev().find_map(read);
-        if newest.is_none_or(|newest| expiries.iter().any(|it| it.reaches_the_stripes_of(&newest))) {
-            return self.files.clone();
-        }
-        let own = BTreeSet::from_iter(expiries.iter().flat_map(|it| &it.files));
-        self.files.iter().filter(|file| own.contains(file)).copied().collect()
-    }
-
     /// One that has been cleared has no manifest, and goes on losing what later commits erase of the same purge.
     fn may_predate(&self, purge: u64) -> bool {
         purge > 0 && self.snapshots().min().is_none_or(|oldest| oldest <= purge)
@@ -103,54 +81,17 @@ impl Copy {
 }
 
 impl Server {
-    /// From now on it answers for these `copies` too. The result clears them after each purge or expiry, for ever.
+    /// From now on it answers for these `copies` too. The result clears them after each purge, for ever.
     pub fn look_after(self: Arc<Self>, copies: Arc<dyn Copies>) -> impl Future<Output = ()> {
         _ = self.copies.copies.set(copies.clone());
         async move {
             loop {
                 sleep(CHORE_PAUSE).await;
                 let erased = self.inventory.lock().erased_up_to();
-                if erased > 0
-                    && erased != self.copies.up_to.load(Relaxed)
-                    && self.clear(&copies, self.outdated_copies().await).await == Some(true)
-                {
+                if erased > 0 && erased != self.copies.up_to.load(Relaxed) && self.clear(&copies).await {
                     self.copies.up_to.store(erased, Relaxed);
                 }
-                self.carry_over_expiries(&copies, erased).await;
             }
-        }
-    }
-
-    /// Those that it has `erased` from its own folder.
-    async fn carry_over_expiries(&self, copies: &Arc<dyn Copies>, erased: u64) {
-        let (keeping, mut due) = (self.members().roster.keeping, Vec::new());
-        {
-            let mut inventory = self.inventory.lock();
-            for expiry in std::mem::take(&mut inventory.expiries).into_iter().filter(|it| it.is_under(keeping)) {
-                let is_settled = |&file: &File| {
-                    inventory.is_past(file) || matches!(file, File::Volume(it) if inventory.volumes.is_held(&it))
-                };
-                let is_due = expiry.snapshot <= erased && expiry.files.iter().all(is_settled);
-                if is_due { &mut due } else { &mut inventory.expiries }.push(expiry);
-            }
-        }
-        if due.is_empty() {
-            return;
-        }
-        let near = copies.clone();
-        let with_files = move || {
-            let found = near.find().into_iter().map(|copy| (copy.files_reached_by(&due, &*near), copy));
-            (Vec::from_iter(found.map(|(files, copy)| (copy, files))), due)
-        };
-        let (mut outdated, due) = offload(with_files).await;
-        outdated.retain_mut(|(_, files)| {
-            let inventory = self.inventory.lock();
-            files.retain(|&file| inventory.is_past(file));
-            !files.is_empty()
-        });
-        // Nobody waits for it, so a copy that cannot be written to is only warned of.
-        if self.clear(copies, outdated).await.is_none() {
-            self.inventory.lock().expiries.extend(due);
         }
     }
 
@@ -201,17 +142,18 @@ impl Server {
         found.into_iter().filter(|copy| copy.may_predate(purge)).filter_map(with_past).collect()
     }
 
-    /// Returns whether it has done all that it may, or `None` if it is too early.
-    async fn clear(&self, copies: &Arc<dyn Copies>, mut outdated: Vec<(Copy, Vec<File>)>) -> Option<bool> {
+    /// Returns whether it has done all that it may.
+    async fn clear(&self, copies: &Arc<dyn Copies>) -> bool {
+        let mut outdated = self.outdated_copies().await;
         outdated.retain(|(copy, _)| self.may_clear(copy));
         if outdated.is_empty() {
-            return Some(true);
+            return true;
         }
-        let snapshot = self.inventory.lock().applied()?;
+        let Some(snapshot) = self.inventory.lock().applied() else { return false };
         // Gives the others time to apply it. While they lack anything, an old piece may be the last of its stripe.
         sleep(CHORE_PAUSE).await;
         if self.whole_since(&self.members().servers, self.scheme.write_quorum(), snapshot, 0).await != Some(0) {
-            return None;
+            return false;
         }
         let copies = copies.clone();
         let remove = move |(copy, past): (Copy, Vec<File>)| {
@@ -220,7 +162,7 @@ impl Server {
                 .inspect_err(|error| tracing::warn!(%error, copy = %copy.path.display(), "cannot clear a copy"))
                 .is_ok()
         };
-        Some(offload(move || outdated.into_iter().map(remove).filter(|is_cleared| !is_cleared).count() == 0).await)
+        offload(move || outdated.into_iter().map(remove).filter(|is_cleared| !is_cleared).count() == 0).await
     }
 }
 

@@ -86,12 +86,6 @@ impl Leases {
         self.cache.retain(|_, _| false);
     }
 
-    /// The pieces of the rows that a commit, which has yet to be applied, drops. Of those with earlier versions, or of the others.
-    pub fn dropped_by(&self, commit: &Commit, are_kept: bool) -> impl Iterator<Item = Digest> {
-        let rows = commit.wide.dropped.iter().filter_map(|id| Some(&self.rows.get(id)?.0));
-        rows.filter(move |row| row.kept_by.is_some() == are_kept).flat_map(|row| row.roots.iter().copied())
-    }
-
     /// Returns whether it drops a piece that was missing.
     pub fn apply(&mut self, commit: &Commit, volumes: &mut Volumes) -> bool {
         let missing = volumes.missing();
