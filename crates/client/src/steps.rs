@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lanternfold_protocol::catalog::{BlockNumber, Head, Tally, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, Head, Listing, Tally, TextIndex};
 use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::search::SearchRequest;
@@ -94,6 +94,11 @@ impl<'a> Steps<'a> {
     /// The newest head that any process on the device has seen. It reads the state folder.
     pub fn newest_head(self) -> Option<Head> {
         self.0.marks.newest(&self.0.members().roster).now_or_never()?.ok()?
+    }
+
+    /// Whether the device has gone back behind this listing, as when a loss is accepted. Its number then proves nothing.
+    pub fn has_given_up(self, listing: &Listing) -> bool {
+        self.newest_head().is_some_and(|mark| mark.number() <= listing.snapshot() && mark.id != listing.id())
     }
 
     /// Carries out a request of a page that [shares](crate::store::Shared) this client's store. Sends nothing.

@@ -123,7 +123,8 @@ impl Client {
 
     /// The listing, no older than the last snapshot that was pinned or followed.
     async fn current_listing(&self) -> Result<Arc<Listing>, Error> {
-        if self.listing().map(|listing| listing.snapshot()) < self.network.index.id().map(|id| id.number) {
+        let held = self.listing().filter(|listing| !self.steps().has_given_up(listing));
+        if held.map(|listing| listing.snapshot()) < self.network.index.id().map(|id| id.number) {
             self.refresh_listing().await?;
         }
         Ok(self.listing().ok_or(Outage::NoCatalog)?)

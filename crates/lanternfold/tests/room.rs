@@ -88,6 +88,9 @@ impl Library for Recorder {
     fn newest_seen(&self) -> Option<u64> {
         *self.seen.lock().unwrap()
     }
+    fn has_given_up(&self, _: &Listing) -> bool {
+        false
+    }
     fn history(&self) -> HistoryId {
         HistoryId::default()
     }

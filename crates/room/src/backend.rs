@@ -114,7 +114,7 @@ impl Backend {
         }
     }
 
-    /// Ends sooner, though only at a tick of its clock, if the listing has missed commits that the device has seen.
+    /// Ends sooner, though only at a tick of its clock, if the listing has missed commits that the device has seen, or is lost.
     async fn rest(&self, wait: Duration) {
         let (mut tick, end) = (Instant::now(), Instant::now() + wait);
         while tick < end {
@@ -122,7 +122,8 @@ impl Backend {
             sleep_until(tick).await;
             let least = self.least_snapshot().max(self.library.newest_seen());
             self.library.level_listing().await;
-            if !self.library.is_large() && self.library.listing().map(|listing| listing.snapshot()) < least {
+            let held = || self.library.listing().filter(|listing| !self.library.has_given_up(listing));
+            if !self.library.is_large() && held().map(|listing| listing.snapshot()) < least {
                 return;
             }
         }
@@ -175,7 +176,7 @@ impl Backend {
             return self.search(query).await;
         }
         // Not for every page, whose number would show the collection's size.
-        let held = self.search_index.indexed().map(|indexed| indexed.snapshot);
+        let held = self.searchable_snapshot();
         if query.after.is_none() || held.is_none() || held < self.library.newest_seen() {
             self.library.refresh_listing().await?;
         }
@@ -189,8 +190,13 @@ impl Backend {
         results.map(|(delay, page)| (delay, page.into())).ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))
     }
 
+    fn searchable_snapshot(&self) -> Option<u64> {
+        let snapshot = self.search_index.indexed()?.snapshot;
+        (!self.search_index.is_lost(&*self.library)).then_some(snapshot)
+    }
+
     async fn has_reached(self: &Arc<Self>, snapshot: Option<u64>) -> bool {
-        let is_fresh = || self.search_index.indexed().map(|indexed| indexed.snapshot) >= snapshot;
+        let is_fresh = || self.searchable_snapshot() >= snapshot;
         if !is_fresh() {
             self.library.level_listing().await;
         }

@@ -31,6 +31,8 @@ pub trait Library: Send + Sync + 'static {
     fn snapshot(&self) -> Option<u64>;
     /// The number of [`lanternfold_client::Steps::newest_head`].
     fn newest_seen(&self) -> Option<u64>;
+    /// See [`lanternfold_client::Steps::has_given_up`].
+    fn has_given_up(&self, listing: &Listing) -> bool;
     /// See [`Client::history`].
     fn history(&self) -> HistoryId;
     /// See [`Client::progress`].
@@ -116,6 +118,10 @@ impl Library for Client {
 
     fn newest_seen(&self) -> Option<u64> {
         self.steps().newest_head().map(|head| head.number())
+    }
+
+    fn has_given_up(&self, listing: &Listing) -> bool {
+        self.steps().has_given_up(listing)
     }
 
     fn history(&self) -> HistoryId {

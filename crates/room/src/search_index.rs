@@ -27,6 +27,11 @@ impl SearchIndex {
         self.index().map(|names| Indexed { snapshot: names.index.snapshot(), documents: names.index.documents() })
     }
 
+    /// Whether it is of a history that the device has since given up.
+    pub fn is_lost(&self, library: &dyn Library) -> bool {
+        self.index().is_some_and(|names| library.has_given_up(names.index.listing()))
+    }
+
     /// Follows the library's local catalog, if that has changed. Blocks.
     pub fn update(&self, library: &dyn Library) {
         let _turn = self.updating.lock();
