@@ -21,4 +21,15 @@ A write's patience, its search for another librarian and the pause between a slo
 **What is left.** The thread needs about 35 ms of a processor for a read, and 4 ms for each further call. With a tenth of a core that is three reads a second, and any more queue up.
 A write whose thread is on time still gives up after one round, if every librarian's first reply takes over 1.5 s.
 
+**The recorder,** on four cores that builds shared, with this package before [bug 2050](bug-2050-node-refused-a-burst-of-puts-late.md) was mended and the earlier release build of the nodes:
+
+| Package | Seeds | Idle time | Outcome |
+| --- | --- | --- | --- |
+| Before | 131301 | 0% | **Broken:** 6 reads were slow after a pause, and 2 were late |
+| A first version, which repeated a pause | 131301 | 0% | **Broken:** 10 and 3, of which the 3 were refusals after 5.1 s |
+| Two versions with a trace | 5 (pauses alone), 131301 | 1%, 10% | Kept |
+| This one | 586401, 756556, 81393, 739350, 709712, 279345 | 0, 0, 26, 1, 5, 15% | Kept |
+
+Its slowest refusals took 5.0 s, so there is no margin on such cores.
+
 **Tests.** `web/reader/test/held-up.test.ts` has the first write, which was refused before, and `line_clock.rs` the clock. `known_bug_1800_…` in `testing/simulation/src/starved.rs` is the write whose thread is on time, and is expected to fail.
