@@ -232,6 +232,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1066 | [An expired credential's keys open later documents](bugs/bug-1066-expired-keys-opened-later-documents.md) | Open |
 | 1072 | [A deleted long document was still served, and a search told a deleted document's words](bugs/bug-1072-a-deleted-document-was-served-and-probed.md) | Partly fixed |
 | 1104 | [Quote changed figures and words](bugs/bug-1104-quote-changed-figures-and-words.md) | Partly fixed |
+| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Partly fixed |
 | 1108 | [`--citing` missed citers in silence](bugs/bug-1108-citers-were-missed-in-silence.md) | Partly fixed |
 | 1109 | [`--citing` and citations' links gave another case](bugs/bug-1109-citers-of-another-case.md) | Partly fixed |
 | 1117 | [Whole parts of a file were not searched, and nothing said so](bugs/bug-1117-parts-are-not-searched.md) | Partly fixed |
@@ -263,26 +264,34 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1560 | [A folder's outcome is unknown while long documents fill the librarian's line](bugs/bug-1560-two-folders-on-a-librarians-slow-line.md) | Open |
 | 1585 | [A signature hid the name under it](bugs/bug-1585-a-signature-hid-a-name.md) | Partly fixed |
 | 1586 | [Numbers beside Hebrew and Arabic came in the wrong order](bugs/bug-1586-numbers-beside-hebrew-and-arabic.md) | Partly fixed |
+| 1587 | [`import` missed a joined table's heading, and stored its titles as texts](bugs/bug-1587-a-missed-heading-made-titles-texts.md) | Partly fixed |
 | 1600 | [`orText` with several slots failed its verification](bugs/bug-1600-or-text-with-several-slots.md) | Partly fixed |
 | 1601 | [One librarian on a slow line failed puts that the others could take](bugs/bug-1601-a-slow-librarian-failed-puts.md) | Open |
-| 1702 | [Long puts that were turned down bar their writer's next for ten minutes](bugs/bug-1702-refused-long-puts-bar-the-next.md) | Open |
-| 1734 | [The API's way to list the whole library ends at 1,000 in a large one](bugs/bug-1734-the-api-lists-no-large-library.md) | Open |
 | 1742 | [A restored folder could neither revoke nor remove a newcomer](bugs/bug-1742-a-restored-folder-could-not-revoke-a-newcomer.md) | Partly fixed |
 | 1744 | [An expired version stays whole in `data.before`](bugs/bug-1744-an-expired-version-stays-in-copies.md) | Open |
-| 1745 | [`give-up` takes out a document whose title was corrected by `put`](bugs/bug-1745-give-up-dropped-a-retitled-document.md) | Open |
+| 1745 | [`give-up` took out a document whose title was corrected by `put`](bugs/bug-1745-give-up-dropped-a-retitled-document.md) | Partly fixed |
 | 1760 | [Nodes that show signs of life and never answer hold a read for 20 s](bugs/bug-1760-nodes-that-never-answer-hold-a-read.md) | Open |
 | 1762 | [A read waits without end if the device's storage hangs](bugs/bug-1762-a-hung-store-holds-a-read.md) | Open |
 | 1763 | [Filler holds a long roster's download, and the first read fails](bugs/bug-1763-filler-holds-a-long-roster.md) | Open |
 | 1764 | [Silent relays put off the refusal when everything is down](bugs/bug-1764-silent-relays-put-off-a-refusal.md) | Open |
 | 1765 | [An outage of servers that still run can be refused after more than 5 s](bugs/bug-1765-a-partial-outage-is-refused-late.md) | Open |
-| 1780 | [On a busy machine, one long read holds up all the reads of a Node reader](bugs/bug-1780-a-long-read-holds-up-node-reads.md) | Open |
-| 1781 | [A search's `indexed` names a snapshot that the indexer has not wholly read](bugs/bug-1781-indexed-names-a-snapshot-that-is-not-all-read.md) | Open |
+| 1780 | [On a busy machine, one long read holds up all the reads of a Node reader](bugs/bug-1780-a-long-read-holds-up-node-reads.md) | Partly fixed |
 | 1783 | [Reads are refused for seconds if six servers wake from an import just as six others go](bugs/bug-1783-six-that-wake-are-not-yet-of-use.md) | Open |
-| 1800 | [A Node reader that is short of processor time is refused, or stalls](bugs/bug-1800-a-starved-node-reader-spirals.md) | Open |
+| 1800 | [A Node reader that is short of processor time is refused, or stalls](bugs/bug-1800-a-starved-node-reader-spirals.md) | Partly fixed |
 | 1801 | [A deep overload is called an outage](bugs/bug-1801-overload-was-called-an-outage-again.md) | Open |
 | 1821 | [`sync --delete` deletes an unchanged file of a folder that a colleague has just put](bugs/bug-1821-sync-deleted-what-was-put-again.md) | Open |
+| 1878 | [`--exclude` was matched against the folders above the synced one](bugs/bug-1878-exclude-matched-a-folder-above.md) | Partly fixed |
 | 1890 | [A device's own burst of reads on a slow line is refused as an outage](bugs/bug-1890-a-burst-on-a-slow-line-is-called-an-outage.md) | Open |
 | 1892 | [A direct read on a full line never finds that a connection has died](bugs/bug-1892-a-dead-connection-on-a-full-line.md) | Open |
+| 1901 | [With a dead name server, the first `status` reports an outage that is none](bugs/bug-1901-a-dead-name-server-makes-status-report-an-outage.md) | Open |
+| 1902 | [A distant writer never got past a silent first librarian](bugs/bug-1902-a-distant-writer-never-left-a-silent-librarian.md) | Partly fixed |
+| 1926 | [A new entry in the folder switched `--exclude` off](bugs/bug-1926-a-new-entry-switched-exclude-off.md) | Partly fixed |
+| 1962 | [`status` exits with 0 while idle servers' disks are full](bugs/bug-1962-status-misses-full-disks.md) | Open |
+| 1964 | [After this release's `tenant sign`, `28db192e` cannot revoke](bugs/bug-1964-an-earlier-release-cannot-read-a-draft.md) | Open |
+| 1981 | [A list's numbers were lost in silence, if a style sheet or an RTF table made them](bugs/bug-1981-lists-lost-their-numbers.md) | Partly fixed |
+| 1983 | [An underlined subscript in a PDF was read as struck out](bugs/bug-1983-an-underlined-subscript-was-struck-out.md) | Partly fixed |
+| 2024 | [`indexed` reaches a PDF whose reading failed and will be tried again](bugs/bug-2024-indexed-passes-a-failed-reading.md) | Open |
+| 2025 | [An unchanged PDF whose text is too long for a slot is stored again](bugs/bug-2025-a-pdf-with-too-long-a-text-is-stored-again.md) | Open |
 
 ### Closed
 
@@ -604,7 +613,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1103 | [Paragraphs and notes had wrong numbers](bugs/bug-1103-wrong-paragraph-numbers.md) | Fixed |
 | 1105 | [A quotation's citation had a wrong name or opinion, or lacked its date or note](bugs/bug-1105-a-quotations-citation-was-wrong.md) | Fixed |
 | 1106 | [A phrase was found, unmarked, in documents that lack it](bugs/bug-1106-a-phrase-was-found-where-it-is-not.md) | Fixed |
-| 1107 | [Cited by said that nothing cites a ruling that is cited](bugs/bug-1107-nothing-cited-a-cited-ruling.md) | Fixed |
 | 1110 | [A filter by court or year found nothing among stored rulings](bugs/bug-1110-a-filter-missed-courts.md) | Fixed |
 | 1111 | [A reused name showed the deleted case's title and citation](bugs/bug-1111-a-reused-name-showed-the-deleted-case.md) | Fixed |
 | 1112 | [A redacted document was found by its old words, unmarked](bugs/bug-1112-found-by-its-old-words.md) | Fixed |
@@ -742,8 +750,9 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1582 | [`import` took `_id` for `id`](bugs/bug-1582-import-preferred-a-databases-own-id.md) | Fixed |
 | 1583 | [A date's day and month changed places](bugs/bug-1583-day-and-month-changed-places.md) | Fixed |
 | 1584 | [The first of several joined lists of details was skipped](bugs/bug-1584-the-first-of-joined-lists-was-skipped.md) | Fixed |
-| 1587 | [`import` missed a joined table's heading, and stored its titles as texts](bugs/bug-1587-a-missed-heading-made-titles-texts.md) | Fixed |
 | 1700 | [A damaged `keys-` file was deleted, and not fetched again](bugs/bug-1700-a-damaged-kept-roster-was-deleted.md) | Fixed |
+| 1701 | [A damaged `roster` file went unnoticed until the next start](bugs/bug-1701-a-damaged-roster-was-not-noticed.md) | Fixed |
+| 1702 | [Long puts that were turned down barred their writer's next for ten minutes](bugs/bug-1702-refused-long-puts-bar-the-next.md) | Fixed |
 | 1720 | [A Word file's white words on a dark paragraph or cell were dropped](bugs/bug-1720-white-words-on-dark-shading.md) | Fixed |
 | 1721 | [A mark that was moved up lengthened its sum](bugs/bug-1721-a-mark-that-was-moved-up.md) | Fixed |
 | 1722 | [Words that a style sheet sets apart were joined](bugs/bug-1722-boxes-ran-together.md) | Fixed |
@@ -758,10 +767,12 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1731 | [Paging by name repeated one page once the library had become large](bugs/bug-1731-paging-repeated-when-a-library-turned-large.md) | Fixed |
 | 1732 | [A PDF's large struck-out words read as live](bugs/bug-1732-large-struck-words-read-as-live.md) | Fixed |
 | 1733 | ["Already corrected" adopted a colleague's replacement](bugs/bug-1733-already-corrected-adopted-a-replacement.md) | Fixed |
+| 1734 | [The API's way to list the whole library ended at 1,000 in a large one](bugs/bug-1734-the-api-lists-no-large-library.md) | Fixed |
 | 1740 | [`export --from` took over a changed backup, and called it verified](bugs/bug-1740-export-from-took-over-a-changed-backup.md) | Fixed |
 | 1741 | [`status` allowed 6 more failures while the librarian reached only 34 servers](bugs/bug-1741-status-ignored-the-librarians-links.md) | Fixed |
 | 1743 | [A purge passed over `shards` that the servers could not see](bugs/bug-1743-a-purge-passed-over-shards-that-it-could-not-see.md) | Fixed |
 | 1761 | [Disks that took no writes could refuse a slow read](bugs/bug-1761-full-disks-refused-a-slow-read.md) | Fixed |
+| 1781 | [A search's `indexed` named a snapshot that the indexer had not wholly read](bugs/bug-1781-indexed-names-a-snapshot-that-is-not-all-read.md) | Fixed |
 | 1820 | [`sync --exclude` with a whole path excluded nothing, in silence](bugs/bug-1820-exclude-missed-a-whole-path.md) | Fixed |
 | 1822 | [`import` swallowed rows, dropped an apostrophe, and took a count of days for a year](bugs/bug-1822-import-changed-cells.md) | Fixed |
 | 1823 | [No PDF could be put while `SIGCHLD` was ignored](bugs/bug-1823-no-pdf-while-sigchld-is-ignored.md) | Fixed |
@@ -773,7 +784,51 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1843 | [A librarian took a checkpoint for the snapshot after it](bugs/bug-1843-a-librarian-took-a-checkpoint-for-a-later-snapshot.md) | Fixed |
 | 1844 | [A full disk drew the whole checkpoint at every scrub](bugs/bug-1844-a-full-disk-drew-the-checkpoint-for-ever.md) | Fixed |
 | 1860 | [A node of the guides' tests never listened](bugs/bug-1860-a-test-took-another-tests-port.md) | Fixed |
+| 1870 | [`--exclude` left out what it did not name](bugs/bug-1870-exclude-dropped-what-it-did-not-name.md) | Fixed |
+| 1871 | [`--exclude` still missed some whole paths](bugs/bug-1871-exclude-still-published.md) | Fixed |
+| 1872 | [A Word file's blacked-out words were shown](bugs/bug-1872-word-showed-blacked-out-words.md) | Fixed |
+| 1873 | [A web page's visible words passed for put away](bugs/bug-1873-html-lost-visible-words.md) | Fixed |
+| 1874 | [Windows text passed for a mixture with UTF-8](bugs/bug-1874-windows-text-passed-for-a-mixture.md) | Fixed |
+| 1875 | [`import` refused a sound table of tabs](bugs/bug-1875-import-refused-a-sound-table-of-tabs.md) | Fixed |
+| 1876 | [A heading that was stuck to a text of several lines was missed](bugs/bug-1876-a-stuck-heading-after-a-long-text.md) | Fixed |
+| 1877 | [Cited by listed a brief that cites a namesake](bugs/bug-1877-a-namesake-passed-for-the-cited-case.md) | Fixed |
+| 1880 | [With three librarians, `status` allowed failures that stop writes](bugs/bug-1880-status-took-the-best-of-three-librarians.md) | Fixed |
 | 1881 | [Every purge fails for `shards` that were deleted where the server cannot look](bugs/bug-1881-deleted-shards-fail-every-purge.md) | Fixed |
+| 1882 | [One slow disk failed every purge](bugs/bug-1882-a-slow-disk-failed-every-purge.md) | Fixed |
+| 1891 | [A live relay that came fifth cost a roll call of all 40 servers](bugs/bug-1891-a-late-live-relay-cost-a-roll-call.md) | Fixed |
+| 1900 | [A dead name server and one librarian down refused every put](bugs/bug-1900-a-dead-name-server-and-one-librarian-stopped-writes.md) | Fixed |
+| 1920 | [A large library's search by name was silent about new documents](bugs/bug-1920-a-search-by-name-was-silent-about-new-documents.md) | Fixed |
+| 1921 | [In a large library, Node's filter saw only the best 12, and did not say so](bugs/bug-1921-node-filtered-only-the-first-twelve.md) | Fixed |
+| 1922 | [Once a library turned large, Node's search of the text found nothing, and called that whole](bugs/bug-1922-node-found-nothing-once-a-library-turned-large.md) | Fixed |
+| 1923 | [Once a library turned large, Node's search gave a document under an earlier case's title](bugs/bug-1923-node-gave-an-earlier-cases-title.md) | Fixed |
+| 1924 | [A tab that had signed out stored what the next person dropped on it](bugs/bug-1924-a-signed-out-tab-took-new-files.md) | Fixed |
+| 1925 | [In Node, calls to the library waited for as long as the program went on searching](bugs/bug-1925-searching-held-up-every-node-read.md) | Fixed |
+| 1927 | [A search dropped all after its 1,000th character in silence](bugs/bug-1927-a-long-quotation-was-cut-in-silence.md) | Fixed |
+| 1928 | [After `accept-loss`, a running room searched the lost list of names](bugs/bug-1928-a-room-searches-a-lost-list.md) | Fixed |
+| 1940 | [A power cut could empty a device's keyring](bugs/bug-1940-a-power-cut-emptied-a-keyring.md) | Fixed |
+| 1941 | [`give-up` called a text `older`, and `restore` refused it](bugs/bug-1941-a-given-up-text-could-not-be-restored.md) | Fixed |
+| 1942 | [The guide's upgrade left workers behind](bugs/bug-1942-the-upgrade-left-workers-behind.md) | Fixed |
+| 1961 | [`status` exited with 0 while a full etcd refused every write](bugs/bug-1961-status-missed-a-full-etcd.md) | Fixed |
+| 1963 | [A pilot's export takes 6 servers, though any 4 hold everything](bugs/bug-1963-a-pilots-export-takes-six-servers.md) | Fixed |
+| 1970 | [Node's `put` stored a shared buffer's later bytes](bugs/bug-1970-node-stored-a-shared-buffers-later-bytes.md) | Fixed |
+| 1980 | [Word's emoji were lost in silence](bugs/bug-1980-words-emoji-were-lost.md) | Fixed |
+| 1982 | [Signs of no width split words for the search](bugs/bug-1982-unseen-signs-split-words.md) | Fixed |
+| 1984 | [A mail whose HTML is all hidden showed its plain copy](bugs/bug-1984-a-hidden-mail-showed-its-plain-copy.md) | Fixed |
+| 2000 | [A colleague's write swallowed a click on a result](bugs/bug-2000-a-colleagues-write-swallowed-a-click.md) | Fixed |
+| 2001 | [A test clicked a row that had been redrawn](bugs/bug-2001-a-test-clicked-a-row-that-was-redrawn.md) | Fixed |
+| 2002 | [A case left its nodes running](bugs/bug-2002-a-case-left-its-nodes-running.md) | Fixed |
+| 2003 | [Tests that failed on a crowded machine](bugs/bug-2003-tests-that-a-crowded-machine-failed.md) | Fixed |
+| 2020 | [Sending a folder again renewed no long PDF's text](bugs/bug-2020-a-folder-renewed-no-text.md) | Fixed |
+| 2021 | [After a list, the API said that a text was not stored although it was](bugs/bug-2021-a-list-left-a-false-caution.md) | Fixed |
+| 2022 | [A large library's list took a search's cursor, and ended in silence](bugs/bug-2022-a-list-took-a-searchs-cursor.md) | Fixed |
+| 2023 | [`--exclude` left out the top's files for a pattern that named a folder below](bugs/bug-2023-a-way-through-took-the-top.md) | Fixed |
+| 2026 | [At a low rate, `import` stored unchanged PDFs again](bugs/bug-2026-a-low-rate-stored-unchanged-pdfs.md) | Fixed |
+| 2035 | [A `summary` took a list's number](bugs/bug-2035-a-summary-took-a-lists-number.md) | Fixed |
+| 2036 | [The words of a box that perhaps opens were lost in silence](bugs/bug-2036-a-box-that-perhaps-opens-was-lost.md) | Fixed |
+| 2037 | [A list's numbers were lost in silence if a variable made its markers](bugs/bug-2037-a-marker-by-variable-was-lost.md) | Fixed |
+| 2038 | [An icon's name was read as words](bugs/bug-2038-an-icons-name-became-words.md) | Fixed |
+| 2039 | [`give-up` wiped the last copy of what it gave up](bugs/bug-2039-giving-up-wiped-the-last-copy.md) | Fixed |
+| 2050 | [Node refused a burst of puts late](bugs/bug-2050-node-refused-a-burst-of-puts-late.md) | Fixed |
 
 ## Words that the entries use
 
