@@ -281,7 +281,8 @@ impl Reader<'_> {
         let Some(Generated { text, has_number }) = generated.filter(|_| !added.look.is_hidden) else { return };
         // Words that lie apart, are faint or have a font of their own are tips, icons and signals to scripts.
         let is_set = |name| added.style(name).is_some_and(|it| !is_one_of("static relative inherit", it));
-        let font = open.iter().rev().find_map(|it| it.style("font-family")).unwrap_or_default();
+        let fonts = open.iter().rev().find_map(|it| it.style("font-family")).unwrap_or_default();
+        let font = fonts.split(',').next().unwrap_or_default();
         let is_an_icon = ["icon", "symbol", "awesome"].iter().any(|kind| font.contains(kind));
         if !has_number && (is_in_doubt || is_an_icon || ["position", "opacity", "font-family"].into_iter().any(is_set))
         {

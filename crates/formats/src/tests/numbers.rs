@@ -113,6 +113,14 @@ fn rich_text_has_its_numbers_whether_or_not_it_writes_them_out() {
 }
 
 #[test]
+#[should_panic = "they are shown"]
+fn known_bug_2066_a_rule_that_perhaps_applies_and_gives_no_room_opens_no_box() {
+    let sheet = "p{height:0;overflow:hidden} @supports (display:grid){p{padding:0}}";
+    let read = crate::read(format!("<html><style>{sheet}</style>Granted<p>Denied</p>").as_bytes()).unwrap();
+    assert!(!read.text.contains("Denied") || read.is_partial, "they are shown");
+}
+
+#[test]
 fn a_sheet_adds_no_number_or_word_that_a_browser_does_not_show_and_loses_none_in_silence() {
     let list = "<ol><li>Rent<details open><summary>Dates</summary></details><li>Heat</ol>";
     assert_eq!(line(format!("<style>summary{{display:list-item}}</style>{list}")), "1. Rent Dates 2. Heat");
@@ -121,6 +129,8 @@ fn a_sheet_adds_no_number_or_word_that_a_browser_does_not_show_and_loses_none_in
     assert_eq!(line(format!("{marker}<ul><li>Rent</ul>")), "Rent");
     let icon = "<style>i{font-family:'Material Icons'} i::before{content:'home'}</style><p>The <i></i> tenant";
     assert_eq!(line(icon), "The tenant");
+    let sheet = "body{font-family:Arial,'Segoe UI Symbol'} i::before{content:'Not '}";
+    assert_eq!(line(format!("<style>{sheet}</style><p>It is <i>granted</i>")), "It is Not granted");
     for opening in ["height:auto", "overflow:visible", "min-height:2em"] {
         let sheet = format!("p{{height:0;overflow:hidden}} @supports (display:grid){{p{{{opening}}}}}");
         assert_eq!(line(format!("<style>{sheet}</style><p>Rent</p>")), "Rent", "{opening}");
