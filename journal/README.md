@@ -292,6 +292,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1983 | [An underlined subscript in a PDF was read as struck out](bugs/bug-1983-an-underlined-subscript-was-struck-out.md) | Partly fixed |
 | 2024 | [`indexed` reaches a PDF whose reading failed and will be tried again](bugs/bug-2024-indexed-passes-a-failed-reading.md) | Open |
 | 2025 | [An unchanged PDF whose text is too long for a slot is stored again](bugs/bug-2025-a-pdf-with-too-long-a-text-is-stored-again.md) | Open |
+| 2066 | [A rule that perhaps applies opens a shut box, though it gives no room](bugs/bug-2066-a-rule-that-gives-no-room-opens-a-box.md) | Open |
 
 ### Closed
 
@@ -829,6 +830,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2038 | [An icon's name was read as words](bugs/bug-2038-an-icons-name-became-words.md) | Fixed |
 | 2039 | [`give-up` wiped the last copy of what it gave up](bugs/bug-2039-giving-up-wiped-the-last-copy.md) | Fixed |
 | 2050 | [Node refused a burst of puts late](bugs/bug-2050-node-refused-a-burst-of-puts-late.md) | Fixed |
+| 2065 | [A fallback font made all of a sheet's words pass for icons](bugs/bug-2065-a-fallback-font-made-words-icons.md) | Fixed |
 
 ## Words that the entries use
 
