@@ -4,7 +4,7 @@
 
 **Cause.** A server clears its copies only after a purge, as [bug 1070](bug-1070-a-purge-left-the-document-in-copies.md) chose. To do the same at each expiry would strip a busy library's copy within an hour of the upgrade.
 
-**The attempt** is commit `5f25db77`, which was taken back. A version that was kept before the copy was made took only its volume and its row with it. A later one lies in a stripe that a server cannot name, so its expiry cleared the copy as a purge does. The case passed in four variants.
+**The attempt** is commit `1dbcd2a7`, which was taken back. A version that was kept before the copy was made took only its volume and its row with it. A later one lies in a stripe that a server cannot name, so its expiry cleared the copy as a purge does. The case passed in four variants.
 
 **Why it was taken back.** It caused [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), a loss. A next try must spare every copy that is older than a `give-up`, and a server cannot yet tell that commit from a deletion.
 
