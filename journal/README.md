@@ -293,6 +293,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2024 | [`indexed` reaches a PDF whose reading failed and will be tried again](bugs/bug-2024-indexed-passes-a-failed-reading.md) | Open |
 | 2025 | [An unchanged PDF whose text is too long for a slot is stored again](bugs/bug-2025-a-pdf-with-too-long-a-text-is-stored-again.md) | Open |
 | 2066 | [A rule that perhaps applies opens a shut box, though it gives no room](bugs/bug-2066-a-rule-that-gives-no-room-opens-a-box.md) | Open |
+| 2070 | [A purge of another name erases a given-up document's last copy](bugs/bug-2070-a-purge-erases-a-given-up-documents-last-copy.md) | Open |
 
 ### Closed
 

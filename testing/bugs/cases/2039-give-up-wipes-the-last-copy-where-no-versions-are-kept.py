@@ -1,10 +1,10 @@
-"""Bug 1744's fix means to spare a copy after `give-up`, since "the copy may be all that is left". Where restore_days = 0 it does not.
-After an upgrade the pieces of a stripe vanish from `data`, and the admin gives it up so that the library goes on. The servers
-then erase it from `data.before`, from which `salvage` would have given it. control: restore_days = 30."""
+"""After an upgrade the pieces of a stripe vanish from `data`, and the admin gives it up so that the library goes on. It keeps no versions.
+`salvage` must still get it from `data.before`. control: restore_days = 30. purge: another name is then purged."""
 
 import os
 import shutil
 import subprocess
+import sys
 import time
 from glob import glob
 
@@ -28,7 +28,11 @@ library.start(*library.all)
 need(library.fates().get("ruling") == "lost", "it is not lost")
 must(until(lambda: library.admin("give-up", "--yes")))
 library.wait(*library.all)
-time.sleep(30)
+if "purge" in sys.argv:
+    library.put("other", "Sealed.")
+    must(until(lambda: library.admin("purge", "other")))
+else:
+    time.sleep(30)
 library.stop(*library.all)
 pieces = len(glob("server-*/data.before/piece-*"))
 for node in library.servers:
