@@ -27,13 +27,6 @@ pub struct SearchRequest {
     pub limit: usize,
 }
 
-impl SearchRequest {
-    /// Whether its cursor is from a search by name of a large library's index, and so means nothing in a listing.
-    pub fn follows_the_index(&self) -> bool {
-        self.after.is_some() && super::shortlist::can_go_on_by_name(self)
-    }
-}
-
 impl Default for SearchRequest {
     fn default() -> Self {
         Self { text: String::new(), court: None, years: None, after: None, offset: 0, limit: 50 }

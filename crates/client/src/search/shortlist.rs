@@ -70,6 +70,13 @@ impl<'a> Progress<'a> {
     }
 }
 
+impl SearchRequest {
+    /// Whether its cursor is from a search by name of a large library's index, and so means nothing in a listing.
+    pub fn follows_the_index(&self) -> bool {
+        self.after.is_some() && can_go_on_by_name(self)
+    }
+}
+
 /// A listing's cursor is a place in another order, so no search by name can go on from it.
 pub fn can_go_on_by_name(query: &SearchRequest) -> bool {
     let are_marks =
