@@ -155,6 +155,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [long-day](measurements/long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
+| [last-check](measurements/last-check.md) | A verdict for every promise, and what the fixes since `28db192e` cost |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | A small library at a light load, before and after about 60 bugs were fixed |
 | [what-sealing-costs](measurements/what-sealing-costs.md) | Did sealing and the new catalog slow a library of 400,000 documents? |
 | [caseworkers-line](measurements/caseworkers-line.md) | The peak as a caseworker feels it, on a line of their own and reading once in 100 s; what each change to the path gained; 60,000 following devices |
