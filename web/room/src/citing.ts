@@ -29,7 +29,6 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
   /** Counts what the dialog has shown, so that a late answer does not replace something newer. */
   let turn = 0;
   onClick("cases-close", () => dialog.close());
-  dialog.addEventListener("close", () => dialog.open || turn++);
   addEventListener("popstate", () => dialog.close());
 
   function show(title: string, detail: string, hits: Hit[] = [], action?: Child, onChoice?: OnChoice) {
@@ -59,7 +58,7 @@ export function startCiting(library: Library, openings: Openings, viewer: Promis
     show("Searching privately", "The servers see a search, and not what it is for.", [], waiting);
     const mine = turn;
     const outcome = await ask();
-    if (mine !== turn) return;
+    if (mine !== turn || !dialog.open) return;
     if (!(outcome instanceof ReaderError)) return outcome;
     show(title, `The search did not succeed: ${outcome.message}.`);
   }

@@ -57,12 +57,23 @@ export function confirm(title: string, detail: string, verb: string, style = "da
 
 /** Shows the dialog of this id, and resolves to whether the person pressed its `-yes` button. */
 export function ask(id: string): Promise<boolean> {
+  const { answer, answered } = showQuestion<true>(id);
+  byId(`${id}-yes`).onclick = () => answer(true);
+  byId(`${id}-no`).onclick = () => answer();
+  return answered.then(Boolean);
+}
+
+/**
+ * Shows the dialog of this id until `answer` is called, or it is closed in another way, which gives `undefined`.
+ * An answer does not wait for the `close` event, which may come after the person's next click, or their next question.
+ */
+export function showQuestion<Answer>(id: string) {
   const dialog = byId<HTMLDialogElement>(id);
-  byId(`${id}-yes`).onclick = () => dialog.close("yes");
-  byId(`${id}-no`).onclick = () => dialog.close();
-  dialog.returnValue = "";
+  let resolve: (value?: Answer) => void;
+  const answered = new Promise<Answer | undefined>((settle) => (resolve = settle));
+  dialog.onclose = () => void (dialog.open || resolve());
   dialog.showModal();
-  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "yes")));
+  return { answered, answer: (value?: Answer) => (dialog.close(), resolve(value)) };
 }
 
 /** Views change without the address, so that nothing is added to the browser's history. */

@@ -66,14 +66,13 @@ export class Batch {
   }
 
   submit(changes: Wish[]) {
-    const entries = changes.map((change) => ({ ...change, row: make("li", { tabindex: "-1" }) }));
-    this.#show(entries.map(({ row }) => row));
-    this.#tally.changes += entries.length;
-    for (const entry of entries) this.#enqueue(entry);
+    showView("write");
+    this.#add(changes);
   }
 
   /** A row for something that is no change. */
   remark(subject: string, words: string) {
+    showView("write");
     this.#show([make("li", {}, make("span", { class: "name" }, subject), make("span", { class: "outcome" }, words))]);
   }
 
@@ -97,8 +96,14 @@ export class Batch {
     return held ? { ...held, snapshot: Math.min(held.snapshot, made) } : shown;
   }
 
+  #add(changes: Wish[]) {
+    const entries = changes.map((change) => ({ ...change, row: make("li", { tabindex: "-1" }) }));
+    this.#show(entries.map(({ row }) => row));
+    this.#tally.changes += entries.length;
+    for (const entry of entries) this.#enqueue(entry);
+  }
+
   #show(rows: HTMLElement[]) {
-    showView("write");
     byId("batch").hidden = false;
     for (const row of rows.toReversed()) byId("writes").prepend(row);
     rows[0]?.scrollIntoView({ block: "nearest" });
@@ -185,7 +190,8 @@ export class Batch {
     if (outcome.is === "made") {
       this.#tally.acknowledged++;
       this.#report(entry, tone, words);
-      return entry.former && this.submit([changeOf(entry.former)]);
+      // The person may be reading something by now, so the view stays.
+      return entry.former && this.#add([changeOf(entry.former)]);
     }
     const error = outcome.is === "failed" ? outcome.error : undefined;
     const wasInDoubt = entry.wasInDoubt || error?.kind === "unknown-outcome";

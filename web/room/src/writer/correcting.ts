@@ -2,7 +2,7 @@
 
 import { type Details, readDetails } from "@lanternfold/reader";
 import { readersOf } from "../collections.ts";
-import { byId, input, setText } from "../dom.ts";
+import { byId, input, setText, showQuestion } from "../dom.ts";
 import type { Version } from "../search/index.ts";
 import { FIELDS, type Field, differIn, isGuessed, merged, only, textOf } from "./details.ts";
 import type { Change } from "./sending.ts";
@@ -14,14 +14,13 @@ const field = (name: Field) => input(`correct-${name}`);
  * in a try that was `refused`. A guess stays one until somebody changes it, or says that it is right.
  */
 export function askForDetails(subject: string, { collection, details: held }: Version, refused?: Change) {
-  const dialog = byId<HTMLDialogElement>("correcting");
   const shown = refused?.over?.details ?? held;
   const typed = merged(shown, refused?.details ?? held, held);
   const isAsHeld = (one: Field) => field(one).value === textOf(held, one);
   const isGuess = (one: Field) => isGuessed(held, one) && isAsHeld(one);
-  let details: Details | undefined;
 
   function save() {
+    let details: Details;
     // Reading a field that was left alone could split its citations anew.
     const changed = FIELDS.filter((one) => !isAsHeld(one)).map((one) => [one, field(one).value]);
     try {
@@ -30,7 +29,7 @@ export function askForDetails(subject: string, { collection, details: held }: Ve
       return setText("correct-problem", `Not saved: ${(problem as Error).message}.`);
     }
     details.guessed = input("correct-checked").checked ? [] : FIELDS.filter(isGuess);
-    dialog.close();
+    answer(details);
   }
 
   function annotate() {
@@ -55,8 +54,8 @@ export function askForDetails(subject: string, { collection, details: held }: Ve
     field(one).onkeydown = (event) => void (event.key === "Enter" && (event.preventDefault(), save()));
   }
   annotate();
+  const { answer, answered } = showQuestion<Details>("correcting");
   byId("correct-yes").onclick = save;
-  byId("correct-no").onclick = () => dialog.close();
-  dialog.showModal();
-  return new Promise<Details | undefined>((resolve) => (dialog.onclose = () => resolve(details)));
+  byId("correct-no").onclick = () => answer();
+  return answered;
 }
