@@ -6,4 +6,4 @@
 
 **Fix.** All three pass on a `NamePage`, which has `indexed` and `unsearched` in a large library. The page also left the count out when it followed a citation, and in Add or delete.
 
-**Test.** The case `1920-…`. The page's two places have none.
+**Test.** The case `1920-…`. The last test of `testing/browser/large.test.js` has the page's two places.

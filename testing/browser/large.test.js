@@ -132,3 +132,19 @@ test("a document that the index does not have yet is recognised, and replaced on
   await click(page, "Delete");
   await sees(page, "#writes li", "Deleted. Acknowledged");
 });
+
+test("a search for a cited case, or for a document to change, says that new documents were not searched", async () => {
+  await library.put("unindexed.txt", "Stored since the index was made.");
+  const page = await enter(library.page("writer"), { isNew: true });
+  await search(page, "brief", "1 document found");
+  await page.keyboard.press("Enter");
+  await click(page, "Lafler v. Cooper", ".citation");
+  await click(page, "Find it in the library");
+  await sees(page, "#cases-detail", "Not searched until the index is updated");
+  await page.click("#cases-close");
+
+  await click(page, "Add or delete");
+  await fill(page, "#change-query", "unindexed");
+  await page.keyboard.press("Enter");
+  await sees(page, "#change-count", /^Nothing matches.*Not searched until the index is updated/);
+});

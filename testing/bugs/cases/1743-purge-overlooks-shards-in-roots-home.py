@@ -4,38 +4,14 @@ The purge must erase those pieces, or name them and exit with 4. control: the se
 
 import os
 import shutil
-import subprocess
 from glob import glob
 
-from harness.programs import do, run, spawn
-from harness.rehearsal import RECOVERY, Rehearsal
-from harness.scene import CONTROL, NEW, WORK, need, read, verdict
+from harness.founding import SECRET, found_in_roots_home
+from harness.programs import run
+from harness.rehearsal import RECOVERY
+from harness.scene import need, read, verdict
 
-SECRET, USER = b"The witness lives at 12 Larch Row.", "4242"
-os.chmod(WORK, 0o755)
-program = shutil.copy(NEW, f"{WORK}/lanternfold")
-os.mkdir("first"), os.chdir("first")
-first = Rehearsal(10)
-first.put("sealed.txt", SECRET)
-first.admin.must("export", f"{WORK}/backup")
-first.stop(*first.all)
-os.chdir(WORK)
-
-library = Rehearsal(10, begin=False)
-do("tenant", "sign", "--from", "backup")
-for share, node in enumerate(library.servers):
-    os.mkdir(home := f"root-of-{node}", 0o700)
-    shutil.copy("tenant/roster", home), shutil.copy("tenant/genesis", home)
-    shutil.copytree(f"tenant/shards/share-{share}", f"{home}/shards/share-{share}")
-    do("node", "join", node, f"{home}/roster", "--genesis", f"{home}/genesis")
-    subprocess.run(["chown", "-R", USER, node, *[home] * CONTROL], check=True)
-    library.running[node] = spawn(["setpriv", "--reuid", USER, program, "serve", node], f"{node}.log")
-for node in "relay", "librarian":
-    do("node", "join", node, "tenant/roster", "--genesis", "tenant/genesis")
-    library.start(node)
-library.wait(*library.all)
-library.issue_staff()
-shutil.rmtree("tenant/shards")
+library = found_in_roots_home()
 
 print("purge:", purged := library.admin("purge", "sealed.txt"))
 need(purged.code in (0, 4), purged)
