@@ -129,23 +129,32 @@ test("a phone shows the year and labelled buttons, leaves most of its screen to 
   await until(() => page.$eval("#sheets", (desk) => desk.clientHeight > 0.65 * 360), () => page.$eval("#sheets", (desk) => `${desk.clientHeight}`));
 });
 
-test("signing out empties the clipboard", async () => {
-  const page = await openSlip(LAYOUTS["original layout"]);
-  await click(page, "Copy link");
-  await sees(page, "#toast", "Link copied");
-  const pasted = async () => {
-    await page.evaluate(() => {
-      const field = document.body.appendChild(document.createElement("input"));
-      window.pasted = () => field.value;
-      field.focus();
-    });
-    await page.keyboard.down("Control");
-    await page.keyboard.press("v");
-    await page.keyboard.up("Control");
-    return page.evaluate(() => window.pasted());
-  };
-  assert.match(await pasted(), /08-1\.pdf/);
-  await click(page, "Sign out");
-  await sees(page, "#gate", "not signed in");
-  assert.doesNotMatch(await pasted(), /08-1/);
-});
+/** Runs in the page. Each write begins a second late. */
+function slowClipboard() {
+  const write = navigator.clipboard.writeText.bind(navigator.clipboard);
+  navigator.clipboard.writeText = (text) => new Promise((wake) => setTimeout(wake, 1000)).then(() => write(text));
+}
+
+for (const isSlow of [false, true]) {
+  test(`signing out empties the clipboard${isSlow ? ", also one that is slow" : ""}`, async () => {
+    const page = await openSlip(LAYOUTS["original layout"]);
+    await click(page, "Copy link");
+    await sees(page, "#toast", "Link copied");
+    const pasted = async () => {
+      await page.evaluate(() => {
+        const field = document.body.appendChild(document.createElement("input"));
+        window.pasted = () => field.value;
+        field.focus();
+      });
+      await page.keyboard.down("Control");
+      await page.keyboard.press("v");
+      await page.keyboard.up("Control");
+      return page.evaluate(() => window.pasted());
+    };
+    assert.match(await pasted(), /08-1\.pdf/);
+    if (isSlow) await page.evaluate(slowClipboard);
+    await click(page, "Sign out");
+    await sees(page, "#gate", "not signed in");
+    assert.doesNotMatch(await pasted(), /08-1/);
+  });
+}

@@ -4,7 +4,7 @@ import { type Config, Session, loadConfig } from "@lanternfold/reader";
 import { OLDEST_BROWSERS, isTooOld } from "./browsers.ts";
 import { startCiting } from "./citing.ts";
 import { startCollections } from "./collections.ts";
-import { byId, input, onClick, setText, showView } from "./dom.ts";
+import { byId, input, onClick, setText, showView, sleep } from "./dom.ts";
 import { noteEarlyEnter, startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
 import { takeLink } from "./links.ts";
@@ -14,6 +14,9 @@ import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
 import { finishChanges, startWriter, tellOfUnfinished } from "./writer/index.ts";
+
+/** Signing out waits no longer than this for the browser to empty the clipboard. */
+const CLIPBOARD_PATIENCE_MS = 10_000;
 
 const arrivedBy = takeLink();
 const earlyEnter = noteEarlyEnter();
@@ -106,6 +109,8 @@ async function enter(config: Config, session: Session, programs: Programs) {
 
 function startAccount(config: Config, session: Session, library: Library) {
   const otherTabs = new BroadcastChannel(`lanternfold sign-out ${config.library}`);
+  /** A browser drops a write to the clipboard that a reload overtakes. */
+  let emptying: Promise<void> | undefined;
   // Reloading ends the workers, and with them every copy of the key and of what was open.
   const signOut = () => {
     if (!byId("signing-out").hidden) return;
@@ -116,6 +121,7 @@ function startAccount(config: Config, session: Session, library: Library) {
     byId("close").click();
     void finishChanges()
       .then(() => session.signOut())
+      .finally(() => emptying)
       .finally(reload);
   };
   // It comes before the writer's, which would let whoever sits down next cancel the reload.
@@ -123,7 +129,7 @@ function startAccount(config: Config, session: Session, library: Library) {
   otherTabs.onmessage = signOut;
   onClick("sign-out", () => {
     // It may hold a quotation or a link. A page cannot look, and may write only while it has the focus.
-    navigator.clipboard.writeText("").catch(() => {});
+    emptying = Promise.race([navigator.clipboard.writeText("").catch(() => {}), sleep(CLIPBOARD_PATIENCE_MS)]);
     otherTabs.postMessage(null);
     signOut();
   });
