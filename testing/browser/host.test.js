@@ -82,7 +82,8 @@ for (const [program, host] of Object.entries(HOSTS)) {
       held = exchange;
       await drip(response);
     };
-    await open(page, "lindqvist").catch(() => {});
+    // The tab may close under it.
+    open(page, "lindqvist").catch(() => {});
     await until(() => held?.isCut !== undefined);
     assert.equal(held.isCut, false);
   });

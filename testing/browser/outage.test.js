@@ -58,7 +58,7 @@ test("the status view shows 40 shares", async () => {
 test("with 6 servers down the page warns unasked, and documents still open", async () => {
   const page = await enter(room.address);
   await sees(page, "#health", "40 of 40");
-  library.signal("SIGKILL", servers(0, 7, 13, 21, 30, 39));
+  await library.kill(servers(0, 7, 13, 21, 30, 39));
   const reads = async (page) => {
     await sees(page, "#banner", /degraded\. 6 of 40 shares are down.*If one more fails/);
     assert.equal(await retrievalsDuring(async () => (await open(page, "reyes"), sees(page, ".textLayer", "We reverse"))), 1);
@@ -143,7 +143,7 @@ test("with 7 down an upload is never shown as acknowledged", async () => {
 });
 
 test("with every node gone, a device that has the catalog still searches it", async () => {
-  library.signal("SIGKILL", ({ role }) => role !== "server");
+  await library.kill(({ role }) => role !== "server");
   const page = await enter();
   await fill(page, "#query", "housing");
   await sees(page, "#count", "8 documents found");

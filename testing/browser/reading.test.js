@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, chosenMatch, click, fill, open, sees, texts, until } from "./support/browser.js";
+import { assertAccessible, chosenMatch, click, fill, lists, open, sees, texts, until } from "./support/browser.js";
 import { PDF, RULINGS, TEXT, demandingPdf, hyphenatedPdf, rulingPdf } from "./support/documents.js";
 import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
@@ -193,6 +193,7 @@ test("the keyboard alone finds, opens, reaches and closes a document", async () 
   for (const [at, party] of ["Adams", "Baker", "Clark"].entries()) await library.put(`guild-${at}.pdf`, rulingPdf(`Xylophone Guild v. ${party}`, `19-700${at}`, 3));
   const page = await enter();
   await sees(page, "#count", "in the library");
+  await until(async () => (await focused(page)) === "query");
   await page.keyboard.type("xylophone");
   await sees(page, "#result-2", "Xylophone");
   await sees(page, "#count", /^\d+ documents found/);
@@ -254,10 +255,10 @@ test("finding and copying join a word that a soft hyphen breaks, in a PDF and in
   await library.put("wrapped.txt", "to pre\xadserve the conviction ob\xad\n  tained by the State, in Mc\xad\n  Donald's court-\nappointed hands");
   const page = await enter();
   await page.evaluate(() => addEventListener("paste", (event) => ((window.pasted = event.clipboardData.getData("text")), event.preventDefault())));
-  for (const [name, selector] of [["hyphenated", ".textLayer"], ["wrapped", ".sheet pre"]]) {
-    await until(async () => (await fill(page, "#query", name), (await texts(page, "#result-0")).join().includes(name)));
+  for (const [name, selector] of [["hyphenated.pdf", ".textLayer"], ["wrapped.txt", ".sheet pre"]]) {
+    await lists(page, name, name);
     await page.keyboard.press("Enter");
-    if (name === "wrapped") await click(page, "Original layout");
+    if (name === "wrapped.txt") await click(page, "Original layout");
     await sees(page, selector, "appointed hands");
     await page.$eval(selector, (text) => (document.getElementById("sheets").focus(), getSelection().selectAllChildren(text)));
     await shortcut(page, "c");

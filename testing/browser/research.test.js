@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, chosenMatch, click, fill, linger, open, quoter, sees, select, settled, texts, until } from "./support/browser.js";
+import { assertAccessible, chosenMatch, click, fill, linger, lists, open, quoter, sees, select, settled, texts, until } from "./support/browser.js";
 import { PDF, RULINGS, citingPdf, lengthened, scannedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -27,8 +27,11 @@ async function openBrief(page, { at, isReflowed }) {
   await isOpen(page, "Ibarra");
   if (isReflowed) await click(page, "Reflow text");
   await sees(page, isReflowed ? ".reflowed" : ".textLayer", "We reverse");
+  // The page notes a place when it is told of the scrolling, and a reflowed text scrolls only once it is complete.
+  await page.$eval("#sheets", (desk) => ((window.hasMoved = false), desk.addEventListener("scroll", () => (window.hasMoved ||= desk.scrollTop > 0))));
   await fill(page, "#page", `${at}`);
   await page.keyboard.press("Enter");
+  await until(() => page.evaluate(() => window.hasMoved));
 }
 
 for (const isReflowed of [false, true]) {
@@ -94,7 +97,6 @@ test("what cites a case, and the case behind a bare citation, take a search that
 test("reopening keeps the page, and neither a closed document nor a reload leaves anything to go back to", async () => {
   const page = await enter();
   await openBrief(page, { at: 9 });
-  await linger();
   await open(page, "lindqvist");
   await isOpen(page, "Lindqvist");
   await open(page, "ibarra");
@@ -132,7 +134,7 @@ test("a text of nothing but citations, or of countless lines, makes a bounded nu
   await library.put("many-lines.txt", "a\n".repeat(400_000));
   const page = await enter();
   for (const name of ["many-citations", "many-lines"]) {
-    await until(async () => (await fill(page, "#query", name), (await texts(page, "#result-0")).join().includes(name)));
+    await lists(page, name, `${name}.txt`);
     await page.keyboard.press("Enter");
     await isOpen(page, name);
     assert.ok((await page.$eval("#sheets", (desk) => desk.querySelectorAll("*").length)) < 6000);

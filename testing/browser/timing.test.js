@@ -105,7 +105,13 @@ test("nothing of a link's document is laid out until its retrieval has been answ
   const page = await enter();
   await settled(page);
   const shown = [];
-  proxy.meddle = async ({ request }) => void (request && shown.push(...(await texts(page, "#heading"))));
+  let isAnswered = false;
+  proxy.meddle = async ({ request, kind, isRetrieval }) => {
+    // The clock's calls go on beside the open document.
+    if (!request || (isAnswered && ["GetNews", "Prepare"].includes(kind))) return;
+    shown.push(...(await texts(page, "#heading")));
+    isAnswered ||= isRetrieval;
+  };
   const before = retrievals().length;
   await page.evaluate((name) => location.replace(`#document=${name}`), TEXT);
   await sees(page, "#title", "Lindqvist");

@@ -128,11 +128,12 @@ export async function fill(page, selector, text) {
   await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));
 }
 
-/** Types and presses Enter. */
+/** Types and presses Enter. That waits for the search, and then clears the desk or finds nothing. Either moves the focus. */
 export async function open(page, typed) {
   await sees(page, "#count", /document|match|empty/);
   await fill(page, "#query", typed);
   await page.keyboard.press("Enter");
+  await until(() => page.evaluate(() => document.activeElement.id !== "query"), () => `Enter did nothing with "${typed}"`);
 }
 
 /** A page first shows the list that the device has kept, which lacks a name that was added since. */

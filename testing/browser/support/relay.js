@@ -37,8 +37,7 @@ export class HostileRelay {
     const tls = { cert: readFileSync(certificate.chain), key: readFileSync(certificate.key), allowHTTP1: true };
     relay.port = Number(front.split(":")[1]);
     relay.real = { host: "127.0.0.1", port: await claimPorts(), ca: tls.cert };
-    process.kill(pid, "SIGKILL");
-    await sleep(500);
+    await library.kill((node) => node.pid === pid);
     writeFileSync(settings, readFileSync(settings, "utf8").replace(front, `127.0.0.1:${relay.real.port}`));
     relay.child = spawn(command[0], command.slice(1), { stdio: "ignore" });
     process.on("exit", () => relay.child.kill());
