@@ -19,9 +19,10 @@ async function untilReady(from) {
   await until(() => proxy.exchanges.slice(parked).filter(({ kind }) => kind === "GetNews").length >= 2);
 }
 
-async function enterReady(address) {
+/** A page that finds a reply late rightly asks again, so one whose requests are counted `isPatient`. */
+async function enterReady(address, isPatient = true) {
   const from = proxy.exchanges.length;
-  const page = await enter(address);
+  const page = await enter(address, { isPatient });
   await settled(page);
   await untilReady(from);
   return page;
@@ -90,7 +91,7 @@ test("while a person searches, only news is asked for, and always in the same wo
 });
 
 test("news is asked for while the page's thread is held up, so a document that holds it shows in no gap", async () => {
-  const page = await enterReady();
+  const page = await enterReady(undefined, false);
   const spinning = page.evaluate(() => {
     const began = Date.now();
     while (Date.now() < began + 12_000);
