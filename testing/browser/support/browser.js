@@ -6,11 +6,9 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
-import { makePatient } from "./clock.js";
+import { PATIENCE_MS, makePatient } from "./clock.js";
 import { tryToClick, tryToHover } from "./mouse.js";
 
-/** Only so that a hang ends: no test measures speed. */
-const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 export const isFirefox = process.env.BROWSER_NAME === "firefox";
 
 /** The browser keeps its profile in `folder`, and saves into `browser.downloads`. */

@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { PATIENCE_MS } from "./clock.js";
 import { claimPorts } from "./ports.js";
 
 export const run = promisify(execFile);
@@ -89,10 +90,15 @@ export class Library {
     await this.command("put", join(this.dir, name));
   }
 
-  /** How many retrievals the relays have been asked for. */
+  /** How many retrievals the relays have been asked for. A status that a relay was too late for has 0 for its count. */
   async retrievals() {
-    const { nodes } = JSON.parse(await this.command("status", "--json"));
-    return nodes.filter(({ role }) => role === "relay").reduce((sum, { retrievals }) => sum + retrievals, 0);
+    for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
+      // It fails if it takes late nodes for an outage.
+      const status = `${await this.command("status", "--json").catch(({ stdout }) => stdout)}`;
+      const relays = JSON.parse(status || "{}").nodes?.filter(({ role }) => role === "relay");
+      if (relays?.every(({ state }) => state !== "down")) return relays.reduce((sum, { retrievals }) => sum + retrievals, 0);
+    }
+    throw new Error("the relays never all gave their counts");
   }
 
   /** Sends a signal to the nodes that `chosen` picks from nodes.json. */
