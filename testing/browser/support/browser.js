@@ -93,7 +93,7 @@ export const texts = (page, selector) =>
 export function sees(page, selector, wanted = "") {
   const shows = (text) => (typeof wanted === "string" ? text.includes(wanted) : wanted.test(text));
   const now = (selector) => texts(page, selector).catch(() => []);
-  const explain = async () => `${selector} never showed ${wanted}, but ${await now(selector)}. ${await now(".notice, #delay, #banner, #gate, #arrival")} ${page.surprises}`;
+  const explain = async () => `${selector} never showed ${wanted}, but ${await now(selector)}. ${await now(".notice, #delay, #banner, #gate, #arrival, #writes li")} ${page.surprises}`;
   return until(async () => (await now(selector)).some(shows), explain);
 }
 
