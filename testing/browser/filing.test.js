@@ -35,11 +35,11 @@ async function filingIn(title, at = address) {
   return page;
 }
 
-/** Holds back the library's replies, until the result is called. */
-function holdReplies() {
+/** Holds back the library's replies, or those of one kind, until the result is called. */
+function holdReplies(only) {
   let release;
   const released = new Promise((resolve) => (release = resolve));
-  proxy.meddle = ({ request }) => request && released;
+  proxy.meddle = ({ request, kind }) => (request && (!only || kind === only) ? released : undefined);
   return release;
 }
 
@@ -157,7 +157,8 @@ test("a form that opens after another collection has been chosen shows and saves
   await click(page, "Correct intake.txt");
   await sees(page, "#correcting");
   await fill(page, "#correct-title", "Blank");
-  const release = holdReplies();
+  // A writer gives up on a librarian whose status is 1.5 s late, but waits for a receipt.
+  const release = holdReplies("Write");
   await click(page, "Save");
   await sees(page, "#writes li", "Waiting for the servers");
   await click(page, "Correct intake.txt");
