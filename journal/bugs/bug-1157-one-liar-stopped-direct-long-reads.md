@@ -6,6 +6,6 @@
 
 **Fix.** They wait in a scratch file, still masked, and are corrected range by range within the pause. If that file cannot be written, the fold serves as before.
 
-**Cost.** 3.5 MB of the temporary folder for each slot, and 50 ms more of the pause.
+**Cost.** 3.5 MB of the temporary folder for each slot, and 50 ms more of the pause, which [adds up](bug-2181-a-direct-long-read-pauses-for-a-minute.md).
 
 **Test.** The case `1157-…`.

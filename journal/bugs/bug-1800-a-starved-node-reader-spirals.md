@@ -32,4 +32,15 @@ A write whose thread is on time still gives up after one round, if every librari
 
 Its slowest refusals took 5.0 s, so there is no margin on such cores.
 
+**After a pause.** The recorder's seed 596434, with `--search --large-from 0`, found five reads that were [slow after their device had been paused](../measurements/last-check.md#the-runs).
+That is this bug, and not [bug 1154](bug-1154-a-paused-node-reader-stalled.md) again. With that seed's pauses alone, on cores with no idle time, the Node readers ended about one read a second, paused or not, and 5 to 13 were waiting.
+A pause lets more gather. It adds little work, as these times show for ten reads at once, each with a look-up. Each ran twice, and the pause itself is left out.
+
+| The reader has | No pause | Paused for 8 s |
+| --- | --- | --- |
+| Four busy cores | 1.3 and 1.3 s | 1.3 and 1.4 s |
+| A twentieth of that | 10.4 and 8.9 s | 14.0 and 9.8 s |
+
+The ten took 1.0 to 1.4 s of a processor in every run. The case 1800 shows it, and is expected to fail.
+
 **Tests.** `web/reader/test/held-up.test.ts` has the first write, which was refused before, and `line_clock.rs` the clock. `known_bug_1800_…` in `testing/simulation/src/starved.rs` is the write whose thread is on time, and is expected to fail.

@@ -6,4 +6,8 @@
 
 **Cause,** inferred and not traced. The queries fill the uplink, which the line's clock [cannot see](bug-1153-a-slow-line-passed-for-an-outage.md). The relay seems late, and the reader turns to 40 servers over the same line.
 
-No fix was tried, and it has no test yet.
+Five at a time were refused too, in one of two runs on an overloaded machine. One and two at a time completed.
+
+No fix was tried.
+
+**Test.** The case 1890, which is expected to fail. It was refused 37 of 40 reads.

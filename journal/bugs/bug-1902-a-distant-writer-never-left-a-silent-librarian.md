@@ -6,6 +6,7 @@
 
 **Fix.** The search also has three times the quickest handshake that the device has made. It still ends 4.4 s after the write began, so no refusal is later than promised.
 
-**What is left.** Beyond a round trip of about 600 ms that is too little. A page and Node cannot see their handshakes, so their search keeps its one second. Neither was measured.
+**What is left.** That is too little for a more distant writer. At a round trip of 800 ms 4 of 4 puts were stored, and at 1 s none.
+A page and Node cannot see their handshakes, so their search keeps its one second. That was not measured.
 
-**Test.** The case 1902.
+**Tests.** The two cases `1902-…`. The one at 1 s is expected to fail.

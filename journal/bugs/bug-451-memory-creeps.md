@@ -40,6 +40,8 @@ That run is no check of the other promises. Its four cores also ran other tests,
 with reads that were late or had not ended after 40 s. We put that down to the want of processor time, and did not run it again alone.
 
 **Tests.** `a_server_does_not_grow_a_heap_for_each_thread` failed with the old program, and `volumes_that_lie_still_do_not_pile_up_in_memory` with the old cache. The check `creep` takes too long to be among the tests.
+The case 451 runs it for six minutes, by hand, and is expected to fail. From its second quarter to its last a server went from 42 to 46 MB, a relay from 43 to 49 and a librarian from 79 to 89.
+Short writes alone did not show it: 5,184 of them in eight minutes, on ten servers without faults, left every node within the bound.
 
 **Cost.** A restore or purge reads more volumes from the servers, and `give-up` can save fewer from a librarian's memory. More threads share a lock. We compared `91614a8` with `f3cfd38`, which has this and many other fixes, in three alternating runs each on a quiet machine of 32 cores:
 `lanternfold-trial run --documents 2000 --rate 150 --seconds 25 --writes 10 --within-capacity`. Nothing was refused, and the ranges overlap.

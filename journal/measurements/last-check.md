@@ -17,7 +17,7 @@ All 897 tests of `.ci/run` passed, and `scripts/demo` worked. **The recorder kep
 | `--search --large-from 0` | 596434 | 3,114 | 349 | 116 | **Broken:** five of Node's reads were slow after a pause |
 | `--librarians 3` | 148172 | 4,317 | 1,102 | 157 | Kept |
 
-Their causes were not traced.
+They were traced later, to bugs [2180](../bugs/bug-2180-a-name-server-came-back-during-a-read.md), [2181](../bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) and [1800](../bugs/bug-1800-a-starved-node-reader-spirals.md).
 
 Of the 161 scripts that first showed the bugs, 151 passed, with two on every four cores. Those of bugs 1066 and 1301 failed, which are open. So did one of 1010, which had passed at `de855977`, and why is not known.
 Seven set no scene: two that a fix has outdated, two that depend on timing, and three of the page, for a reason that is not known. All seven are also cases in `testing/bugs`, which passed.

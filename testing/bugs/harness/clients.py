@@ -14,13 +14,12 @@ from .scene import PORT, REPO, need, write
 _room_ports = itertools.count(PORT + 300)
 
 
-def room(person):
+def room(person, **options):
     """Starts the local API. Returns a function that calls it, and gives the status, the ETag and the body."""
     port, token = next(_room_ports), os.urandom(24).hex()
     environment = {**os.environ, "LANTERNFOLD_ROOM_TOKEN": token}
-    process = spawn(
-        person.words("open", "--no-browser", "--port", port), "room.log", stdout=subprocess.PIPE, env=environment
-    )
+    words = person.words("open", "--no-browser", "--port", port)
+    process = spawn(words, "room.log", stdout=subprocess.PIPE, env=environment, **options)
     need(process.stdout.readline().startswith(b"http"), "the room did not open")
 
     def call(method, name, body=None, tag=None, route="document", **query):

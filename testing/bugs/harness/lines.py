@@ -146,12 +146,16 @@ def until_sent(more):
 
 
 class Resolvers:
-    """Two name servers, with the system's usual time limits. Every name is 127.0.0.1."""
+    """Two name servers, with the system's usual time limits. Every name is 127.0.0.1.
+
+    The first one ignores as many questions as `to_lose` says. Each look-up asks two.
+    """
 
     ADDRESSES = ("127.0.0.53", "127.0.0.54")
 
     def __init__(self):
-        self.silent_names, self.silent_servers = set(), set()
+        self.silent_names, self.silent_servers, self.to_lose = set(), set(), 0
+        self.names_lost_by_the_first = set()
         write("resolv.conf", "".join(f"nameserver {address}\n" for address in self.ADDRESSES) + "search .\n")
         must(run("--bind", "resolv.conf", "/etc/resolv.conf", program="mount"))
         for address in self.ADDRESSES:
@@ -165,7 +169,9 @@ class Resolvers:
             query, asker = port.recvfrom(512)
             end = query.index(0, 12) + 5
             host, is_for_ipv4 = query[13 : 13 + query[12]].decode(), query[end - 3] == 1
-            if address not in self.silent_servers and host not in self.silent_names:
+            if address == self.ADDRESSES[0] and (self.to_lose or host in self.names_lost_by_the_first):
+                self.to_lose = max(0, self.to_lose - 1)
+            elif address not in self.silent_servers and host not in self.silent_names:
                 record = struct.pack(">HHHIH4B", 0xC00C, 1, 1, 300, 4, 127, 0, 0, 1) if is_for_ipv4 else b""
                 port.sendto(
                     query[:2] + struct.pack(">5H", 0x8180, 1, is_for_ipv4, 0, 0) + query[12:end] + record, asker

@@ -1,17 +1,27 @@
 //! Finding a host's addresses. Only the system's own resolver obeys all of the system's settings, and it cannot be
-//! interrupted. So each host has at most one look-up under way in the process, on a thread that nothing else needs. An answer
+//! interrupted. So each host has one look-up under way in the process, on a thread that nothing else needs. An answer
 //! is kept however late it comes, and serves for as long as there is no newer one.
+//!
+//! The system waits 5 s for a question that was lost, or that went to a dead name server, though another would be answered at
+//! once. So the look-up of a host that has no address yet is hedged with a few more, if any name was ever found quickly.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::LazyLock;
+use std::time::Duration;
 
-use lanternfold_protocol::timing::{CHORE_PAUSE, USUAL_CALL};
+use lanternfold_protocol::timing::{CHORE_PAUSE, LINK_PATIENCE, USUAL_CALL};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 static HOSTS: Mutex<BTreeMap<String, Host>> = Mutex::new(BTreeMap::new());
+/// The least time in which a look-up has found its host.
+static QUICKEST: LazyLock<watch::Sender<Duration>> = LazyLock::new(|| watch::Sender::new(Duration::MAX));
+/// Of one look-up. If every other question is lost, one host in 64 is then still late.
+const MOST_HEDGES: usize = 5;
 
 #[derive(Clone, Default)]
 struct Host(watch::Sender<Known>);
@@ -22,6 +32,7 @@ struct Known {
     /// When the last look-up began.
     asked: Option<Instant>,
     is_asking: bool,
+    hedges: usize,
     /// Why the last that ended found nothing.
     failure: Option<String>,
 }
@@ -31,7 +42,17 @@ pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     let parts = address.rsplit_once(':').and_then(|(name, port)| Some((name.to_owned(), port.parse().ok()?)));
     let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
     let host = HOSTS.lock().entry(name.clone()).or_default().clone();
-    let mut addresses = host.addresses(move || (&*name, 0).to_socket_addrs().map(Vec::from_iter)).await?;
+    let look_up = move || {
+        let began = Instant::now();
+        let found = (&*name, 0).to_socket_addrs()?.collect();
+        QUICKEST.send_modify(|quickest| *quickest = began.elapsed().min(*quickest));
+        Ok(found)
+    };
+    let mut addresses = tokio::select! {
+        biased;
+        addresses = host.addresses(look_up.clone()) => addresses?,
+        never = host.hedge(QUICKEST.subscribe(), look_up) => match never {},
+    };
     addresses.iter_mut().for_each(|address| address.set_port(port));
     Ok(addresses)
 }
@@ -78,9 +99,34 @@ impl Host {
         }
     }
 
+    /// Repeats the look-up that is under way, each time that it is late by the `quickest`. Only that one may report a failure.
+    async fn hedge(
+        &self,
+        mut quickest: watch::Receiver<Duration>,
+        look_up: impl FnOnce() -> io::Result<Vec<SocketAddr>> + Clone + Send + 'static,
+    ) -> Infallible {
+        let usual = *quickest.wait_for(|&took| took < LINK_PATIENCE).await.expect("its sender is kept");
+        loop {
+            sleep(usual + USUAL_CALL).await;
+            let is_due = self.0.send_if_modified(|known| {
+                let is_due = known.is_asking && known.addresses.is_empty() && known.hedges < MOST_HEDGES;
+                known.hedges += usize::from(is_due);
+                is_due
+            });
+            if is_due {
+                let (host, look_up) = (self.clone(), look_up.clone());
+                _ = std::thread::Builder::new().name("look-up".into()).spawn(move || {
+                    if let Ok(found) = look_up() {
+                        host.0.send_modify(|known| known.addresses = found);
+                    }
+                });
+            }
+        }
+    }
+
     fn conclude(&self, outcome: io::Result<Vec<SocketAddr>>) {
         self.0.send_modify(|known| {
-            known.is_asking = false;
+            (known.is_asking, known.hedges) = (false, 0);
             known.failure = outcome.map(|found| known.addresses = found).err().map(|error| error.to_string());
         });
     }
@@ -88,19 +134,21 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::sync::{Arc, mpsc};
 
     use tokio::time::{advance, timeout};
 
     use super::*;
 
+    /// A look-up that ends when it is sent its answer.
+    fn silence() -> (mpsc::Sender<Vec<SocketAddr>>, impl FnOnce() -> io::Result<Vec<SocketAddr>>) {
+        let (answer, answered) = mpsc::channel();
+        (answer, move || answered.recv().map_err(io::Error::other))
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_silent_name_takes_one_thread_and_its_late_answer_serves_through_the_next_silence() {
         let (host, here) = (Host::default(), vec![SocketAddr::from(([127, 0, 0, 1], 0))]);
-        let silence = || {
-            let (answer, answered) = mpsc::channel();
-            (answer, move || answered.recv().map_err(io::Error::other))
-        };
         let (answer, first) = silence();
         timeout(2 * CHORE_PAUSE, host.addresses(first)).await.unwrap_err();
         let (unasked, second) = silence();
@@ -112,5 +160,23 @@ mod tests {
         advance(2 * CHORE_PAUSE).await;
         let (_never, third) = silence();
         assert_eq!(host.addresses(third).await.unwrap(), here);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_question_is_asked_again_a_few_times_and_only_once_some_name_was_found_quickly() {
+        let (host, here) = (Host::default(), vec![SocketAddr::from(([127, 0, 0, 1], 0))]);
+        let (_lost, first) = silence();
+        timeout(CHORE_PAUSE, host.addresses(first)).await.unwrap_err();
+
+        let (answer, answered) = mpsc::channel();
+        let answered = Arc::new(Mutex::new(answered));
+        let again = move || answered.lock().recv().map_err(io::Error::other);
+        for (quickest, hedges) in [(Duration::MAX, 0), (LINK_PATIENCE, 0), (USUAL_CALL, MOST_HEDGES)] {
+            let quickest = watch::Sender::new(quickest);
+            timeout(9 * LINK_PATIENCE, host.hedge(quickest.subscribe(), again.clone())).await.unwrap_err();
+            assert_eq!(host.0.borrow().hedges, hedges);
+        }
+        answer.send(here.clone()).unwrap();
+        assert_eq!(host.addresses(silence().1).await.unwrap(), here);
     }
 }
