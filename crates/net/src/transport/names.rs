@@ -17,11 +17,17 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-static HOSTS: Mutex<BTreeMap<String, Host>> = Mutex::new(BTreeMap::new());
-/// The least time in which a look-up has found its host.
-static QUICKEST: LazyLock<watch::Sender<Duration>> = LazyLock::new(|| watch::Sender::new(Duration::MAX));
+static NAMES: LazyLock<Names> =
+    LazyLock::new(|| Names { hosts: Mutex::default(), quickest: watch::Sender::new(Duration::MAX) });
 /// Of one look-up. If every other question is lost, one host in 64 is then still late.
 const MOST_HEDGES: usize = 5;
+
+/// All that the process has learnt from its resolver.
+struct Names {
+    hosts: Mutex<BTreeMap<String, Host>>,
+    /// The least time in which a look-up has found its host.
+    quickest: watch::Sender<Duration>,
+}
 
 #[derive(Clone, Default)]
 struct Host(watch::Sender<Known>);
@@ -41,17 +47,17 @@ struct Known {
 pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     let parts = address.rsplit_once(':').and_then(|(name, port)| Some((name.to_owned(), port.parse().ok()?)));
     let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
-    let host = HOSTS.lock().entry(name.clone()).or_default().clone();
+    let host = NAMES.hosts.lock().entry(name.clone()).or_default().clone();
     let look_up = move || {
         let began = Instant::now();
         let found = (&*name, 0).to_socket_addrs()?.collect();
-        QUICKEST.send_modify(|quickest| *quickest = began.elapsed().min(*quickest));
+        NAMES.quickest.send_modify(|quickest| *quickest = began.elapsed().min(*quickest));
         Ok(found)
     };
     let mut addresses = tokio::select! {
         biased;
         addresses = host.addresses(look_up.clone()) => addresses?,
-        never = host.hedge(QUICKEST.subscribe(), look_up) => match never {},
+        never = host.hedge(NAMES.quickest.subscribe(), look_up) => match never {},
     };
     addresses.iter_mut().for_each(|address| address.set_port(port));
     Ok(addresses)
