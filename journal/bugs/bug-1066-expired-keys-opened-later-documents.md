@@ -29,4 +29,11 @@ A profile had the minutes up to the end of its credential, which is at most 26 k
 **No proof that it cannot be fixed.** With keys that change only by roster it cannot: what seals a later document follows from the roster in force, she holds that key, and only the root key signs another. But the attempt shows that keys by the clock
 close it without the root key. So it stays open for their price, which is a new stored format and the three faults above.
 
+**What would close it.** Any fix must seal later documents under a key that she lacks, so that key must change with time, and members must get it from somebody. That leaves two kinds of design. Neither is built.
+
+| Who hands out the later keys | What it takes | What it costs |
+| --- | --- | --- |
+| The root key, ahead of time, as in the attempt | The three mends above. A period of a day in place of a minute would make a fast clock and a second row rare, but would not remove them | A new stored format. Her keys outlast her credential by up to one period. A lost group is covered only as far as her last token |
+| Librarians, when asked | That they may begin a generation, which two of them sign, and give it only to a credential that is valid | Devices cannot read new documents while no librarian runs. They can today |
+
 The case `1066-expired-keys-open-later-documents` shows the bug, and must. It issues a longer credential if the machine is too slow for a short one. `1066-two-tabs-lose-a-group` shows that an unaltered page lets go.
