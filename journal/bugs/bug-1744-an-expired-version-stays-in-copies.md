@@ -6,6 +6,7 @@
 
 **The attempt** is commit `1dbcd2a7`, which was taken back. A version that was kept before the copy was made took only its volume and its row with it. A later one lies in a stripe that a server cannot name, so its expiry cleared the copy as a purge does. The case passed in four variants.
 
-**Why it was taken back.** It caused [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), a loss. A next try must spare every copy that is older than a `give-up`, and a server cannot yet tell that commit from a deletion.
+**Why it was taken back.** It caused [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), a loss. Since [bug 2070](bug-2070-a-purge-erases-a-given-up-documents-last-copy.md) a server spares every copy that is older than a `give-up`. That is not enough to bring the attempt back:
+where no versions are kept, the first replacement after an upgrade would clear the copy's catalog, before any loss had shown, and `salvage` could not read it.
 
 **Test.** The case 1744 shows it.

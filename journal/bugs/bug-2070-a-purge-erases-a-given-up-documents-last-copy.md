@@ -1,9 +1,21 @@
-# Bug 2070: a purge of another name erases a given-up document's last copy
+# Bug 2070: a purge of another name erased a given-up document's last copy
 
-**Open.** Found by a review of the fix of [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), made within the project. A document was given up while the servers' `data.before` still had it. After a purge of something else, `salvage` no longer found it there.
+**Fixed,** on every server that takes part in the give-up, which is a write quorum at least. Found by a review of the fix of [bug 2039](bug-2039-giving-up-wiped-the-last-copy.md), made within the project. A document was given up while the servers' `data.before` still had it. After a purge of something else, `salvage` no longer found it there.
 
-**Cause.** A server cannot tell which old stripe held a purged document, so [a purge clears](bug-1070-a-purge-left-the-document-in-copies.md) all that its copies have and the library no longer does.
+**Cause.** A server cannot tell which old stripe held a purged document, so [a purge clears](bug-1070-a-purge-left-the-document-in-copies.md) all that its copies have and the library no longer does. Nor could it tell a give-up from a deletion.
 
-**No fix was tried.** Sparing such a copy would let a purge leave its document there, unless it then exits with 4 and names the copy. For that a server must tell a give-up's commit from a deletion, as [bug 1744](bug-1744-an-expired-version-stays-in-copies.md) needs too.
+**Fix.** The commit of a give-up lists a second id after its write's, which is derived from it. A server that sees that notes the snapshot in its file `given-up-at`, since a purge drops the history.
+It then treats an older `data.before`, and its `shards`, as it does a copy from before a declared loss: it leaves them whole, and a purge names them and exits with 4.
 
-**Test.** The case 2070 shows it.
+| Considered | Why not |
+| --- | --- |
+| A new field in the manifest, or a new message | Earlier releases could not read the one, and a paused server would miss the other |
+| Servers notice that a piece which they could not rebuild is dropped | Those that still have their piece notice nothing |
+| A mark within the copy | An earlier release's `node discard` would leave it, and the upgrade's steps would stop there |
+
+**Tests.** The case 2070, which also restarts the servers, and purges with newer copies. Those of `server/src/copies.rs` and `inventory.rs`.
+
+**Cost.** After a give-up, every purge exits with 4 until those copies are deleted, even if the name came later than `data.before`. Librarians of this release and an earlier one do not countersign each other's give-up.
+
+**What is left.** A server that was down for the give-up, and then passes over it to a checkpoint, clears its copy. Those are at most 6, so a document is still there unless fewer than 30 copies had it.
+A copy that an earlier purge has cleared is not spared. It has no catalog, so `salvage` cannot read it anyway.

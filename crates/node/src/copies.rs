@@ -16,6 +16,8 @@ pub const BEFORE_MIGRATION: &str = "before-migration";
 pub(crate) struct Nearby {
     data: PathBuf,
     founding_note: PathBuf,
+    /// It has the number of the last snapshot that gave something up.
+    give_up_note: PathBuf,
     mark: Mark,
 }
 
@@ -33,7 +35,8 @@ fn founding_note(settings: &NodeSettings) -> PathBuf {
 
 impl Nearby {
     pub fn new(settings: &NodeSettings, mark: Mark) -> Self {
-        Self { data: settings.data.clone(), founding_note: founding_note(settings), mark }
+        let give_up_note = settings.roster.with_file_name("given-up-at");
+        Self { data: settings.data.clone(), founding_note: founding_note(settings), give_up_note, mark }
     }
 
     /// The folders that are named as `data.old` is. If the data is a link, they may be at either end of it.
@@ -103,6 +106,17 @@ impl Copies for Nearby {
             }
         }
         lanternfold_disk::sync_folder(&copy.path)
+    }
+
+    fn last_give_up(&self) -> io::Result<u64> {
+        match fs::read_to_string(&self.give_up_note) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+            note => note?.trim().parse().map_err(io::Error::other),
+        }
+    }
+
+    fn note_give_up(&self, snapshot: u64) -> io::Result<()> {
+        lanternfold_disk::replace_for_owner(&self.give_up_note, format!("{snapshot}\n").as_bytes())
     }
 }
 

@@ -16,7 +16,7 @@ use lanternfold_protocol::messages::{
     Call, GetBlob, GetCatalogs, GetManifests, GetOutline, GetPiece, GetTile, Outline, Page, Request,
 };
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::warrant::{Autograph, Intent, Signer};
 use lanternfold_protocol::{Health, Link, Network, Refusal, offload};
 use lanternfold_server::Mark;
@@ -88,6 +88,7 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     })?;
     vaults.for_each(|later| vault.absorb(later));
 
+    let has_no_head = heads.is_empty();
     // A stolen librarian can sign a head for a snapshot that does not exist.
     let exists = |head: &Head| folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
     heads.retain(|Found { head, .. }| exists(head) && !roster.has_lost(head.id, head.roster));
@@ -95,7 +96,7 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
         Vec::from_iter(heads.iter().filter(|found| found.head.verify(&library, roster).is_ok()))
     };
     let valid = rosters.iter().map(valid_under).find(|valid| !valid.is_empty()).unwrap_or_default();
-    let head = newest(&valid, roster.scheme.silent)?;
+    let head = if has_no_head { None } else { Some(newest(&valid, roster.scheme.silent)?) };
 
     let mut by_share = BTreeMap::<usize, Vec<PathBuf>>::new();
     for (server, folder) in servers {
@@ -108,6 +109,7 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     };
     let (disks, needed) = (BTreeMap::from_iter(by_share.into_iter().filter_map(disk)), roster.scheme.seats);
     require!(disks.len() >= needed, "these are the folders of {} shares, and it takes at least {needed}", disks.len());
+    let head = head.map_or_else(|| head_from_manifests(&disks, &library, roster), Ok)?;
     let (keys, signer) = (vault.keyring_up_to(roster.version), Arc::new(Gone));
     let given = Given { library, roster: signed.clone(), role: Role::Admin, rate: 1, signer, keys, secret_key: None };
     Ok(Client::at_rest(&given, Arc::new(Disks(disks)), head)?)
@@ -133,6 +135,37 @@ fn newest(heads: &[&Found], silent: usize) -> Result<Head> {
         );
     }
     Ok(rivals.first().ok_or_else(|| bad_input!("no folder has a snapshot"))?[0].head)
+}
+
+/// For the copies that an upgrade makes, which have no heads. Nobody checks who signed the result.
+fn head_from_manifests(disks: &BTreeMap<PublicKey, Disk>, library: &PublicKey, roster: &Roster) -> Result<Head> {
+    let mut holders = BTreeMap::<SnapshotId, usize>::new();
+    for file in disks.values().flat_map(Disk::files) {
+        if let File::Manifest(id) = file {
+            *holders.entry(id).or_default() += 1;
+        }
+    }
+    let read = |id| disks.values().find_map(|disk| disk.manifest(id).ok());
+    let mut manifests = Vec::from_iter(holders.iter().filter_map(|(&id, &holders)| Some((read(id)?, holders))));
+    manifests.retain(|(manifest, _)| !roster.has_lost(manifest.id(), manifest.roster));
+    let nearly_all = disks.len().saturating_sub(roster.scheme.silent);
+    let manifest = last_made(&manifests, roster.scheme.seats, nearly_all);
+    let manifest = manifest.ok_or_else(|| bad_input!("no folder has a head, and too few have a snapshot in common"))?;
+    eprintln!(
+        "No folder has a head, so this is snapshot {}, the newest that enough have. Its own writes may not have been acknowledged.",
+        manifest.number
+    );
+    Ok(Head::sign(library, manifest, &SigningKey::generate()))
+}
+
+/// Of `manifests`, each with how many shares have it, the newest that `enough` have to read it. It may only have been staged, so
+/// either another must follow it, or `nearly_all` must have it, as they would if it was acknowledged.
+fn last_made(manifests: &[(Arc<Manifest>, usize)], enough: usize, nearly_all: usize) -> Option<&Manifest> {
+    let parents = BTreeSet::from_iter(manifests.iter().map(|(manifest, _)| manifest.parent_id()));
+    let is_followed = |manifest: &Manifest| parents.contains(&manifest.id());
+    let made =
+        manifests.iter().filter(|(it, holders)| *holders >= enough && (*holders >= nearly_all || is_followed(it)));
+    made.max_by_key(|(it, holders)| (it.number, is_followed(it), *holders)).map(|(manifest, _)| &**manifest)
 }
 
 fn roster_in(file: &[u8], library: &PublicKey) -> Option<(Signed<Roster>, Roster)> {
@@ -163,14 +196,18 @@ impl Disk {
                 GetOutline::reply(Ok(Outline { manifest: self.manifest(id)?.bytes().clone(), contents: None }))
             }
             Request::GetCatalogs(_) => {
-                let entries = self.folders.iter().flat_map(|folder| folder.read_dir()).flatten().flatten();
-                let files = BTreeSet::from_iter(entries.filter_map(|entry| File::parse(entry.file_name().to_str()?)));
+                let files = self.files();
                 let manifest = |file: &File| if let File::Manifest(id) = *file { self.manifest(id).ok() } else { None };
                 let manifests = Vec::from_iter(files.iter().filter_map(manifest));
                 GetCatalogs::reply(Ok(catalogs(&manifests, |id| files.contains(&File::Blob(id.number, id.contents)))))
             }
             _ => Err(Refusal::Missing),
         }
+    }
+
+    fn files(&self) -> BTreeSet<File> {
+        let entries = self.folders.iter().flat_map(|folder| folder.read_dir()).flatten().flatten();
+        entries.filter_map(|entry| File::parse(entry.file_name().to_str()?)).collect()
     }
 
     fn manifest(&self, id: SnapshotId) -> Result<Arc<Manifest>, Refusal> {
@@ -222,7 +259,8 @@ impl Signer for Gone {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_protocol::trust::{Digest, SigningKey};
+    use lanternfold_protocol::catalog::Commit;
+    use lanternfold_protocol::trust::Digest;
 
     use super::*;
 
@@ -235,6 +273,21 @@ mod tests {
             heads.extend(servers.map(|server| Found { head, server, folder }));
         }
         newest(&Vec::from_iter(&heads), 6).ok().map(|head| head.id.manifest.0[0])
+    }
+
+    /// Bug 2141.
+    #[test]
+    fn without_heads_a_snapshot_is_taken_that_enough_have_and_that_was_not_merely_staged() {
+        let chosen = |holders: &[usize]| {
+            let mut manifests = Vec::<(Arc<Manifest>, usize)>::new();
+            for (number, &holders) in (1..).zip(holders) {
+                let parent = manifests.last().map(|(last, _)| last.id().manifest).unwrap_or_default();
+                manifests.push((Manifest::new(Commit { number, parent, ..Commit::default() }).into(), holders));
+            }
+            last_made(&manifests, 24, 34).map(|manifest| manifest.number)
+        };
+        assert_eq!([chosen(&[40, 34]), chosen(&[40, 33]), chosen(&[40, 24, 23, 1])], [Some(2), Some(1), Some(2)]);
+        assert_eq!(chosen(&[23, 23]), None);
     }
 
     #[test]

@@ -16,13 +16,19 @@ use tokio::time::sleep;
 use crate::Server;
 use crate::store::File;
 
-/// The copies on a server's machine. Both calls may block.
+/// The copies on a server's machine. Every call may block.
 pub trait Copies: Send + Sync {
     /// Those that are there now.
     fn find(&self) -> Vec<Copy>;
 
     /// Removes at least these files from one.
     fn remove(&self, copy: &Copy, files: &[File]) -> io::Result<()>;
+
+    /// The snapshot that was [noted](Self::note_give_up) last, or 0.
+    fn last_give_up(&self) -> io::Result<u64>;
+
+    /// Remembers that this snapshot gave something up. The library's history soon forgets it.
+    fn note_give_up(&self, snapshot: u64) -> io::Result<()>;
 }
 
 /// A folder with files that a server once had.
@@ -67,6 +73,14 @@ impl Copy {
         purge > 0 && self.snapshots().min().is_none_or(|oldest| oldest <= purge)
     }
 
+    /// Whether it may be the last to have what snapshot `given_up_at` or an earlier one gave up. One that has been cleared has no
+    /// catalog to read that by.
+    fn may_have_the_given_up(&self, given_up_at: u64) -> bool {
+        let newest = if self.purpose == Purpose::Founding { Some(0) } else { self.snapshots().max() };
+        newest.is_some_and(|newest| newest < given_up_at)
+            && self.files.iter().any(|file| matches!(file, File::Piece(_) | File::Volume(_)))
+    }
+
     /// Not if it may have snapshots that the library has lost, of which it would be all that is left.
     fn may_be_cleared(&self, applied: u64, epochs: &[Epoch]) -> bool {
         let follows = |epoch: &Epoch| {
@@ -83,10 +97,19 @@ impl Copy {
 impl Server {
     /// From now on it answers for these `copies` too. The result clears them after each purge, for ever.
     pub fn look_after(self: Arc<Self>, copies: Arc<dyn Copies>) -> impl Future<Output = ()> {
+        let mut noted = copies.last_give_up().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot tell what was given up, so no copy is cleared");
+            u64::MAX
+        });
+        self.change(|inventory| inventory.given_up_at = inventory.given_up_at.max(noted));
         _ = self.copies.copies.set(copies.clone());
         async move {
             loop {
                 sleep(CHORE_PAUSE).await;
+                let (given_up_at, near) = (self.inventory.lock().given_up_at, copies.clone());
+                if given_up_at > noted && offload(move || near.note_give_up(given_up_at)).await.is_ok() {
+                    noted = given_up_at;
+                }
                 let erased = self.inventory.lock().erased_up_to();
                 if erased > 0 && erased != self.copies.up_to.load(Relaxed) && self.clear(&copies).await {
                     self.copies.up_to.store(erased, Relaxed);
@@ -115,7 +138,7 @@ impl Server {
                     erased.up_to = erased.up_to.min(self.copies.up_to.load(Relaxed));
                     Remnant::BeingCleared(path)
                 }
-                Purpose::Migration => Remnant::BeforeMigration(path),
+                Purpose::Migration | Purpose::Founding => Remnant::BeforeMigration(path),
                 _ => Remnant::Copy(path),
             });
         }
@@ -125,7 +148,8 @@ impl Server {
 
     fn may_clear(&self, copy: &Copy) -> bool {
         let applied = self.inventory.lock().applied().unwrap_or_default();
-        copy.may_be_cleared(applied.number, &self.members().roster.epochs)
+        let given_up_at = self.inventory.lock().given_up_at;
+        copy.may_be_cleared(applied.number, &self.members().roster.epochs) && !copy.may_have_the_given_up(given_up_at)
     }
 
     /// Those that may hold something purged, each with its files that this server keeps no more.
@@ -155,6 +179,8 @@ impl Server {
         if self.whole_since(&self.members().servers, self.scheme.write_quorum(), snapshot, 0).await != Some(0) {
             return false;
         }
+        // Something may have been given up meanwhile.
+        outdated.retain(|(copy, _)| self.may_clear(copy));
         let copies = copies.clone();
         let remove = move |(copy, past): (Copy, Vec<File>)| {
             let outcome = copies.remove(&copy, &past);
@@ -183,6 +209,19 @@ mod tests {
     #[test]
     fn a_copy_is_left_whole_until_a_purge_comes_after_it() {
         assert_eq!([0, 4, 5, 10].map(|purge| copy(Purpose::Upgrade).may_predate(purge)), [false, false, true, true]);
+    }
+
+    /// Bug 2070.
+    #[test]
+    fn a_copy_with_pieces_is_spared_once_a_give_up_comes_after_it() {
+        let piece = File::Piece(Default::default());
+        let spared = |purpose, files: &[File]| {
+            [0, 9, 10].map(|at| Copy { files: files.into(), ..copy(purpose) }.may_have_the_given_up(at))
+        };
+        assert_eq!(spared(Purpose::Upgrade, &[File::Manifest(id(9)), piece]), [false, false, true]);
+        assert_eq!(spared(Purpose::Founding, &[piece]), [false, true, true]);
+        assert_eq!(spared(Purpose::Upgrade, &[piece]), [false; 3]);
+        assert_eq!(spared(Purpose::Founding, &[File::Manifest(id(1))]), [false; 3]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::attacks::{holds_once, real_code};
 use crate::dice;
 use crate::faults::{MachineFault, inject, restore};
+use crate::late_heads::status;
 use crate::lateness::{full_slots, reader_on_a_line};
 use crate::load::Load;
 use crate::readers::tapped;
@@ -181,6 +182,40 @@ fn so_does_a_deletion_once_no_query_may_reach_the_document_even_if_it_was_replac
             assert_eq!((is_right, starts.load(Relaxed)), (true, 2), "{target} {is_replaced}");
         });
     }
+}
+
+/// Bug 2100.
+#[test]
+fn a_restart_does_not_give_a_deleted_document_its_time_again() {
+    holds_once(shape(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let (servers, asked) = (&library.servers(), Arc::<AtomicUsize>::default());
+        put(&writer, "deleted", 16).await;
+        let document = put(&writer, "stays", 16).await;
+        sleep(SECOND).await;
+        let head = status(&servers[0]).head.unwrap();
+        writer.delete(name("deleted")).await.unwrap();
+        sleep(2 * RETENTION).await;
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(3 * SECOND).await;
+        for server in servers {
+            let asked = asked.clone();
+            server.misbehave(move |honest, request| {
+                let asked = asked.clone();
+                async move {
+                    if let Request::Ask(ask @ Ask { span: Span::Range(_), .. }) = &request {
+                        let earlier = honest.clone().handle(Ask { head, ..ask.clone() }.into()).await;
+                        assert!(earlier.is_err(), "a server answered from before the deletion");
+                        asked.fetch_add(1, Relaxed);
+                    }
+                    honest.handle(request).await
+                }
+            });
+        }
+        let read = load.person(Role::Reader).client.get_as(&name("stays"), Class::Sixteen).await;
+        assert!(read.unwrap().bytes == Some(document) && asked.load(Relaxed) > 0);
+    });
 }
 
 #[test]

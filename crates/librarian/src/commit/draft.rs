@@ -217,8 +217,11 @@ impl<'a> Draft<'a> {
 
     fn note_applied(&mut self, id: WriteId, subject: &Subject, existed: bool) {
         self.applied.push((id, existed));
-        if let Subject::Document { name, .. } = subject {
-            self.names.insert(name.clone());
+        match subject {
+            Subject::Document { name, .. } => _ = self.names.insert(name.clone()),
+            // Servers then spare their older copies.
+            Subject::GiveUp { .. } => self.applied.push((id.given_up(), false)),
+            Subject::Index(_) => {}
         }
     }
 

@@ -221,6 +221,11 @@ impl WriteId {
     pub fn turned_down(&self) -> Self {
         self.derive(0)
     }
+
+    /// What a manifest lists right after this listed id, if the write is a `give-up`.
+    pub fn given_up(&self) -> Self {
+        self.derive(1)
+    }
 }
 
 /// What became of a write.
@@ -361,6 +366,11 @@ impl Manifest {
     /// Whoever knows this snapshot or a later one can catch up from manifests alone.
     pub fn log_start(&self) -> u64 {
         self.earlier_checkpoints[2]
+    }
+
+    /// Whether it gives up what was lost. Such a commit has no other write.
+    pub fn gives_up(&self) -> bool {
+        matches!(self.writes[..], [(write, _), (mark, _), ..] if mark == write.given_up())
     }
 
     /// The last snapshot that it shows to be a purge, or the checkpoint after one, or else 0. Manifests up to that number, and

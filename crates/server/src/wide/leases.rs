@@ -86,8 +86,9 @@ impl Leases {
         self.cache.retain(|_, _| false);
     }
 
-    /// Returns whether it drops a piece that was missing.
-    pub fn apply(&mut self, commit: &Commit, volumes: &mut Volumes) -> bool {
+    /// Returns whether it drops a piece that was missing. If it `is_from_before_the_start`, nothing tells how long ago it deleted
+    /// what it did.
+    pub fn apply(&mut self, commit: &Commit, is_from_before_the_start: bool, volumes: &mut Volumes) -> bool {
         let missing = volumes.missing();
         for id in &commit.wide.dropped {
             if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
@@ -107,6 +108,7 @@ impl Leases {
         for (id, dropped) in &mut self.dropped {
             if self.rows[id].0.lodgers.iter().any(|lodger| deleted.contains(&lodger.key)) {
                 dropped.deleted_at.get_or_insert_with(Instant::now);
+                dropped.is_leased &= !is_from_before_the_start;
             }
         }
         // Any of them may hold what is purged.
