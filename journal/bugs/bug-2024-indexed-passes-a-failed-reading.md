@@ -1,9 +1,11 @@
 # Bug 2024: `indexed` reaches a PDF whose reading failed and will be tried again
 
-**Open.** Found by a check of the fix for [bug 1781](bug-1781-indexed-names-a-snapshot-that-is-not-all-read.md), made within the project. While the indexer cannot start its PDF process, a typed PDF is not found, and is counted only in `without_text`.
+**Fixed.** Found by a check of the fix for [bug 1781](bug-1781-indexed-names-a-snapshot-that-is-not-all-read.md), made within the project. While the indexer could not start its PDF process, a typed PDF was not found, and was counted only in `without_text`.
 
 **Cause.** Only a lack of time holds `indexed` back, so that a PDF that fails every time does not hold it for ever.
 
-**No fix was tried.** Such a document could count as `unsearched`.
+**Fix.** Such a document counts as `unsearched`, like one for which there was no time, so the answer says that it is incomplete. It is also among those `without_text`.
 
-**Test.** The case `2024-…`.
+**Cost.** While any document fails so, every search of its collection's text says so.
+
+**Tests.** `a_pdf_whose_reader_is_killed_…` and the case `2024-…`.

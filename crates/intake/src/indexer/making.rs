@@ -165,9 +165,11 @@ impl Maker {
                 let (reading, listed) = (reading.map_err(|error| self.failure(error))?, batch.remove(&name));
                 draft.has_text |= reading.is_pdf;
                 draft.has_scans |= reading.is_pdf && reading.extent.lacks_text;
-                let content = if reading.failure.is_some() { [0; 32] } else { reading.content.0 };
+                let is_unread = reading.failure.is_some();
+                let content = if is_unread { [0; 32] } else { reading.content.0 };
                 let fingerprints = [Some(reading.fingerprint), of_text];
-                let read = Document { content, fingerprints, extent: Some(reading.extent), ..Document::default() };
+                let read =
+                    Document { content, fingerprints, extent: Some(reading.extent), is_unread, ..Document::default() };
                 self.add(draft, &name, listed.expect("each is read once"), read)?;
                 draft.unread.extend(reading.failure.map(|why| (name, Some(why))));
                 if is_late() {

@@ -260,9 +260,13 @@ async fn a_pdf_whose_reader_is_killed_holds_up_no_other_document_and_is_indexed_
     let failed = indexer.update(Goal::Following).await.err();
     assert!(matches!(failed, Some(lanternfold_intake::indexer::Error::Unread(name, _)) if name == "a.pdf"));
     assert_eq!(small.found("eviction reversed").await, ["new"]);
+    let query = SearchRequest { text: "reversed".into(), ..SearchRequest::default() };
+    let unsearched = async || small.writer.search_text(About::Words, query.clone()).await.unwrap().unsearched;
+    assert_eq!(unsearched().await, 1, "the search passes for complete");
     std::fs::write(sound, "").unwrap();
     indexer.update(Goal::Following).await.unwrap();
     assert_eq!(small.found("reversed").await, ["a.pdf"]);
+    assert_eq!(unsearched().await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

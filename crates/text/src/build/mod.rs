@@ -46,7 +46,7 @@ pub struct Document {
     pub fingerprints: Fingerprints,
     /// `None` if it is not to be read, such as the copy of a long PDF's text.
     pub extent: Option<Extent>,
-    /// It has no extent only because it was left to a later part.
+    /// Its text is left to a later part, for lack of time or since reading it failed.
     pub is_unread: bool,
     /// What a device without a listing is told of it. One that would not fit a page is stored empty.
     pub record: Bytes,
