@@ -6,7 +6,7 @@ use html5gum::StartTag;
 use simplecss::Declaration;
 
 use super::selectors::{Children, Family, Part, Passed};
-use super::sheets::{GIVERS_OF_ROOM, Sheets, declarations, hides};
+use super::sheets::{Sheets, adds_room, declarations, hides};
 use super::{BLOCKS, is_one_of};
 use crate::pictures;
 use crate::prose::Look;
@@ -94,15 +94,12 @@ impl Element {
         let is_shut = |[side, most, overflow]: [&'static str; 3]| {
             (is_nought(most) || is_nought(side) && !is_an_item) && (cuts(overflow) || cuts("overflow"))
         };
-        let gives_room = |(name, value): (&String, &String)| {
-            GIVERS_OF_ROOM.iter().any(|own| name.starts_with(own)) && !is_one_of("0 0px none", value)
-        };
         let is_a_block = self.style("display").map_or(is_one_of(BLOCKS, &self.name) && self.name != "table", |it| {
             is_one_of("block inline-block flex grid flow-root list-item", it)
         });
         [["height", "max-height", "overflow-y"], ["width", "max-width", "overflow-x"]].into_iter().any(is_shut)
             && is_a_block
-            && !self.style.iter().any(gives_room)
+            && !self.style.iter().any(|(name, value)| adds_room(name, value))
     }
 
     /// By how many points it is moved up within its line.

@@ -13,7 +13,7 @@ const PROPERTIES: &str = "display visibility text-decoration text-decoration-lin
     right inset transform margin-left padding-left content counter-reset counter-increment counter-set \
     overflow overflow-x overflow-y max-height max-width";
 /// What may give a box more room than its height or its width says. Properties that begin so matter too.
-pub const GIVERS_OF_ROOM: [&str; 5] = ["padding", "min-", "flex", "animation", "aspect-ratio"];
+const GIVERS_OF_ROOM: [&str; 5] = ["padding", "min-", "flex", "animation", "aspect-ratio"];
 /// The screen, in pixels.
 const SIDES: [(&str, f64); 2] = [("width", 1280.0), ("height", 800.0)];
 const OF_THE_SCREEN: &str =
@@ -153,12 +153,10 @@ impl Sheets {
             };
             // Among important ones, the order of the layers is reversed.
             let weight = move |is_important: bool| (if is_important { !rule.layer } else { rule.layer }, specificity);
-            // One that perhaps changes a box's room stands for a least size, so that the box is not taken for shut.
+            // One that perhaps gives a box room stands for a least size, so that the box is not taken for shut.
             let counted = move |it| match counts(&it) {
                 true => Some(it),
-                false => {
-                    (is_shown && changes_room(it.name)).then_some(Declaration { name: "min-size", value: "1", ..it })
-                }
+                false => (is_shown && may_give_room(&it)).then_some(Declaration { name: "min-size", value: "1", ..it }),
             };
             (truth > Truth::No)
                 .then(|| declarations(&rule.declarations).filter_map(counted).map(move |it| (weight(it.important), it)))
@@ -169,9 +167,16 @@ impl Sheets {
     }
 }
 
-fn changes_room(property: &str) -> bool {
-    is_one_of("height width overflow overflow-x overflow-y", property)
-        || GIVERS_OF_ROOM.iter().any(|own| property.starts_with(own))
+/// Whether a declaration may open a box that others have shut.
+fn may_give_room(&Declaration { name, value, .. }: &Declaration) -> bool {
+    is_one_of("height width", name) && pictures::points(value) != Some(0.0)
+        || is_one_of("overflow overflow-x overflow-y", name) && !is_one_of("hidden clip", value)
+        || adds_room(name, value)
+}
+
+/// Whether a declaration may give a box more room than its height or its width says.
+pub fn adds_room(name: &str, value: &str) -> bool {
+    GIVERS_OF_ROOM.iter().any(|own| name.starts_with(own)) && !is_one_of("0 0px none", value)
 }
 
 /// Whether a declaration hides its element. `left` and `clip` do so only together with such a `position`.

@@ -113,11 +113,12 @@ fn rich_text_has_its_numbers_whether_or_not_it_writes_them_out() {
 }
 
 #[test]
-#[should_panic = "they are shown"]
-fn known_bug_2066_a_rule_that_perhaps_applies_and_gives_no_room_opens_no_box() {
-    let sheet = "p{height:0;overflow:hidden} @supports (display:grid){p{padding:0}}";
-    let read = crate::read(format!("<html><style>{sheet}</style>Granted<p>Denied</p>").as_bytes()).unwrap();
-    assert!(!read.text.contains("Denied") || read.is_partial, "they are shown");
+fn a_rule_that_perhaps_applies_and_gives_no_room_opens_no_box() {
+    for rule in ["padding:0", "min-height:0px", "animation:none", "height:0", "overflow:hidden", "overflow-y:clip"] {
+        let sheet = format!("p{{height:0;overflow:hidden}} @supports (display:grid){{p{{{rule}}}}}");
+        let read = crate::read(format!("<html><style>{sheet}</style>Granted<p>Denied</p>").as_bytes()).unwrap();
+        assert!(!read.text.contains("Denied") || read.is_partial, "{rule}: they are shown");
+    }
 }
 
 #[test]
