@@ -8,10 +8,16 @@ impl Client {
     /// Looks up to [`Hint::MOST`] names up privately. Each gets a hint, whether or not it [exists](Hint::exists).
     ///
     /// Peers see the call, and neither the names nor their number. They also see whether a retrieval has a hint, so
-    /// locate all of a search's results, always, and nothing else. It returns as [`Self::get`] does.
+    /// locate all of a search's results, always, and nothing else. It returns as [`Self::get`] does, and fails
+    /// as that does for a collection whose keys this reader lacks.
     pub async fn locate(&self, names: &[Name]) -> Result<Vec<Hint>, Error> {
-        let names = &Vec::from_iter(names.iter().map(|name| self.scope.apply(&self.keyring(), name)));
-        self.locate_hashed(names, Wanted::results(names)?).await
+        // A collection's keys, and so its number, may come only during the call.
+        let wanted = Wanted::results(names)?.within(names.iter().map(|_| self.scope.clone()));
+        let open = |delivery: &Delivery| Ok((delivery.open_results()?, delivery.keyring()));
+        let (located, keyring) = self.fetch_and_open(vec![wanted.clone()], open).await.remove(0)?;
+        wanted.check_keys(&keyring)?;
+        let names = names.iter().map(|name| self.scope.apply(&keyring, name));
+        Ok(names.zip(located).map(|(name, located)| Hint { name, located }).collect())
     }
 
     pub(crate) async fn locate_hashed(&self, names: &[Name], wanted: Wanted) -> Result<Vec<Hint>, Error> {

@@ -251,7 +251,7 @@ export class Reader {
       this.#network.locate(number),
       this.#secret.want(number, { names, collections }),
     ]);
-    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    if (opened!.outcome === "failed") throw new ReaderError(opened!.kind, opened!.why);
     const hints = opened!.outcome === "hints" ? opened!.hints : [];
     return names.map((name, at) => ({ name, collection: collections[at], ...hints[at] }));
   }

@@ -198,6 +198,7 @@ impl Retrieval {
         if wish.own.purpose == Purpose::Results {
             let (set, fold) = self.replies.remove(0);
             let located = self.openers[set].open_results(&Replies::Fold(fold), &self.plain[0])?.into_iter();
+            wish.own.check_keys(&self.openers[set].keyring)?;
             let hints = located.map(|(at, rest)| (rest[0].exists(), [encode(&at), encode(&rest)]));
             return Ok(Opened::Hints(hints.collect()));
         }

@@ -72,6 +72,19 @@ fn a_collections_case_is_cited_by_a_document_of_everybodys() {
 }
 
 #[test]
+fn only_a_member_is_told_where_a_collections_document_lies_even_at_her_first_call() {
+    let user = with_briefs();
+    let exists = |who: &str| {
+        let profile = Profile::load(user.library(&format!("{who}.toml"))).unwrap();
+        let client = Client::open(&profile, Options::forgetful()).unwrap().collection("A");
+        let hints = tokio::runtime::Runtime::new().unwrap().block_on(client.locate(&["brief.txt".parse().unwrap()]));
+        hints.map(|hints| hints[0].exists())
+    };
+    assert!(exists("reader-A").unwrap());
+    assert!(matches!(exists("reader-B"), Err(lanternfold_client::Error::NotAuthorised(..))));
+}
+
+#[test]
 fn only_members_read_list_search_and_write_a_collection() {
     let user = with_briefs();
     let (member, admin) = (|line| run(&user, "reader-A", line), |line| run(&user, "admin", line));
