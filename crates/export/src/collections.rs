@@ -40,6 +40,12 @@ impl Writer {
         Ok(Saved { file: folder.join(saved.file), ..saved })
     }
 
+    /// The writer for [`OLDER`], which is marked first.
+    pub fn older(&self) -> Result<Self> {
+        let dir = self.dir.join(OLDER);
+        Part::Older.begin(&dir).map(|()| Self { dir })
+    }
+
     /// Returns its folder within the export.
     pub(crate) fn begin_collection(&self, id: CollectionId, title: &str) -> Result<PathBuf> {
         let folder = folder(id, title);

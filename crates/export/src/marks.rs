@@ -1,4 +1,4 @@
-//! Keeping an export's history and collections from being uploaded for those who may not see them.
+//! Keeping an export's history, older versions and collections from being uploaded for those who may not see them.
 //!
 //! Each such folder gets a mark before anything else is put in it. So it is known wherever it is copied, and whether or not
 //! the export was finished. Exports from before the marks are known by what lies in them.
@@ -19,6 +19,8 @@ const KINDS: [&str; 4] = ["documents", "texts", "other", "other-texts"];
 #[derive(Clone)]
 pub(crate) enum Part {
     History,
+    /// What [`OLDER`] holds, which may have been replaced or deleted.
+    Older,
     /// With its title, as a folder's name has that.
     Collection(String),
 }
@@ -57,6 +59,10 @@ impl Guard {
     fn judge(&self, path: &Path) -> Option<&'static str> {
         path.canonicalize().ok()?.ancestors().find_map(|folder| match (Part::of(folder)?, &self.collection) {
             (Part::History, _) => Some("it is an export's log or its earlier versions, which only admins may see"),
+            (Part::Older, _) if self.root.starts_with(folder) => None,
+            (Part::Older, _) => {
+                Some("it has an export's replaced or deleted documents. Put those that are wanted by name")
+            }
             (Part::Collection(title), Some(wanted)) if title == *wanted || self.root.starts_with(folder) => None,
             (Part::Collection(_), _) => {
                 Some("it is an exported collection's, not everybody's. Put that one's documents/ with --collection")
@@ -73,6 +79,7 @@ impl Part {
         }
         let line = match self {
             Self::History => "history\n".into(),
+            Self::Older => format!("{OLDER}\n"),
             Self::Collection(title) => format!("collection {title}\n"),
         };
         create_folder(folder)?;
@@ -81,11 +88,16 @@ impl Part {
 
     fn of(folder: &Path) -> Option<Self> {
         if !folder.join(MARK).exists() {
-            return is_unmarked_history(folder).then_some(Self::History).or_else(|| unmarked_collection(folder));
+            let older = || is_unmarked_older(folder).then_some(Self::Older);
+            return is_unmarked_history(folder)
+                .then_some(Self::History)
+                .or_else(older)
+                .or_else(|| unmarked_collection(folder));
         }
         // One that cannot be read counts as the stricter kind.
         let line = std::fs::read_to_string(folder.join(MARK)).unwrap_or_default();
-        Some(line.strip_prefix("collection ").map_or(Self::History, |title| Self::Collection(title.trim().into())))
+        let other = if line.trim() == OLDER { Self::Older } else { Self::History };
+        Some(line.strip_prefix("collection ").map_or(other, |title| Self::Collection(title.trim().into())))
     }
 }
 
@@ -94,6 +106,15 @@ fn is_unmarked_history(folder: &Path) -> bool {
     let is_version = |name: &str| name.trim_end_matches(".txt").parse::<u64>().is_ok();
     let is_begun = || has_only(&folder.join("versions"), is_version) && folder.parent().is_some_and(is_like_an_export);
     lists >= 3 || folder.ends_with("history") && (has_list(folder, "cover") || lists >= 2 || is_begun())
+}
+
+fn is_unmarked_older(folder: &Path) -> bool {
+    let is_an_export = |top: &Path| {
+        has_list(top, "index") || has_list(top, "index.partial") || Part::of(&top.join("history")).is_some()
+    };
+    folder.ends_with(OLDER)
+        && has_only(folder, |name| KINDS.contains(&name) || name == COLLECTIONS)
+        && folder.parent().is_some_and(is_an_export)
 }
 
 fn unmarked_collection(folder: &Path) -> Option<Part> {
@@ -144,6 +165,10 @@ mod tests {
             ("collections/1-Housing/documents/a documents/b .DS_Store", true),
             ("collections/2000-Housing/documents/a collections/2000-Housing/index.jsonl.sha256 notes.txt", true),
             ("history/versions/1 documents/a", true),
+            ("older/documents/a documents/b", false),
+            ("older/documents/a older/notes.txt index.jsonl.sha256", false),
+            ("older/documents/a index.partial.jsonl.sha256 notes.txt", true),
+            ("older/other/a history/versions/1", true),
             ("history/versions/1 history/cover.jsonl.sha256 notes.txt", true),
         ] {
             let root = tempfile::tempdir().unwrap();
@@ -154,5 +179,17 @@ mod tests {
             }
             assert_eq!(Guard::new(root.path(), None).objection(&paths[0]).is_some(), is_left_out, "{files}");
         }
+    }
+
+    #[test]
+    fn older_versions_are_left_out_wherever_they_are_moved_unless_they_are_asked_for() {
+        let root = tempfile::tempdir().unwrap();
+        let (older, moved) =
+            (crate::Writer { dir: root.path().join("backup") }.older().unwrap(), root.path().join("moved"));
+        std::fs::rename(older.dir, &moved).unwrap();
+        let file = moved.join("a");
+        std::fs::write(&file, "").unwrap();
+        let is_left_out = |root: &Path| Guard::new(root, None).objection(&file).is_some();
+        assert_eq!([root.path(), &moved, &file].map(is_left_out), [true, false, false]);
     }
 }

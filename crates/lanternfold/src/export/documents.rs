@@ -123,13 +123,12 @@ impl<'a> Documents<'a> {
     /// Takes what was found in the stripes that the unreadable ones replaced. An earlier version goes into older/.
     pub fn salvage(&mut self, catalog: &SpooledCatalog, remnants: BTreeMap<Name, Remnant>) -> Result<()> {
         let missing: BTreeMap<_, _> = self.missing()?.collect::<Result<_>>()?;
-        let older = Writer { dir: self.writer.dir.join(lanternfold_export::OLDER) };
         for (name, Remnant { bytes, is_current }) in remnants {
             match missing.get(&name) {
                 Some(&entry) if is_current => self.add(catalog, name, entry, Some(bytes), None)?,
                 entry => {
                     let is_text = entry.is_some_and(|entry| entry.is_text);
-                    older.save_within(&self.client.keyring(), &name, is_text, &bytes, None)?;
+                    self.writer.older()?.save_within(&self.client.keyring(), &name, is_text, &bytes, None)?;
                 }
             }
         }
