@@ -7,13 +7,22 @@
 **Fix.** It lists first. Before deleting it reads the folder again, at least a second after the first time, and deletes only what both readings lack.
 A document is deleted only if all that was listed of it is unchanged. The serial alone let a correction of its details be deleted too.
 
-Looking at each file's own path instead would be cheaper. But a name does not give its path where accents are spelled apart, and a disk that ignores case would keep a renamed file's old document for ever.
+A reading takes time, and a file may come back after it has passed. So each path is looked at once more, just before its deletion is sent.
+That look could not replace the reading: a disk that ignores case would keep a renamed file's old document for ever. It counts only a file that the path did not lead to before the second reading.
+It tries the name with its accents joined and with all of them spelled apart.
 
-**Tests.** `what_comes_back_or_is_corrected_while_it_runs_is_not_deleted`, `sync-deletes-a-colleagues-new-upload.py` and `sync-deletes-a-file-that-is-there.py`.
+**How the last look came about.** `sync-deletes-a-file-that-is-there.py` failed on a crowded machine with `e57ab502`, and had passed with `de855977`. It was no regression.
 
-**Cost.** A run that deletes reads the folder's entries twice, and takes at least a second.
+| The script's runs that failed | `de855977` | `e57ab502` |
+| --- | --- | --- |
+| As it is | 0 of 6 | 0 of 6 |
+| Beside 15 busy loops on its three cores | 0 of 10 | 1 of 10, whose pause came after 2.8 s |
+| With its pause put into the second reading | 3 of 3 | 3 of 3 |
 
-**What is left.** A file that is away during both readings is deleted, and can be restored, as the case `1010-a-file-is-away-…` shows. Nothing tells it from a file that was removed. The case failed so once on busy cores: by the code, it had missed the first reading and paused the second. It now gives no verdict if its pause comes that late.
-A last look at each path would narrow the window, but would never delete a name whose file changed only its case, where the file system ignores case.
+**Tests.** `what_comes_back_or_is_corrected_while_it_runs_is_not_deleted`, `a_file_is_back_in_either_spelling_…`, and the cases `1010-sync-…` and `1010-a-file-comes-back-…`.
+
+**Cost.** A run that deletes reads the folder's entries twice, looks up each missing file twice, and takes at least a second.
+
+**What is left.** A file that is away during both readings and at the last look is deleted, and can be restored, as the case `1010-a-file-is-away-…` shows.
 
 No further look closes it. A file that is away from before the command starts until after it ends leaves the folder exactly as a deleted file does, and that one must be deleted. So every rule has such a window, and can only choose its length.

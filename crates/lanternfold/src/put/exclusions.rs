@@ -45,6 +45,15 @@ impl Pattern {
         }
     }
 
+    /// What `typed` means if it begins with the prefix. [`Self::all_of`] has this only while the folder has nothing of that name.
+    pub fn after_prefix(typed: &str, folder: &Path, prefix: &str) -> Vec<Self> {
+        let globs = spellings(typed).into_iter().flat_map(|text| {
+            let [with, without] = [prefix, ""].map(|prefix| by_way_of(&text, folder, prefix).unwrap_or_default());
+            with.into_iter().filter(move |glob| !without.contains(glob))
+        });
+        globs.filter_map(|glob| Self::new(&glob).ok()).collect()
+    }
+
     /// For paths as [`way_to`] gives them.
     fn new(rooted: &str) -> Result<Self> {
         let rooted = &*Name::composed(rooted);
@@ -252,9 +261,15 @@ mod tests {
 
     #[test]
     #[should_panic = "it is published"]
-    fn known_bug_1926_a_pattern_that_begins_with_the_prefix_counts_beside_a_folder_of_that_name() {
-        assert!(excludes_beside("other", "briefs/*/sealed"));
-        assert!(excludes_beside("briefs", "briefs/*/sealed"), "it is published");
+    fn known_bug_1926_a_pattern_that_begins_with_a_folder_above_counts_beside_a_folder_of_that_name() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = top.path().join("srv/matters");
+        let excludes_beside = |entry| {
+            std::fs::create_dir_all(folder.join(entry)).unwrap();
+            is_excluded(&Pattern::all_of("srv/*/sealed", &folder, "").unwrap(), "sealed".as_ref())
+        };
+        assert!(excludes_beside("other"));
+        assert!(excludes_beside("srv"), "it is published");
     }
 
     #[test]

@@ -74,7 +74,8 @@ impl Look {
         Ok(Self::of(&File::open(path)?.metadata()?))
     }
 
-    fn is_same_as(self, other: Self) -> bool {
+    /// Whether it is the same file, and has been neither written nor moved.
+    pub fn is_same_as(self, other: Self) -> bool {
         (self.identity, self.changed) == (other.identity, other.changed) && !self.was_written_since(other)
     }
 

@@ -1,19 +1,21 @@
 //! Making the names under a prefix match a folder.
 
-use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
 use futures::StreamExt;
 use lanternfold_client::vetting::is_litter;
 use lanternfold_client::{Client, Listed, Listing, Name};
-use lanternfold_node::require;
+use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use serde_json::json;
 use tokio::sync::watch;
+use unicode_normalization::UnicodeNormalization;
 
 use super::exclusions::{Pattern, is_excluded};
+use super::file::Look;
 use super::ledger::Ledger;
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
@@ -22,6 +24,7 @@ use super::{Put, Upload, complain};
 use crate::browse::print;
 use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
+use crate::terminal::shown;
 
 /// So many deletions under a prefix are no sign of a wrong folder, however few documents it has.
 const FEW: usize = 10;
@@ -79,6 +82,32 @@ impl<'a> Present<'a> {
     }
 }
 
+/// A reading of the folder takes time, and deleting does too. This tells at the last moment whether a file has come back.
+struct Lookout<'a> {
+    put: &'a Put,
+    /// A path may lead to a file that has another name, as on a disk that ignores case. That one has not come back.
+    namesakes: HashMap<&'a str, Look>,
+}
+
+impl<'a> Lookout<'a> {
+    /// Before the last reading, which tells a document's own file from a namesake.
+    fn new(put: &'a Put, gone: &[Listed<'a>]) -> Self {
+        Self { put, namesakes: gone.iter().filter_map(|it| Some((it.name, Self::look(put, it.name)?))).collect() }
+    }
+
+    fn is_back(&self, name: &str) -> bool {
+        Self::look(self.put, name).is_some_and(|now| !self.namesakes.get(name).is_some_and(|it| it.is_same_as(now)))
+    }
+
+    fn look(put: &Put, name: &str) -> Option<Look> {
+        let own = &name[put.prefix.len()..];
+        let is_below = Path::new(own).components().all(|part| matches!(part, Component::Normal(_)));
+        let spellings = [own.to_owned(), own.nfd().collect()].into_iter().filter(|_| is_below);
+        let file = spellings.filter_map(|own| put.paths[0].join(own).metadata().ok()).find(|it| it.is_file())?;
+        Some(Look::of(&file))
+    }
+}
+
 #[derive(Default)]
 struct Changes<'a> {
     added: Vec<&'a str>,
@@ -110,6 +139,8 @@ impl Sync {
             true => self.gone(&put.prefix, &Present::new(&put, &uploads, &remarks), &before)?,
             false => Vec::new(),
         };
+        let touched = uploads.iter().map(|it| it.name.as_str()).chain(gone.iter().map(|it| it.name));
+        self.check_patterns(&put.prefix, touched)?;
         let (mut ledger, total) = (Ledger::open(session, &client)?, uploads.len() + codes.len() + gone.len());
         let mut changes = Changes { unchanged: ledger.sift(&client, &mut uploads, &before)?, ..Changes::default() };
 
@@ -137,6 +168,7 @@ impl Sync {
             ledger.save(&sent.stored, &before, &after)?;
         }
         // An editor that saves a file, or somebody who moves a folder, may have had it away for a moment.
+        let lookout = Lookout::new(&put, &gone);
         if codes.is_empty() && !gone.is_empty() {
             std::thread::sleep(CHORE_PAUSE.saturating_sub(read_at.elapsed()));
             let mut remarks = Remarks::default();
@@ -153,12 +185,30 @@ impl Sync {
         } else {
             let prospects = Prospects::default();
             for some in gone.chunks(DELETIONS_A_LISTING) {
-                changes.deleted.extend(delete(session, &client, some, &prospects, &mut codes)?);
+                changes.deleted.extend(delete(session, &client, some, &lookout, &prospects, &mut codes)?);
             }
         }
         // A pipe that is no longer read counts as success, and must not hide a failure.
         let reported = self.report(changes);
         exit::summary(&codes, total).and(reported)
+    }
+
+    /// A pattern that begins with the prefix means a folder of that name once there is one. What it kept back until then must
+    /// not be published or deleted unasked. `touched` are the names that no pattern protects.
+    fn check_patterns<'a>(&self, prefix: &str, touched: impl Iterator<Item = &'a str> + Clone) -> Result<()> {
+        for typed in &self.exclude {
+            let patterns = Pattern::after_prefix(typed, &self.folder, prefix);
+            let matches =
+                |name: &&str| name.strip_prefix(prefix).is_some_and(|own| is_excluded(&patterns, own.as_ref()));
+            if let Some(name) = touched.clone().find(matches) {
+                let why = bad_input!(
+                    "nothing was changed: --exclude {typed:?} may begin with the prefix, and so match {name:?}, or with the folder of that name. For the first, leave the prefix out. For the second, put {}/ before it",
+                    shown(&self.folder.canonicalize()?)
+                );
+                return Err(why.into());
+            }
+        }
+        Ok(())
     }
 
     /// The documents that have no file.
@@ -206,17 +256,18 @@ impl Sync {
     }
 }
 
-/// Deletes those that nobody has written since they were listed, and returns their names.
+/// Deletes those that nobody has written since they were listed and whose files are still gone, and returns their names.
 fn delete<'a>(
     session: &Session,
     client: &Client,
     gone: &[Listed<'a>],
+    lookout: &Lookout,
     prospects: &Prospects,
     codes: &mut Vec<Code>,
 ) -> Result<Vec<&'a str>> {
     let (now, at_once, mut deleted) = (listing(client)?, window(session)?.writes, Vec::new());
     let (client, (receipts, to_settle)) = (client.having_seen(now.snapshot()), watch::channel(Stored::default()));
-    let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old));
+    let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old) && !lookout.is_back(old.name));
     let delete = async |text: &'a str| {
         let name = Name::new(text)?;
         anyhow::Ok(prospects.in_turn(async || prospects.check().map(|()| client.delete(name.clone()))?.await).await?)
@@ -238,4 +289,25 @@ fn delete<'a>(
     let settle = settle_last(to_settle, async |snapshot| client.settle(snapshot).await);
     online(async { tokio::join!(delete_all, settle).1 })??;
     Ok(deleted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_back_in_either_spelling_but_no_namesake_is_nor_anything_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let put = Put { paths: vec![top.path().join("in")], prefix: "p/".into(), ..Put::default() };
+        std::fs::create_dir_all(top.path().join("in/folder")).unwrap();
+        for file in ["in/a", "in/folder/b", "in/Pen\u{303}a", "outside"] {
+            std::fs::write(top.path().join(file), "").unwrap();
+        }
+        let namesake = ("p/folder//b", Lookout::look(&put, "p/folder//b").unwrap());
+        let lookout = Lookout { put: &put, namesakes: [namesake].into() };
+        assert!(lookout.is_back("p/a") && lookout.is_back("p/Peña"));
+        for name in ["p/b", "p/folder", "p/folder//b", "p/../outside"] {
+            assert!(!lookout.is_back(name), "{name}");
+        }
+    }
 }

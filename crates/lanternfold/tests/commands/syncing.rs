@@ -107,6 +107,28 @@ fn only_what_has_left_the_folder_is_deleted_and_only_under_the_prefix() {
 }
 
 #[test]
+fn a_pattern_that_may_begin_with_the_prefix_or_with_a_folder_is_refused_where_that_matters() {
+    let user = User::with_library(0);
+    ["in/a/brief", "in/a/sealed/advice"].iter().for_each(|file| user.write(file, file));
+    let words = |pattern| ["--prefix", "briefs", "--delete", "--exclude", pattern];
+    let refuses = || {
+        let said = user.run(&[&["sync", "in"][..], &words("briefs/*/sealed")].concat());
+        said.fails(2, &["nothing was changed", "briefs/a/sealed/advice"]);
+    };
+    assert_eq!(user.sync(&words("briefs/*/sealed")), [1, 0, 0, 0]);
+    ["in/briefs/list", "in/briefs/b/sealed/note"].iter().for_each(|file| user.write(file, file));
+    refuses();
+    assert_eq!(user.run(&["ls"]).lines(), ["briefs/a/brief"]);
+
+    let whole = format!("{}/briefs/*/sealed", fs::canonicalize(user.path("in")).unwrap().display());
+    assert_eq!(user.sync(&words(&whole)), [2, 0, 0, 1]);
+    fs::remove_dir_all(user.path("in/a/sealed")).unwrap();
+    refuses();
+    assert_eq!(user.sync(&words(&whole)), [0, 0, 1, 2]);
+    assert_eq!(user.sync(&words("briefs/*/sealed")), [0, 0, 0, 2], "both meanings come to the same");
+}
+
+#[test]
 fn nothing_is_deleted_if_a_file_fails_nor_most_of_a_library_unasked() {
     let user = User::with_library(5);
     user.run(&["sync", "in", "--delete"]).fails(2, &["not a folder"]);
