@@ -14,5 +14,7 @@
 A sync of one byte took 3 s then.
 
 **What remains.** These tests hold the product to its own time limits, so a machine that stalls for seconds can fail them.
+Node's patient readers still begin a retrieval again on cores with several times their load, which fails the tests that compare traffic. In the one case that we traced, the relay had refused with
+`UnknownKey`, as it does when four keys are withheld and three more servers are silent for 300 ms. No clock of the reader's can hide that.
 
 **Cost.** None.
