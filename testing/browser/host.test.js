@@ -157,7 +157,14 @@ test("nginx sends nothing to a front whose certificate it does not trust", async
 
 test("nginx keeps one address from taking all its connections to a front, even if it hangs up at once", async () => {
   const [address, seen, { promise: released, resolve: release }] = [await HOSTS.nginx(), relay.exchanges.length, withResolvers()];
-  relay.meddle = ({ url }) => url.includes("flood") && released;
+  relay.meddle = async ({ url }, response) => {
+    if (!url.includes("flood")) return;
+    // After 10 s of silence nginx would end the call, and rightly give its place to another.
+    response.statusCode = 200;
+    const beat = setInterval(() => response.write(Buffer.of(0)), 3000);
+    await released;
+    clearInterval(beat);
+  };
   const arrived = () => relay.exchanges.slice(seen).filter(({ url }) => url.includes("flood")).length;
   const flood = async (localAddress, expected) => {
     for (let call = 0; call < 100; call++) {
