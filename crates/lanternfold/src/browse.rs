@@ -71,7 +71,7 @@ impl Ls {
             client.steps().disconnect();
             client.keyring().sealer(client.scope()).map_err(Error::from)?;
             return listing.pages(&client.keyring(), client.scope()).try_for_each(|page| {
-                let page = page?;
+                let page = page.map_err(Error::from)?;
                 let (delay, names) = (for_printing(page.len()), page.iter().filter(is_shown).map(|listed| listed.name));
                 print(names.filter(|name| name.starts_with(&*prefix))).map(|()| std::thread::sleep(delay.rest()))
             });

@@ -112,7 +112,8 @@ impl Library for Recorder {
         if is_refused {
             return Err(Error::Refused(lanternfold_client::Cause::Deadline));
         }
-        if self.has_catalog { Ok(0) } else { std::future::pending().await }
+        let snapshot = *self.snapshot.lock().unwrap();
+        if self.has_catalog { Ok(snapshot) } else { std::future::pending().await }
     }
     async fn tidy(&self) {}
     async fn level_listing(&self) {}
@@ -504,6 +505,16 @@ async fn a_list_that_stays_older_than_a_retrieval_is_withheld_and_fetched_anew_h
         assert_eq!(visit.ask("GET", "search", "").await.status, 200);
     };
     futures::future::join_all(["Reyes-v-Alder.txt", "gone", "spoiled.txt", "long.pdf"].map(case)).await;
+}
+
+#[tokio::test]
+async fn a_large_library_is_not_listed_from_an_older_catalog_than_was_fetched() {
+    let visit = Visit::start(true, 9).await;
+    *visit.library.is_large.lock().unwrap() = true;
+    assert_eq!(visit.ask("GET", "search", "").await.status, 200);
+    // As when the listing of that snapshot does not open.
+    *visit.library.snapshot.lock().unwrap() = 7;
+    assert_eq!(visit.ask("GET", "search", "").await.json()["error"], "no_catalog");
 }
 
 #[tokio::test]

@@ -177,11 +177,14 @@ impl Backend {
         }
         // Not for every page, whose number would show the collection's size.
         let held = self.searchable_snapshot();
-        if query.after.is_none() || held.is_none() || held < self.library.newest_seen() {
-            self.library.refresh_listing().await?;
-        }
+        let is_due = query.after.is_none() || held.is_none() || held < self.library.newest_seen();
+        let least = if is_due { Some(self.library.refresh_listing().await?) } else { held };
         self.library.require_member()?;
         self.update().await;
+        // An update keeps the old index if the new listing does not open, as when its keys have not come.
+        if self.searchable_snapshot() < least {
+            return Err(Problem::new(Kind::NoCatalog, "The newest catalog cannot be opened yet. Try again shortly."));
+        }
         self.search_listing(query).await
     }
 

@@ -77,7 +77,7 @@ impl Notes {
         client.settle(listing.id().number).await?;
         for page in listing.pages(&keyring, client.scope()) {
             let mut noted = BTreeMap::new();
-            for listed in page?.iter() {
+            for listed in page.map_err(lanternfold_client::Error::from)?.iter() {
                 let key = Note::new(listed.name, listed.bytes as u64, Digest::default()).listed;
                 let at = notes.binary_search_by_key(&key, |(note, _)| note.listed).ok();
                 noted.extend(at.filter(|&at| listed.serial <= notes[at].1).map(|at| (listed.to_name(), at)));
