@@ -8,7 +8,7 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
     Catalog, Details, Entry, Name, Part, SealedListing, Section, SnapshotId, Summary, Table,
 };
-use lanternfold_protocol::keyring::Keyring;
+use lanternfold_protocol::keyring::{Keyring, NoKey, Unopened};
 
 use crate::network::NetworkHalf;
 use crate::scratch::Scratch;
@@ -23,6 +23,8 @@ pub struct SpooledCatalog {
     /// How many names the manifest says that there are.
     names: u64,
     keyring: Arc<Keyring>,
+    /// Whether that is older than the roster, and so may lack a collection.
+    has_old_keys: bool,
 }
 
 impl Admin<'_> {
@@ -38,7 +40,8 @@ impl Admin<'_> {
         };
         let keyring = self.0.keyring();
         let catalog = self.0.ask(|network| earlier.unwrap_or_default().advance(network, newest.id)).await???;
-        Ok(SpooledCatalog { keyring, ..catalog })
+        let has_old_keys = keyring.edition() < self.0.members().roster.keys.edition;
+        Ok(SpooledCatalog { keyring, has_old_keys, ..catalog })
     }
 }
 
@@ -50,6 +53,9 @@ impl SpooledCatalog {
         let mut counted = Some(0);
         std::iter::from_fn(move || {
             let page = match pages.next() {
+                Some(Err(Unopened::NoKey(NoKey::NotAMember))) if self.has_old_keys => {
+                    return Some(Err(NoKey::Behind.into()));
+                }
                 Some(page) => {
                     page.inspect(|page| counted = counted.map(|it| it + page.len() as u64)).map_err(Refusal::from)
                 }

@@ -63,6 +63,12 @@ impl<'a> Steps<'a> {
         self.0.ask(|network| async move { network.state.last_purge().await }).await.unwrap_or(0)
     }
 
+    /// The highest number that this device has seen in a history whose loss it has accepted, or else 0. A number up to that which
+    /// a program has noted may stand for a lost snapshot. Sends nothing.
+    pub async fn last_lost(self) -> Result<u64, Error> {
+        self.0.ask(|network| async move { network.state.last_lost().await }).await?
+    }
+
     /// Brings the [listing](Client::listing) up to [`Self::seen_snapshot`] by the commits that the index has taken in since
     /// the first call. Sends nothing, so the listing stays behind if the index was downloaded anew.
     pub async fn level_listing(self) {

@@ -78,7 +78,11 @@ pub fn remove_if_purged(session: &Session) -> Result<()> {
     let folder = folder(&profile, &state);
     if folder.exists() && profile.credential.open(&profile.library)?.role == Role::Admin {
         let exact_at = fs::read_to_string(note_of(&folder)).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
-        if online(session.reader(false)?.steps().last_purge())? > exact_at {
+        let client = session.reader(false)?;
+        let (purge, lost) = online(async { (client.steps().last_purge().await, client.steps().last_lost().await) })?;
+        // A number of a lost history says nothing of which came first.
+        let exact_at = if lost.is_ok_and(|lost| lost < exact_at) { exact_at } else { 0 };
+        if purge > exact_at {
             remove(&folder)?;
         }
     }

@@ -294,11 +294,17 @@ impl Indexer {
     }
 
     async fn newest_catalog(&mut self) -> Result<Catalog, Error> {
-        let catalog = self.maker.client.admin().catalog(self.catalog.clone()).await?;
+        let mut catalog = self.maker.client.admin().catalog(self.catalog.clone()).await;
         let epochs = self.maker.client.members().roster.epochs.len();
         if std::mem::replace(&mut self.epochs, epochs) != epochs {
+            // The new history need not follow from the catalog that we had.
+            let may_have_forked = catalog.is_err() && self.catalog.is_some();
             (self.catalog, self.done, self.known, self.own) = Default::default();
+            if may_have_forked {
+                catalog = self.maker.client.admin().catalog(None).await;
+            }
         }
+        let catalog = catalog?;
         let earlier = self.catalog.replace(catalog.clone());
         if let Some(earlier) = &earlier {
             let names = changes(&catalog, earlier).take(MOST_REMEMBERED + 1);
