@@ -17,6 +17,10 @@ pub(super) const GREETING: &[u8] = b"ready\n";
 /// It is printed last, for a parent that ignores `SIGCHLD` and so is not told how the process ended.
 pub(super) const FAREWELL: &[u8] = b"\nended\n";
 
+/// It has the document's length. The input need not end there, since a process that the parent has forked holds the pipe too.
+/// An earlier release sets none, and starts this program if that was upgraded while it ran.
+pub(super) const LENGTH_VARIABLE: &str = "LANTERNFOLD_DOCUMENT_BYTES";
+
 /// It comes as a line of JSON, before the document.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
@@ -33,7 +37,8 @@ pub fn run_job() -> io::Result<()> {
     io::stdout().flush()?;
     let (mut job, mut file) = (String::new(), Vec::new());
     io::stdin().read_line(&mut job)?;
-    io::stdin().read_to_end(&mut file)?;
+    let length = std::env::var(LENGTH_VARIABLE).ok().and_then(|length| length.parse().ok());
+    io::stdin().take(length.unwrap_or(u64::MAX)).read_to_end(&mut file)?;
     let output = match serde_json::from_str(&job)? {
         Job::Inspect(most_pages, from) => {
             inspect(file, most_pages, from).map(|read| serde_json::to_vec(&read)).transpose()?

@@ -109,6 +109,7 @@ async fn run(
         .envs(LOADER_VARIABLES.iter().filter_map(|name| Some((name, std::env::var_os(name)?))))
         // Tesseract's own threads spin while they wait, and pages are read side by side anyway.
         .env("OMP_THREAD_LIMIT", "1")
+        .env(job::LENGTH_VARIABLE, body.len().to_string())
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::null())

@@ -230,6 +230,14 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
     assert_eq!(indexer.census().unwrap().0, 49);
 }
 
+#[tokio::test]
+async fn a_pdf_is_read_although_its_pipe_is_held_open_as_by_a_fork() {
+    let script = "exec \"$0\" inspect-pdf 3>/proc/self/fd/0";
+    let pdfs = Sandbox::new(["/bin/sh", "-c", script, env!("CARGO_BIN_EXE_lanternfold")].map(Into::into).into(), 1);
+    let read = pdfs.inspect(crate::search::pdf("Ash v. Elm", &[]).into(), 1).await;
+    assert!(read.unwrap().is_some());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pdf_whose_reader_is_killed_holds_up_no_other_document_and_is_indexed_at_the_next_update() {
     let small = Small::start().await;
