@@ -54,6 +54,12 @@ impl Pattern {
         globs.filter_map(|glob| Self::new(&glob).ok()).collect()
     }
 
+    /// Whether [`Self::all_of`] has that meaning now.
+    pub fn is_read_after_prefix(typed: &str, folder: &Path, prefix: &str) -> bool {
+        let [with, without] = [prefix, ""].map(|prefix| Self::all_of(typed, folder, prefix).map_or(0, |all| all.len()));
+        with > without
+    }
+
     /// For paths as [`way_to`] gives them.
     fn new(rooted: &str) -> Result<Self> {
         let rooted = &*Name::composed(rooted);

@@ -10,12 +10,15 @@ use lanternfold_client::vetting::is_litter;
 use lanternfold_client::{Client, Listed, Listing, Name};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::timing::CHORE_PAUSE;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::encode;
 use serde_json::json;
 use tokio::sync::watch;
 use unicode_normalization::UnicodeNormalization;
 
 use super::exclusions::{Pattern, is_excluded};
 use super::file::Look;
+use super::folder::Walk;
 use super::ledger::Ledger;
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
@@ -140,7 +143,7 @@ impl Sync {
             false => Vec::new(),
         };
         let touched = uploads.iter().map(|it| it.name.as_str()).chain(gone.iter().map(|it| it.name));
-        self.check_patterns(&put.prefix, touched)?;
+        self.check_patterns(session, &put.prefix, touched)?;
         let (mut ledger, total) = (Ledger::open(session, &client)?, uploads.len() + codes.len() + gone.len());
         let mut changes = Changes { unchanged: ledger.sift(&client, &mut uploads, &before)?, ..Changes::default() };
 
@@ -194,18 +197,35 @@ impl Sync {
     }
 
     /// A pattern that begins with the prefix means a folder of that name once there is one. What it kept back until then must
-    /// not be published or deleted unasked. `touched` are the names that no pattern protects.
-    fn check_patterns<'a>(&self, prefix: &str, touched: impl Iterator<Item = &'a str> + Clone) -> Result<()> {
+    /// not be published or deleted unasked, so the device notes that it kept something. `touched` are the names that no pattern protects.
+    fn check_patterns<'a>(
+        &self,
+        session: &Session,
+        prefix: &str,
+        touched: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<()> {
         for typed in &self.exclude {
             let patterns = Pattern::after_prefix(typed, &self.folder, prefix);
-            let matches =
-                |name: &&str| name.strip_prefix(prefix).is_some_and(|own| is_excluded(&patterns, own.as_ref()));
-            if let Some(name) = touched.clone().find(matches) {
-                let why = bad_input!(
-                    "nothing was changed: --exclude {typed:?} may begin with the prefix, and so match {name:?}, or with the folder of that name. For the first, leave the prefix out. For the second, put {}/ before it",
-                    shown(&self.folder.canonicalize()?)
-                );
-                return Err(why.into());
+            if patterns.is_empty() {
+                continue;
+            }
+            let folder = shown(&self.folder.canonicalize()?);
+            let note = session.state()?.join(format!("kept-back-{}", Digest::of(&encode(&(&folder, prefix, typed)))));
+            if note.exists() {
+                let matches =
+                    |name: &&str| name.strip_prefix(prefix).is_some_and(|own| is_excluded(&patterns, own.as_ref()));
+                if let Some(name) = touched.clone().find(matches) {
+                    let why = bad_input!(
+                        "nothing was changed: --exclude {typed:?} began with the prefix, and so matched {name:?}, but now there is a folder of that name. To go on as before, put / in place of the prefix. To mean that folder, put {folder}/ before the pattern"
+                    );
+                    return Err(why.into());
+                }
+            } else if !self.dry_run && Pattern::is_read_after_prefix(typed, &self.folder, prefix) {
+                let matches =
+                    |path: &Path| path.strip_prefix(&self.folder).is_ok_and(|own| is_excluded(&patterns, own));
+                if Walk::unsorted(&self.folder, session.collection.as_deref()).any(|(path, _)| matches(&path)) {
+                    lanternfold_node::settings::write(&note, &[])?;
+                }
             }
         }
         Ok(())

@@ -129,6 +129,16 @@ fn a_pattern_that_may_begin_with_the_prefix_or_with_a_folder_is_refused_where_th
 }
 
 #[test]
+fn a_pattern_that_never_kept_anything_back_by_the_prefix_is_a_path_from_the_top() {
+    let user = User::with_library(0);
+    for file in ["in/brief.txt", "in/2019/private.eml", "in/mail/notice.eml"] {
+        user.write(file, file);
+        user.sync(&["--prefix", "2019/", "--exclude", "2019/**/*.eml"]);
+    }
+    assert_eq!(user.run(&["ls"]).lines(), ["2019/brief.txt", "2019/mail/notice.eml"]);
+}
+
+#[test]
 fn nothing_is_deleted_if_a_file_fails_nor_most_of_a_library_unasked() {
     let user = User::with_library(5);
     user.run(&["sync", "in", "--delete"]).fails(2, &["not a folder"]);
