@@ -4,7 +4,7 @@
 
 **Cause.** That folder has replaced and deleted documents too, but had no mark.
 
-**Fix.** It is marked before anything is put in it, and one from an earlier release is known by its layout and the export around it. It is left out unless the command names it or a path within it, since that is how its documents are put back.
+**Fix.** It is marked before anything is put in it, and one from an earlier release is known by its layout and the export around it. It is left out unless the command names a path within it, since that is how its documents are put back. To name the folder itself was enough at first, which was [bug 2231](bug-2231-a-shells-star-published-older.md).
 
 **What is left.** The page leaves out a marked `older/`, but does not know an earlier release's.
 

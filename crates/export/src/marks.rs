@@ -59,9 +59,10 @@ impl Guard {
     fn judge(&self, path: &Path) -> Option<&'static str> {
         path.canonicalize().ok()?.ancestors().find_map(|folder| match (Part::of(folder)?, &self.collection) {
             (Part::History, _) => Some("it is an export's log or its earlier versions, which only admins may see"),
-            (Part::Older, _) if self.root.starts_with(folder) => None,
+            // The folder itself is among what a shell makes of `backup/*`.
+            (Part::Older, _) if self.root.starts_with(folder) && self.root != folder => None,
             (Part::Older, _) => {
-                Some("it has an export's replaced or deleted documents. Put those that are wanted by name")
+                Some("it has an export's replaced or deleted documents. To upload some, name a path within it")
             }
             (Part::Collection(title), Some(wanted)) if title == *wanted || self.root.starts_with(folder) => None,
             (Part::Collection(_), _) => {
@@ -113,7 +114,7 @@ fn is_unmarked_older(folder: &Path) -> bool {
         has_list(top, "index") || has_list(top, "index.partial") || Part::of(&top.join("history")).is_some()
     };
     folder.ends_with(OLDER)
-        && has_only(folder, |name| KINDS.contains(&name) || name == COLLECTIONS)
+        && KINDS.iter().chain(&[COLLECTIONS]).any(|kind| folder.join(kind).is_dir())
         && folder.parent().is_some_and(is_an_export)
 }
 
@@ -166,7 +167,8 @@ mod tests {
             ("collections/2000-Housing/documents/a collections/2000-Housing/index.jsonl.sha256 notes.txt", true),
             ("history/versions/1 documents/a", true),
             ("older/documents/a documents/b", false),
-            ("older/documents/a older/notes.txt index.jsonl.sha256", false),
+            ("older/a index.jsonl.sha256", false),
+            ("older/documents/a older/Thumbs.db index.jsonl.sha256", true),
             ("older/documents/a index.partial.jsonl.sha256 notes.txt", true),
             ("older/other/a history/versions/1", true),
             ("history/versions/1 history/cover.jsonl.sha256 notes.txt", true),
@@ -190,6 +192,6 @@ mod tests {
         let file = moved.join("a");
         std::fs::write(&file, "").unwrap();
         let is_left_out = |root: &Path| Guard::new(root, None).objection(&file).is_some();
-        assert_eq!([root.path(), &moved, &file].map(is_left_out), [true, false, false]);
+        assert_eq!([root.path(), &moved, &file].map(is_left_out), [true, true, false]);
     }
 }

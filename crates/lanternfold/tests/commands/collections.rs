@@ -124,7 +124,8 @@ fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     let log = run(&old, "admin", "log").lines();
     old.write("backup/older/collections/1-A/documents/brief.txt", "As an export after a loss would have it.");
     run(&old, "writer", "put backup").succeeds();
-    run(&old, "writer", "import backup/older").succeeds();
+    run(&old, "writer", "import backup/older").fails(2, &["replaced or deleted"]);
+    run(&old, "writer", "import backup/older/collections").succeeds();
     assert!(
         run(&old, "reader", "ls").lines().iter().all(|name| !name.contains("collections") && !name.contains("history"))
     );
