@@ -9,7 +9,7 @@
 | Any that counts retrievals | `status` gives 0 for a relay that was too late for its survey | Only a status with every relay's count is used |
 | `following.test.js`, the same traffic | A pin that is unanswered for 1.5 s rightly brings another | The page has the clock that stands still during calls |
 | Node's `following.test.ts`, the same traffic | That clock left `Date.now` running. After a call of 0.5 s the two disagreed, and the reader took itself for a copy and dropped its parked queries | Both stand still |
-| `traffic.test.js`, a sign of life | A page that is kept waiting turns to a second relay, whose key is in the path | The question is compared without that key |
+| `traffic.test.js`, a sign of life | A page that is kept waiting turns to a second relay, whose key is in the path | The question is compared without that key, and must go to a relay that the page has called |
 | `filing.test.js`, a form that opens late | It held back the librarian's status too, for which a writer waits 1.5 s | It holds back only the receipt |
 | `host.test.js`, a flood | If it took 10 s, nginx ended the silent calls and let others in | The held calls show signs of life. It passes when drawn out to 50 s |
 
