@@ -18,4 +18,4 @@ It then treats an older `data.before`, and its `shards`, as it does a copy from 
 **Cost.** After a give-up, every purge exits with 4 until those copies are deleted, even if the name came later than `data.before`. Librarians of this release and an earlier one do not countersign each other's give-up.
 
 **What is left.** A server that was down for the give-up, and then passes over it to a checkpoint, clears its copy. Those are at most 6, so a document is still there unless fewer than 30 copies had it.
-A copy that an earlier purge has cleared is not spared. It has no catalog, so `salvage` cannot read it anyway.
+A give-up that an earlier release made has no mark, and spares nothing. A copy that an earlier purge has cleared is not spared. It has no catalog, so `salvage` cannot read it anyway.

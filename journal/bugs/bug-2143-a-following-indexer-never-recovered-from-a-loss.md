@@ -6,4 +6,4 @@
 
 **Fix.** It looks after a failure too, and then fetches a whole catalog.
 
-**Test.** `an_indexer_that_runs_on_follows_the_new_history`.
+**Test.** The case 2143.

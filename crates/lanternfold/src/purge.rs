@@ -194,7 +194,7 @@ async fn report_on_copies(client: &Client, name: &Name, mut copies: Remnants) ->
     }
     name_each(&copies);
     let why = "it is gone from the library, but not from those copies; have their operators delete them, and purge again. \
-         If documents were lost or given up, `salvage` the copies first. \
+         If documents were lost or given up, `salvage` any `data.before` first, and take this one out of that export. \
          A server that may not look into its `shards` names them until its file `founded-from` is deleted too";
     anyhow::ensure!(copies.values().all(Vec::is_empty), Failure(Code::Refused, why.into()));
     Ok(())

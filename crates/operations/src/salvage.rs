@@ -88,9 +88,10 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     })?;
     vaults.for_each(|later| vault.absorb(later));
 
-    let has_no_head = heads.is_empty();
     // A stolen librarian can sign a head for a snapshot that does not exist.
     let exists = |head: &Head| folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
+    // A head that was linked into a copy has moved on with the server.
+    let has_no_head = !heads.iter().any(|found| exists(&found.head));
     heads.retain(|Found { head, .. }| exists(head) && !roster.has_lost(head.id, head.roster));
     let valid_under = |(_, roster): &(_, Roster)| {
         Vec::from_iter(heads.iter().filter(|found| found.head.verify(&library, roster).is_ok()))
@@ -139,17 +140,16 @@ fn newest(heads: &[&Found], silent: usize) -> Result<Head> {
 
 /// For the copies that an upgrade makes, which have no heads. Nobody checks who signed the result.
 fn head_from_manifests(disks: &BTreeMap<PublicKey, Disk>, library: &PublicKey, roster: &Roster) -> Result<Head> {
-    let mut holders = BTreeMap::<SnapshotId, usize>::new();
-    for file in disks.values().flat_map(Disk::files) {
-        if let File::Manifest(id) = file {
-            *holders.entry(id).or_default() += 1;
-        }
-    }
-    let read = |id| disks.values().find_map(|disk| disk.manifest(id).ok());
-    let mut manifests = Vec::from_iter(holders.iter().filter_map(|(&id, &holders)| Some((read(id)?, holders))));
+    let (mut holders, enough) = (BTreeMap::<File, usize>::new(), roster.scheme.seats);
+    disks.values().flat_map(Disk::files).for_each(|file| *holders.entry(file).or_default() += 1);
+    let is_scarce =
+        |(file, &holders): (&File, &usize)| matches!(file, File::Piece(_) | File::Volume(_)) && holders < enough;
+    let read =
+        |file| if let File::Manifest(id) = file { disks.values().find_map(|it| it.manifest(id).ok()) } else { None };
+    let mut manifests = Vec::from_iter(holders.iter().filter_map(|(&file, &holders)| Some((read(file)?, holders))));
     manifests.retain(|(manifest, _)| !roster.has_lost(manifest.id(), manifest.roster));
     let nearly_all = disks.len().saturating_sub(roster.scheme.silent);
-    let manifest = last_made(&manifests, roster.scheme.seats, nearly_all);
+    let manifest = last_made(&manifests, [enough, nearly_all], holders.iter().any(is_scarce));
     let manifest = manifest.ok_or_else(|| bad_input!("no folder has a head, and too few have a snapshot in common"))?;
     eprintln!(
         "No folder has a head, so this is snapshot {}, the newest that enough have. Its own writes may not have been acknowledged.",
@@ -158,14 +158,21 @@ fn head_from_manifests(disks: &BTreeMap<PublicKey, Disk>, library: &PublicKey, r
     Ok(Head::sign(library, manifest, &SigningKey::generate()))
 }
 
-/// Of `manifests`, each with how many shares have it, the newest that `enough` have to read it. It may only have been staged, so
-/// either another must follow it, or `nearly_all` must have it, as they would if it was acknowledged.
-fn last_made(manifests: &[(Arc<Manifest>, usize)], enough: usize, nearly_all: usize) -> Option<&Manifest> {
+/// Of `manifests`, each with how many shares have it, the newest that `enough` have to read it. If none follows that one, and
+/// not `nearly_all` have it, it may be a write that was refused. Its parent is then taken, if that can be read: copies are made
+/// in turn, and after a commit the later ones lack the pieces that it displaced.
+fn last_made(
+    manifests: &[(Arc<Manifest>, usize)],
+    [enough, nearly_all]: [usize; 2],
+    is_any_piece_scarce: bool,
+) -> Option<&Manifest> {
     let parents = BTreeSet::from_iter(manifests.iter().map(|(manifest, _)| manifest.parent_id()));
     let is_followed = |manifest: &Manifest| parents.contains(&manifest.id());
-    let made =
-        manifests.iter().filter(|(it, holders)| *holders >= enough && (*holders >= nearly_all || is_followed(it)));
-    made.max_by_key(|(it, holders)| (it.number, is_followed(it), *holders)).map(|(manifest, _)| &**manifest)
+    let readable = manifests.iter().filter(|(_, holders)| *holders >= enough);
+    let (newest, holders) = readable.max_by_key(|(it, holders)| (it.number, is_followed(it), *holders))?;
+    let goes_back = !is_followed(newest) && *holders < nearly_all && !is_any_piece_scarce;
+    let parent = manifests.iter().find(|(it, more)| goes_back && it.id() == newest.parent_id() && more > holders);
+    Some(parent.map_or(&**newest, |(parent, _)| &**parent))
 }
 
 fn roster_in(file: &[u8], library: &PublicKey) -> Option<(Signed<Roster>, Roster)> {
@@ -275,19 +282,21 @@ mod tests {
         newest(&Vec::from_iter(&heads), 6).ok().map(|head| head.id.manifest.0[0])
     }
 
-    /// Bug 2141.
+    /// Bugs 2141 and 2220.
     #[test]
     fn without_heads_a_snapshot_is_taken_that_enough_have_and_that_was_not_merely_staged() {
-        let chosen = |holders: &[usize]| {
+        let choose = |holders: &[usize], is_any_piece_scarce| {
             let mut manifests = Vec::<(Arc<Manifest>, usize)>::new();
             for (number, &holders) in (1..).zip(holders) {
                 let parent = manifests.last().map(|(last, _)| last.id().manifest).unwrap_or_default();
                 manifests.push((Manifest::new(Commit { number, parent, ..Commit::default() }).into(), holders));
             }
-            last_made(&manifests, 24, 34).map(|manifest| manifest.number)
+            last_made(&manifests, [24, 34], is_any_piece_scarce).map(|manifest| manifest.number)
         };
+        let chosen = |holders: &[usize]| choose(holders, false);
         assert_eq!([chosen(&[40, 34]), chosen(&[40, 33]), chosen(&[40, 24, 23, 1])], [Some(2), Some(1), Some(2)]);
         assert_eq!(chosen(&[23, 23]), None);
+        assert_eq!([choose(&[40, 24], true), choose(&[40, 23], true)], [Some(2), Some(1)]);
     }
 
     #[test]

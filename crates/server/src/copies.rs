@@ -76,8 +76,9 @@ impl Copy {
     /// Whether it may be the last to have what snapshot `given_up_at` or an earlier one gave up. One that has been cleared has no
     /// catalog to read that by.
     fn may_have_the_given_up(&self, given_up_at: u64) -> bool {
-        let newest = if self.purpose == Purpose::Founding { Some(0) } else { self.snapshots().max() };
-        newest.is_some_and(|newest| newest < given_up_at)
+        let newest = if self.purpose == Purpose::Founding { Some(1) } else { self.snapshots().max() };
+        // A write that was refused may have been staged under the same number.
+        newest.is_some_and(|newest| newest <= given_up_at)
             && self.files.iter().any(|file| matches!(file, File::Piece(_) | File::Volume(_)))
     }
 
@@ -211,12 +212,12 @@ mod tests {
         assert_eq!([0, 4, 5, 10].map(|purge| copy(Purpose::Upgrade).may_predate(purge)), [false, false, true, true]);
     }
 
-    /// Bug 2070.
+    /// Bugs 2070 and 2221.
     #[test]
     fn a_copy_with_pieces_is_spared_once_a_give_up_comes_after_it() {
         let piece = File::Piece(Default::default());
         let spared = |purpose, files: &[File]| {
-            [0, 9, 10].map(|at| Copy { files: files.into(), ..copy(purpose) }.may_have_the_given_up(at))
+            [0, 8, 9].map(|at| Copy { files: files.into(), ..copy(purpose) }.may_have_the_given_up(at))
         };
         assert_eq!(spared(Purpose::Upgrade, &[File::Manifest(id(9)), piece]), [false, false, true]);
         assert_eq!(spared(Purpose::Founding, &[piece]), [false, true, true]);
