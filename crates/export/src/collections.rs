@@ -49,7 +49,7 @@ impl Writer {
     /// Returns its folder within the export.
     pub(crate) fn begin_collection(&self, id: CollectionId, title: &str) -> Result<PathBuf> {
         let folder = folder(id, title);
-        Part::Collection(in_a_name(title)).begin(&self.dir.join(&folder)).map(|()| folder)
+        Part::Collection(Name::composed(title).into()).begin(&self.dir.join(&folder)).map(|()| folder)
     }
 }
 

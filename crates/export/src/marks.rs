@@ -21,8 +21,10 @@ pub(crate) enum Part {
     History,
     /// What [`OLDER`] holds, which may have been replaced or deleted.
     Older,
-    /// With its title, as a folder's name has that.
+    /// With its title.
     Collection(String),
+    /// A collection's that has no mark, with its title as the folder's name has that.
+    Unmarked(String),
 }
 
 /// Judges the files and folders that one walk finds for an upload.
@@ -37,7 +39,7 @@ pub struct Guard {
 impl Guard {
     /// For what lies at or below `root`, and is to go into this collection, or to everybody.
     pub fn new(root: &Path, collection: Option<&str>) -> Self {
-        let collection = collection.map(|title| in_a_name(&Name::composed(title)));
+        let collection = collection.map(|title| Name::composed(title).into());
         Self { root: root.canonicalize().unwrap_or_default(), collection, last: Mutex::default() }
     }
 
@@ -64,8 +66,10 @@ impl Guard {
             (Part::Older, _) => {
                 Some("it has an export's replaced or deleted documents. To upload some, name a path within it")
             }
-            (Part::Collection(title), Some(wanted)) if title == *wanted || self.root.starts_with(folder) => None,
-            (Part::Collection(_), _) => {
+            (Part::Collection(title), Some(wanted)) if title == wanted.trim() => None,
+            (Part::Unmarked(title), Some(wanted)) if title == in_a_name(wanted) => None,
+            (Part::Collection(_) | Part::Unmarked(_), Some(_)) if self.root.starts_with(folder) => None,
+            (Part::Collection(_) | Part::Unmarked(_), _) => {
                 Some("it is an exported collection's, not everybody's. Put that one's documents/ with --collection")
             }
         })
@@ -81,7 +85,7 @@ impl Part {
         let line = match self {
             Self::History => "history\n".into(),
             Self::Older => format!("{OLDER}\n"),
-            Self::Collection(title) => format!("collection {title}\n"),
+            Self::Collection(title) | Self::Unmarked(title) => format!("collection {title}\n"),
         };
         create_folder(folder)?;
         write(&folder.join(MARK), line.as_bytes())
@@ -128,7 +132,7 @@ fn unmarked_collection(folder: &Path) -> Option<Part> {
         // A whole export may be named for its day.
         false => has_index && !may_be_a_year && title.contains(char::is_alphabetic) && !folder.join("history").exists(),
     };
-    is_one.then(|| Part::Collection(Name::composed(title).into()))
+    is_one.then(|| Part::Unmarked(Name::composed(title).into()))
 }
 
 fn has_list(folder: &Path, list: &str) -> bool {

@@ -34,4 +34,8 @@ for n in range(8):
     library.put(f"new-{n}.txt", "The eviction is quashed.")
 # It looks once a minute.
 is_found = wait_for(lambda: finds("after", "quashed", "new-7.txt"), 300, 5)
-verdict(is_found, "a new document is found within five minutes", [line[14:22] + line[40:] for line in text_of("indexer.log").splitlines()[-4:]])
+verdict(
+    is_found,
+    "a new document is found within five minutes",
+    [line[14:22] + line[40:] for line in text_of("indexer.log").splitlines()[-4:]],
+)
