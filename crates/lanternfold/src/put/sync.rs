@@ -18,7 +18,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::exclusions::{Pattern, is_excluded};
 use super::file::Look;
-use super::folder::Walk;
+use super::folder::{Walk, own_name};
 use super::ledger::Ledger;
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
@@ -143,7 +143,7 @@ impl Sync {
             false => Vec::new(),
         };
         let touched = uploads.iter().map(|it| it.name.as_str()).chain(gone.iter().map(|it| it.name));
-        self.check_patterns(session, &put.prefix, touched)?;
+        self.check_patterns(session, &put, &before, touched)?;
         let (mut ledger, total) = (Ledger::open(session, &client)?, uploads.len() + codes.len() + gone.len());
         let mut changes = Changes { unchanged: ledger.sift(&client, &mut uploads, &before)?, ..Changes::default() };
 
@@ -201,9 +201,11 @@ impl Sync {
     fn check_patterns<'a>(
         &self,
         session: &Session,
-        prefix: &str,
+        put: &Put,
+        listing: &Listing,
         touched: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<()> {
+        let prefix = put.prefix.as_str();
         for typed in &self.exclude {
             let patterns = Pattern::after_prefix(typed, &self.folder, prefix);
             if patterns.is_empty() {
@@ -221,9 +223,18 @@ impl Sync {
                     return Err(why.into());
                 }
             } else if !self.dry_run && Pattern::is_read_after_prefix(typed, &self.folder, prefix) {
-                let matches =
-                    |path: &Path| path.strip_prefix(&self.folder).is_ok_and(|own| is_excluded(&patterns, own));
-                if Walk::unsorted(&self.folder, session.collection.as_deref()).any(|(path, _)| matches(&path)) {
+                // What is both in the folder and in the library may have been uploaded under the other reading.
+                let is_kept_back = |own: &str| {
+                    is_excluded(&patterns, own.as_ref())
+                        && listing.get(&Name::composed(&format!("{prefix}{own}"))).is_none()
+                };
+                let is_spared = |name: &str| {
+                    is_excluded(&patterns, name[prefix.len()..].as_ref()) && Lookout::look(put, name).is_none()
+                };
+                let files = Walk::unsorted(&self.folder, session.collection.as_deref());
+                if listing.starting_with(prefix).any(|listed| !listed.is_text && is_spared(listed.name))
+                    || files.filter_map(|(path, _)| own_name(&self.folder, &path)).any(|own| is_kept_back(&own))
+                {
                     lanternfold_node::settings::write(&note, &[])?;
                 }
             }

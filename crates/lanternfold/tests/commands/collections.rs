@@ -127,7 +127,10 @@ fn an_export_keeps_collections_apart_and_a_new_library_takes_them_back() {
     run(&old, "writer", "import backup/older").fails(2, &["replaced or deleted"]);
     run(&old, "writer", "import backup/older/collections").succeeds();
     assert!(
-        run(&old, "reader", "ls").lines().iter().all(|name| !name.contains("collections") && !name.contains("history"))
+        run(&old, "reader", "ls")
+            .lines()
+            .iter()
+            .all(|name| ["collections", "history", "1-A"].iter().all(|part| !name.contains(part)))
     );
     drop(old.up);
 

@@ -129,6 +129,17 @@ fn a_pattern_that_may_begin_with_the_prefix_or_with_a_folder_is_refused_where_th
 }
 
 #[test]
+fn a_document_that_a_pattern_spared_by_the_prefix_is_not_deleted_for_a_new_folder() {
+    let user = User::with_library(0);
+    user.write("in/a.txt", "Affirmed.");
+    user.run(&["put", "in/a.txt", "--name", "briefs/archive/2018.txt"]).succeeds();
+    let words = ["sync", "in", "--prefix", "briefs/", "--delete", "--exclude", "briefs/*/2018*"];
+    user.run(&words).succeeds();
+    user.write("in/briefs/list.txt", "A list.");
+    user.run(&words).fails(2, &["nothing was changed", "briefs/archive/2018.txt"]);
+}
+
+#[test]
 fn a_pattern_that_never_kept_anything_back_by_the_prefix_is_a_path_from_the_top() {
     let user = User::with_library(0);
     for file in ["in/brief.txt", "in/2019/private.eml", "in/mail/notice.eml"] {
@@ -136,6 +147,10 @@ fn a_pattern_that_never_kept_anything_back_by_the_prefix_is_a_path_from_the_top(
         user.sync(&["--prefix", "2019/", "--exclude", "2019/**/*.eml"]);
     }
     assert_eq!(user.run(&["ls"]).lines(), ["2019/brief.txt", "2019/mail/notice.eml"]);
+    for (from, to) in [("in/2019", "away"), ("away", "in/2019")] {
+        fs::rename(user.path(from), user.path(to)).unwrap();
+        user.sync(&["--prefix", "2019/", "--exclude", "2019/**/*.eml"]);
+    }
 }
 
 #[test]
