@@ -7,7 +7,7 @@ That record was not kept. The case gives the same message after the same time, 4
 But the system still waited 5 s for each question that had been lost, and a host had only one look-up under way. After 2 s those hosts counted as down.
 
 **Fix.** In [`names.rs`](../../crates/net/src/transport/names.rs), a late look-up of a host that has no address yet is hedged with up to five more, once any name has been found quickly.
-They follow each other by 200 ms and the time of the quickest look-up. No time limit has changed. The case's reads now take 2 s.
+They follow each other by 200 ms and the time of the quickest look-up, [while no other name is found](bug-2241-repeated-look-ups-swamped-a-slow-name-server.md). No time limit has changed. The case's reads now take 2 s.
 
 **A first version** hedged once. That mended this, but would have left a quarter of the names late in [bug 2101](bug-2101-a-dead-name-server-that-is-asked-in-turn.md).
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use lanternfold_protocol::timing::{CHORE_PAUSE, LINK_PATIENCE, USUAL_CALL};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 static NAMES: LazyLock<Names> =
     LazyLock::new(|| Names { hosts: Mutex::default(), quickest: watch::Sender::new(Duration::MAX) });
@@ -25,7 +25,7 @@ const MOST_HEDGES: usize = 5;
 /// All that the process has learnt from its resolver.
 struct Names {
     hosts: Mutex<BTreeMap<String, Host>>,
-    /// The least time in which a look-up has found its host.
+    /// The least time in which a look-up has found its host. Every find is told here, but for those of hedges.
     quickest: watch::Sender<Duration>,
 }
 
@@ -48,16 +48,17 @@ pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     let parts = address.rsplit_once(':').and_then(|(name, port)| Some((name.to_owned(), port.parse().ok()?)));
     let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
     let host = NAMES.hosts.lock().entry(name.clone()).or_default().clone();
-    let look_up = move || {
-        let began = Instant::now();
-        let found = (&*name, 0).to_socket_addrs()?.collect();
+    let look_up = move || (&*name, 0).to_socket_addrs().map(Vec::from_iter);
+    let again = look_up.clone();
+    let first = move || {
+        let (began, found) = (Instant::now(), look_up()?);
         NAMES.quickest.send_modify(|quickest| *quickest = began.elapsed().min(*quickest));
         Ok(found)
     };
     let mut addresses = tokio::select! {
         biased;
-        addresses = host.addresses(look_up.clone()) => addresses?,
-        never = host.hedge(NAMES.quickest.subscribe(), look_up) => match never {},
+        addresses = host.addresses(first) => addresses?,
+        never = host.hedge(NAMES.quickest.subscribe(), again) => match never {},
     };
     addresses.iter_mut().for_each(|address| address.set_port(port));
     Ok(addresses)
@@ -106,6 +107,7 @@ impl Host {
     }
 
     /// Repeats the look-up that is under way, each time that it is late by the `quickest`. Only that one may report a failure.
+    /// It is not late while other names are being found: it may stand behind them in a queue, which hedges would lengthen.
     async fn hedge(
         &self,
         mut quickest: watch::Receiver<Duration>,
@@ -113,7 +115,7 @@ impl Host {
     ) -> Infallible {
         let usual = *quickest.wait_for(|&took| took < LINK_PATIENCE).await.expect("its sender is kept");
         loop {
-            sleep(usual + USUAL_CALL).await;
+            while let Ok(Ok(())) = timeout(usual + USUAL_CALL, quickest.changed()).await {}
             let is_due = self.0.send_if_modified(|known| {
                 let is_due = known.is_asking && known.addresses.is_empty() && known.hedges < MOST_HEDGES;
                 known.hedges += usize::from(is_due);
@@ -142,7 +144,7 @@ impl Host {
 mod tests {
     use std::sync::{Arc, mpsc};
 
-    use tokio::time::{advance, timeout};
+    use tokio::time::{advance, sleep};
 
     use super::*;
 
@@ -184,5 +186,22 @@ mod tests {
         }
         answer.send(here.clone()).unwrap();
         assert_eq!(host.addresses(silence().1).await.unwrap(), here);
+    }
+
+    /// Bug 2241.
+    #[tokio::test(start_paused = true)]
+    async fn a_question_is_not_asked_again_while_others_are_being_answered() {
+        let (host, quickest) = (Host::default(), watch::Sender::new(Duration::ZERO));
+        host.0.send_modify(|known| known.is_asking = true);
+        let finds = async {
+            for _ in 0..40 {
+                sleep(USUAL_CALL / 2).await;
+                quickest.send_modify(|_| {});
+            }
+        };
+        tokio::select! {
+            () = finds => assert_eq!(host.0.borrow().hedges, 0),
+            never = host.hedge(quickest.subscribe(), || Ok(Vec::new())) => match never {},
+        }
     }
 }
