@@ -291,10 +291,16 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 1964 | [After this release's `tenant sign`, `28db192e` cannot revoke](bugs/bug-1964-an-earlier-release-cannot-read-a-draft.md) | Open |
 | 1981 | [A list's numbers were lost in silence, if a style sheet or an RTF table made them](bugs/bug-1981-lists-lost-their-numbers.md) | Partly fixed |
 | 1983 | [An underlined subscript in a PDF was read as struck out](bugs/bug-1983-an-underlined-subscript-was-struck-out.md) | Partly fixed |
-| 2024 | [`indexed` reaches a PDF whose reading failed and will be tried again](bugs/bug-2024-indexed-passes-a-failed-reading.md) | Open |
 | 2025 | [An unchanged PDF whose text is too long for a slot is stored again](bugs/bug-2025-a-pdf-with-too-long-a-text-is-stored-again.md) | Open |
-| 2066 | [A rule that perhaps applies opens a shut box, though it gives no room](bugs/bug-2066-a-rule-that-gives-no-room-opens-a-box.md) | Open |
-| 2070 | [A purge of another name erases a given-up document's last copy](bugs/bug-2070-a-purge-erases-a-given-up-documents-last-copy.md) | Open |
+| 2070 | [A purge of another name erased a given-up document's last copy](bugs/bug-2070-a-purge-erases-a-given-up-documents-last-copy.md) | Partly fixed |
+| 2102 | [Earlier versions of long documents take up to 17 times the disk that they count for](bugs/bug-2102-kept-long-versions-outgrow-their-room.md) | Open |
+| 2103 | [With a dead IPv6 route and no relay, `status` reports an outage that is none](bugs/bug-2103-a-dead-ipv6-route-makes-status-cry-outage.md) | Open |
+| 2122 | [A fork stalled Python's `put` of a PDF for as long as the child lived](bugs/bug-2122-a-fork-stalled-a-put.md) | Partly fixed |
+| 2140 | [`put` or `sync` of an export made after a loss published deleted documents](bugs/bug-2140-an-exports-older-was-published.md) | Partly fixed |
+| 2145 | [`give-up` names only the first 4,096 lost stripes](bugs/bug-2145-give-up-names-only-a-part-of-a-large-loss.md) | Open |
+| 2181 | [A long read without a relay pauses for up to a minute](bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) | Open |
+| 2182 | [An open reader does not wait for its second name server](bugs/bug-2182-an-open-reader-does-not-wait-for-names.md) | Open |
+| 2233 | [A folder that was away for one run stopped every later sync](bugs/bug-2233-a-folder-that-was-away-once-stopped-every-sync.md) | Partly fixed |
 
 ### Closed
 
@@ -825,6 +831,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2021 | [After a list, the API said that a text was not stored although it was](bugs/bug-2021-a-list-left-a-false-caution.md) | Fixed |
 | 2022 | [A large library's list took a search's cursor, and ended in silence](bugs/bug-2022-a-list-took-a-searchs-cursor.md) | Fixed |
 | 2023 | [`--exclude` left out the top's files for a pattern that named a folder below](bugs/bug-2023-a-way-through-took-the-top.md) | Fixed |
+| 2024 | [`indexed` reaches a PDF whose reading failed and will be tried again](bugs/bug-2024-indexed-passes-a-failed-reading.md) | Fixed |
 | 2026 | [At a low rate, `import` stored unchanged PDFs again](bugs/bug-2026-a-low-rate-stored-unchanged-pdfs.md) | Fixed |
 | 2035 | [A `summary` took a list's number](bugs/bug-2035-a-summary-took-a-lists-number.md) | Fixed |
 | 2036 | [The words of a box that perhaps opens were lost in silence](bugs/bug-2036-a-box-that-perhaps-opens-was-lost.md) | Fixed |
@@ -833,6 +840,26 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2039 | [`give-up` wiped the last copy of what it gave up](bugs/bug-2039-giving-up-wiped-the-last-copy.md) | Fixed |
 | 2050 | [Node refused a burst of puts late](bugs/bug-2050-node-refused-a-burst-of-puts-late.md) | Fixed |
 | 2065 | [A fallback font made all of a sheet's words pass for icons](bugs/bug-2065-a-fallback-font-made-words-icons.md) | Fixed |
+| 2066 | [A rule that perhaps applies opens a shut box, though it gives no room](bugs/bug-2066-a-rule-that-gives-no-room-opens-a-box.md) | Fixed |
+| 2100 | [After servers restarted, a deleted long document could be read again](bugs/bug-2100-a-restart-reopened-a-deleted-long-document.md) | Fixed |
+| 2101 | [A dead name server that is asked in turn passed for an outage](bugs/bug-2101-a-dead-name-server-that-is-asked-in-turn.md) | Fixed |
+| 2120 | [`locate` told somebody who was no member that a document did not exist](bugs/bug-2120-a-hint-from-before-membership-said-missing.md) | Fixed |
+| 2121 | [The API listed a large library from an older snapshot than it had read](bugs/bug-2121-a-large-list-was-older-than-a-read.md) | Fixed |
+| 2141 | [`salvage` could not read the `data.before` that the guide makes](bugs/bug-2141-salvage-could-not-read-the-upgrades-copies.md) | Fixed |
+| 2142 | [After a declared loss, a purge left the document's words on an admin's device](bugs/bug-2142-a-purge-after-a-loss-left-words-on-an-admins-device.md) | Fixed |
+| 2143 | [After a declared loss, a following indexer reported a fork at every round](bugs/bug-2143-a-following-indexer-never-recovered-from-a-loss.md) | Fixed |
+| 2144 | [An admin whose keys lacked a collection was told that the list of names cannot be opened](bugs/bug-2144-a-stale-admins-export-blamed-the-list.md) | Fixed |
+| 2146 | [An upload of an export took another collection for the chosen one](bugs/bug-2146-an-export-mixed-up-collections-of-like-titles.md) | Fixed |
+| 2180 | [A name server that came back refused a read](bugs/bug-2180-a-name-server-came-back-during-a-read.md) | Fixed |
+| 2190 | [Signing out could leave a link on the clipboard](bugs/bug-2190-signing-out-could-leave-the-clipboard-full.md) | Fixed |
+| 2191 | [Tests of the page that a late reply could fail](bugs/bug-2191-browser-tests-that-a-late-reply-failed.md) | Fixed |
+| 2210 | [The page acted on an answer after the person's next click](bugs/bug-2210-a-late-answer-overruled-the-next-click.md) | Fixed |
+| 2220 | [`salvage` of a rolling upgrade's copies passed over what most of them had](bugs/bug-2220-salvage-passed-over-what-most-copies-had.md) | Fixed |
+| 2221 | [A refused write let a purge clear the copies from before a give-up](bugs/bug-2221-a-refused-write-unspared-the-copies.md) | Fixed |
+| 2230 | [A sync that was written as the guide says was refused](bugs/bug-2230-a-documented-exclude-was-refused.md) | Fixed |
+| 2231 | [`put backup/*` published an export's `older/`](bugs/bug-2231-a-shells-star-published-older.md) | Fixed |
+| 2232 | [An `--exclude` that lapsed deleted the documents that it had spared](bugs/bug-2232-a-lapsed-exclude-deleted-what-it-spared.md) | Fixed |
+| 2241 | [Repeated look-ups swamped a slow name server](bugs/bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Fixed |
 
 ## Words that the entries use
 
