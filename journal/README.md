@@ -301,6 +301,11 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2181 | [A long read without a relay pauses for up to a minute](bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) | Open |
 | 2182 | [An open reader does not wait for its second name server](bugs/bug-2182-an-open-reader-does-not-wait-for-names.md) | Open |
 | 2233 | [A folder that was away for one run stopped every later sync](bugs/bug-2233-a-folder-that-was-away-once-stopped-every-sync.md) | Partly fixed |
+| 2241 | [Repeated look-ups swamped a slow name server](bugs/bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Partly fixed |
+| 2250 | [A declared loss revives a purged document](bugs/bug-2250-a-declared-loss-revives-a-purged-document.md) | Open |
+| 2251 | [`sync --delete` leaves a long PDF without its text](bugs/bug-2251-sync-leaves-a-long-pdf-without-its-text.md) | Open |
+| 2252 | [A `give-up` puts off other versions' expiry](bugs/bug-2252-a-give-up-puts-off-other-versions-expiry.md) | Open |
+| 2253 | [A long read that begins again leaves its relay](bugs/bug-2253-a-long-read-that-begins-again-leaves-its-relay.md) | Open |
 
 ### Closed
 
@@ -859,7 +864,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2230 | [A sync that was written as the guide says was refused](bugs/bug-2230-a-documented-exclude-was-refused.md) | Fixed |
 | 2231 | [`put backup/*` published an export's `older/`](bugs/bug-2231-a-shells-star-published-older.md) | Fixed |
 | 2232 | [An `--exclude` that lapsed deleted the documents that it had spared](bugs/bug-2232-a-lapsed-exclude-deleted-what-it-spared.md) | Fixed |
-| 2241 | [Repeated look-ups swamped a slow name server](bugs/bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Fixed |
 
 ## Words that the entries use
 

@@ -8,4 +8,4 @@
 
 **Test.** `a_restart_does_not_give_a_deleted_document_its_time_again`.
 
-**Cost.** If over 6 servers restart within 8 s of such a deletion, the long reads under way begin again a little sooner, whichever document they want.
+**Cost.** If over 6 servers restart within 8 s of such a deletion, the long reads under way begin again, whichever document they want. On a slow line that can make them [take several times as long](bug-2253-a-long-read-that-begins-again-leaves-its-relay.md).

@@ -9,4 +9,6 @@ The first read without a relay worked, and the next seven were told that only 3 
 
 **Cost.** While other names keep coming, a lost question waits for the system's 5 s.
 
+**What is left.** If every answer takes 1.2 s, a read asked 470 questions for 80 before this fix, and by reading still does. A name server that allows 1,000 a minute then refused the third read.
+
 **Tests.** `a_question_is_not_asked_again_while_others_are_being_answered`, and the case 2241, which is run by hand.
