@@ -9,3 +9,5 @@
 **What is left.** At worst one name in 64 is still late. A read can spare six servers, but a write to an only librarian would then be refused. A name server that always loses the same names is [bug 2182](bug-2182-an-open-reader-does-not-wait-for-names.md).
 
 **Test.** The case 2101.
+
+**Cost.** That of bug 2180's fix.

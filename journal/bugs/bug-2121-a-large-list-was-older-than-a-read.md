@@ -9,3 +9,5 @@ A `GET` knew that a document was deleted, and the list still had it, with 200. `
 **Fix.** The list fails with `no_catalog` unless its index is as new as the listing that it fetched. The two commands give that error its kind.
 
 **Test.** `a_large_library_is_not_listed_from_an_older_catalog_than_was_fetched`. The exit code has none, since the scene takes 600,000 names.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@
 **What is left.** A fork in the instant in which that process is started holds the pipe of its output, with the same effect.
 
 **Test.** `a_pdf_is_read_although_its_pipe_is_held_open_as_by_a_fork`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@
 **What is left.** The page leaves out a marked `older/`, but does not know an earlier release's.
 
 **Tests.** `older_versions_are_left_out_…`, `a_folder_is_not_taken_for_an_exports_by_its_name_alone` and the case `2140-…`.
+
+**Cost.** Not measured.

@@ -10,3 +10,5 @@
 
 **Limits.** No signature vouches for that snapshot. If it was staged and never committed, and no commit followed before the copies were made, its writes may be exported although they were not acknowledged. The command says so.
 If a rolling upgrade's copies have no manifest in common, because writes went on for long, it refuses. A stripe that was rewritten again and again meanwhile may have no version on enough copies, and its documents are then named as missing.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@
 **Fix.** It looks after a failure too, and then fetches a whole catalog.
 
 **Test.** The case 2143.
+
+**Cost.** Not measured.

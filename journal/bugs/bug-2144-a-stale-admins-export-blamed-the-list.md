@@ -7,3 +7,5 @@
 **Fix.** If the device's keys are older than the roster's, a missing collection is reported as changed keys, with exit code 6.
 
 **Test.** The case 2144.
+
+**Cost.** Not measured.

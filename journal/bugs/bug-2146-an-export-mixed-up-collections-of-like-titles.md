@@ -9,3 +9,5 @@
 **Test.** The case 2146.
 
 **What is left.** An export of `28db192e` has no marks, so there the folder's name still decides. Put just the one collection's `documents/`.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@
 **Fix.** It takes the newest manifest that enough shares have to read it. It goes back to the parent only if no piece in the copies is on too few shares. A head counts only if some folder has its manifest.
 
 **Test.** The case 2220.
+
+**Cost.** Not measured.

@@ -8,3 +8,5 @@
 **Fix.** It refuses only if that reading has kept a file back on this device. The advice is to put `/` in the prefix's place.
 
 **Test.** `a_pattern_that_never_kept_anything_back_by_the_prefix_is_a_path_from_the_top`.
+
+**Cost.** A sync with such a pattern may walk its folder once more. The time was not measured.

@@ -7,3 +7,5 @@
 **Fix.** Only a path within it is let through. An unmarked one is known by the export around it and any of an export's folders in it.
 
 **Tests.** `older_versions_are_left_out_…`, `a_folder_is_not_taken_for_an_exports_by_its_name_alone` and `an_export_keeps_collections_apart_…`.
+
+**Cost.** A document of `older/` is put back only by a path within that folder.

@@ -7,3 +7,5 @@
 **Fix.** It also does if that reading matches a document that has no file.
 
 **Test.** `a_document_that_a_pattern_spared_by_the_prefix_is_not_deleted_for_a_new_folder`.
+
+**Cost.** A sync with such a pattern may walk its folder once more. The time was not measured.

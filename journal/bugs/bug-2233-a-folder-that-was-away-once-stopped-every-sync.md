@@ -9,3 +9,5 @@
 **What is left.** If such a mail is new in that very run, it has been kept back, and later runs are refused until the pattern is a whole path.
 
 **Test.** `a_pattern_that_never_kept_anything_back_by_the_prefix_is_a_path_from_the_top`.
+
+**Cost.** A sync with such a pattern may walk its folder once more. The time was not measured.
