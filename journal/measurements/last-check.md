@@ -1,10 +1,30 @@
 # Every promise, after the last fix since `28db192e`
 
-A check of `e57ab502`, made within the project, on one machine with 32 cores.
+A check of `495a7171`, made within the project, on one machine with 32 cores.
 
 ## The runs
 
-All 897 tests of `.ci/run` passed, and `scripts/demo` worked. **The recorder kept every promise on only three of six fresh seeds.** Each run had four cores, beside the scripts below. None had a wrong, stale or lost answer.
+All 926 tests of `.ci/run` passed, and `scripts/demo` worked. The recorder kept every promise on six fresh seeds, **and broke some in both of its other runs.** Each had four cores to itself. None had a wrong, stale or lost answer.
+
+| Run | Seed | Reads | Writes | Faults | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| Usual | 640940 | 3,846 | 426 | 135 | Kept |
+| Usual | 954243 | 4,538 | 1,041 | 129 | Kept |
+| Usual | 780148 | 3,873 | 661 | 137 | Kept |
+| Usual | 986558 | 3,058 | 631 | 86 | Kept |
+| Usual | 632197 | 3,480 | 695 | 104 | Kept |
+| Usual | 80127 | 4,102 | 355 | 62 | Kept |
+| `--search --large-from 0` | 163231 | 2,986 | 592 | 130 | **Broken:** nine of Node's reads were slow after a pause, as in bug [1800](../bugs/bug-1800-a-starved-node-reader-spirals.md) |
+| `--librarians 3` | 893190 | 3,586 | 793 | 186 | **Broken:** a direct read of 1,024 slots had no reply in 40 s, as in bug [2181](../bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) |
+
+Those two were matched to their bugs by how they showed, and were not traced.
+
+Of the 161 scripts that first showed the bugs, 156 passed. Those of bugs 1066 and 1301 failed, which are open. Three set no scene: two that a fix has outdated, and one that depends on timing.
+With 6 servers killed, 181 rulings were stored, and all came back exact.
+
+### At `e57ab502`
+
+The recorder kept every promise on only three of six fresh seeds. Each run shared its four cores with the scripts below. None had a wrong, stale or lost answer.
 
 | Run | Seed | Reads | Writes | Faults | Outcome |
 | --- | --- | --- | --- | --- | --- |
@@ -19,12 +39,12 @@ All 897 tests of `.ci/run` passed, and `scripts/demo` worked. **The recorder kep
 
 They were traced later, to bugs [2180](../bugs/bug-2180-a-name-server-came-back-during-a-read.md), [2181](../bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) and [1800](../bugs/bug-1800-a-starved-node-reader-spirals.md).
 
-Of the 161 scripts that first showed the bugs, 151 passed, with two on every four cores. Those of bugs 1066 and 1301 failed, which are open. So did one of 1010, which had passed at `de855977`, and why is not known.
-Seven set no scene: two that a fix has outdated, two that depend on timing, and three of the page, for a reason that is not known. All seven are also cases in `testing/bugs`, which passed.
+Of the 161 scripts that first showed the bugs, 151 passed, with two on every four cores. Those of bugs 1066 and 1301 failed, which are open. So did one of [1010](../bugs/bug-1010-sync-deleted-what-it-had-not-seen.md), whose fix had a gap.
+Seven set no scene: two that a fix has outdated, two that depend on timing, and three of the page, which `scripts/demo` was building anew at that moment.
 
 ## What the fixes cost the main job
 
-**With 6 servers down, a read takes about 8 ms longer, and a `get` of the command about 12.** The servers do no more work, and the traffic is the same. Which fix cost what was not measured.
+**With 6 servers down, a read takes about 8 ms longer, and a `get` of the command about 12.** The servers do no more work, and the traffic is the same. Which fix cost what was not measured, nor what those after `e57ab502` cost.
 
 Release builds ran in turn, three times each, on another quiet machine with 32 virtual cores (AMD EPYC). No run was left out. These are medians and ranges.
 
@@ -48,13 +68,13 @@ The rulings, 14 MB of text and PDFs, went to a library of `lanternfold up --no-i
 The numbers are those of [the list](../../testing/audit/promises/list.md). Those that it lacks come from a review of the guides, made within the project.
 A promise is *broken* if any open bug breaks it, however seldom. It is *kept* if the named tests of its subject passed at this commit, and no bug is known. Tests were matched to promises by their names, and may not try every clause.
 
-### Broken: 68
+### Broken: 70
 
 | Promises | Where | Bugs |
 | --- | --- | --- |
 | P1, P3 | A cloned machine can use its pads twice | [1470](../bugs/bug-1470-a-cloned-machine-used-its-pads-twice.md) |
-| P7, P8, P9, P10, P11 | Reads are refused on a slow or distant line, on a starved device, and as paused servers wake | [715](../bugs/bug-715-keys-changed-faster-than-a-long-line.md), [1153](../bugs/bug-1153-a-slow-line-passed-for-an-outage.md), [1783](../bugs/bug-1783-six-that-wake-are-not-yet-of-use.md), [1800](../bugs/bug-1800-a-starved-node-reader-spirals.md), [1890](../bugs/bug-1890-a-burst-on-a-slow-line-is-called-an-outage.md), [1892](../bugs/bug-1892-a-dead-connection-on-a-full-line.md) |
-| P12, P18, P19, P113 | Refusals come late, and a read waits without end for hung storage | [1352](../bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md), [1446](../bugs/bug-1446-a-full-line-puts-off-a-refusal.md), [1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md), [1762](../bugs/bug-1762-a-hung-store-holds-a-read.md), [1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), [1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md) |
+| P7, P8, P9, P10, P11 | Reads are refused on a slow or distant line, on a starved device, beside a failing name server, and as paused servers wake | [715](../bugs/bug-715-keys-changed-faster-than-a-long-line.md), [1153](../bugs/bug-1153-a-slow-line-passed-for-an-outage.md), [1783](../bugs/bug-1783-six-that-wake-are-not-yet-of-use.md), [1800](../bugs/bug-1800-a-starved-node-reader-spirals.md), [1890](../bugs/bug-1890-a-burst-on-a-slow-line-is-called-an-outage.md), [1892](../bugs/bug-1892-a-dead-connection-on-a-full-line.md), [2182](../bugs/bug-2182-an-open-reader-does-not-wait-for-names.md) |
+| P12, P18, P19, P113 | Refusals come late, some long reads take minutes, and a read waits without end for hung storage | [1352](../bugs/bug-1352-a-burst-of-one-name-takes-a-minute.md), [1446](../bugs/bug-1446-a-full-line-puts-off-a-refusal.md), [1760](../bugs/bug-1760-nodes-that-never-answer-hold-a-read.md), [1762](../bugs/bug-1762-a-hung-store-holds-a-read.md), [1764](../bugs/bug-1764-silent-relays-put-off-a-refusal.md), [1765](../bugs/bug-1765-a-partial-outage-is-refused-late.md), [2122](../bugs/bug-2122-a-fork-stalled-a-put.md), [2181](../bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md), [2253](../bugs/bug-2253-a-long-read-that-begins-again-leaves-its-relay.md) |
 | P14, P15, P118 | Only by a stolen key where there are under three librarians, or if everything goes back to one backup | [10](../bugs/bug-10-a-receipt-on-the-librarians-word.md), [1301](../bugs/bug-1301-every-node-goes-back-to-one-backup.md) |
 | P22 | A deep overload is called an outage | [1801](../bugs/bug-1801-overload-was-called-an-outage-again.md) |
 | P23 | Filler fails a first read | [1763](../bugs/bug-1763-filler-holds-a-long-roster.md) |
@@ -63,18 +83,20 @@ A promise is *broken* if any open bug breaks it, however seldom. It is *kept* if
 | P35, P38, P39, P120 | Writes fail on slow or distant lines, and are refused late beside a silent name server | [1161](../bugs/bug-1161-long-documents-on-a-librarians-slow-line.md), [1363](../bugs/bug-1363-a-long-document-never-uploads-on-a-slow-line.md), [1444](../bugs/bug-1444-a-burst-is-refused-beside-a-paused-librarian.md), [1560](../bugs/bug-1560-two-folders-on-a-librarians-slow-line.md), [1601](../bugs/bug-1601-a-slow-librarian-failed-puts.md), [1900](../bugs/bug-1900-a-dead-name-server-and-one-librarian-stopped-writes.md), [1902](../bugs/bug-1902-a-distant-writer-never-left-a-silent-librarian.md) |
 | P44 | A checkpoint or a tile that every server has lost | [1031](../bugs/bug-1031-a-checkpoint-on-no-disk.md), [1176](../bugs/bug-1176-every-server-lost-a-tile.md) |
 | P55, P145 | This version shares no wire with `28db192e`, so that upgrade [takes an outage](../../docs/upgrading.md), and a draft stops the way back | [1964](../bugs/bug-1964-an-earlier-release-cannot-read-a-draft.md) |
-| P60, P134, P135 | What has expired, or what `28db192e` purged, can stay in copies of disks | [1310](../bugs/bug-1310-a-purged-version-returns-from-copies.md), [1744](../bugs/bug-1744-an-expired-version-stays-in-copies.md), [1881](../bugs/bug-1881-deleted-shards-fail-every-purge.md) |
+| P60, P134, P135 | What has expired or was purged can stay in copies of disks, and return from them. A `give-up` puts off an expiry | [1310](../bugs/bug-1310-a-purged-version-returns-from-copies.md), [1744](../bugs/bug-1744-an-expired-version-stays-in-copies.md), [1881](../bugs/bug-1881-deleted-shards-fail-every-purge.md), [2250](../bugs/bug-2250-a-declared-loss-revives-a-purged-document.md), [2252](../bugs/bug-2252-a-give-up-puts-off-other-versions-expiry.md) |
 | P65, P147, P156 | A restore can undo a revocation | [1062](../bugs/bug-1062-a-restore-let-revoked-people-in.md), [1524](../bugs/bug-1524-restoring-everything-let-a-revoked-person-in.md) |
 | P67 | A direct device misses the servers that replaced all of its own | [705](../bugs/bug-705-a-direct-device-missed-a-new-cell.md) |
 | P70 | Abandoned servers serve until they hear of it | [1015](../bugs/bug-1015-back-to-replaced-servers.md) |
 | P75, P80, P97, P219 | A relay can time a collection's size on a busy device, and see a PDF end the tab | [1472](../bugs/bug-1472-opening-a-list-showed-its-size.md) |
 | P83 | A stopped room's port gets its token | [1471](../bugs/bug-1471-a-stopped-rooms-port-gets-its-token.md) |
 | P84, P188, P195 | A phrase across a bare number, and a companion case | [400](../bugs/bug-400-a-quoted-phrase-was-missed.md), [1123](../bugs/bug-1123-the-pages-smaller-untruths.md) |
-| P89, P157 | `status` is wrong for a second beside a silent name server, and misses idle full disks | [1901](../bugs/bug-1901-a-dead-name-server-makes-status-report-an-outage.md), [1962](../bugs/bug-1962-status-misses-full-disks.md) |
+| P89, P157 | `status` is wrong beside a silent name server or a dead IPv6 route, and misses idle full disks | [1901](../bugs/bug-1901-a-dead-name-server-makes-status-report-an-outage.md), [1962](../bugs/bug-1962-status-misses-full-disks.md), [2103](../bugs/bug-2103-a-dead-ipv6-route-makes-status-cry-outage.md) |
 | P95, P96, P153 | Kept keys open documents after an expiry, or an unfinished removal | [1064](../bugs/bug-1064-earlier-documents-for-a-removed-member.md), [1066](../bugs/bug-1066-expired-keys-opened-later-documents.md), [1530](../bugs/bug-1530-a-second-leaver-found-no-room.md) |
-| P102, P199 | A total counts a deleted document, and `indexed` passes an unread PDF | [1072](../bugs/bug-1072-a-deleted-document-was-served-and-probed.md), [2024](../bugs/bug-2024-indexed-passes-a-failed-reading.md) |
+| P102, P199 | A total counts a deleted document | [1072](../bugs/bug-1072-a-deleted-document-was-served-and-probed.md) |
 | P112, P115 | Deletions can starve a slow long read | [1414](../bugs/bug-1414-deleting-others-fails-a-long-read.md) |
-| P128, P129 | A short document that was only put again is taken out, and a purge then clears old copies | [1745](../bugs/bug-1745-give-up-dropped-a-retitled-document.md), [2070](../bugs/bug-2070-a-purge-erases-a-given-up-documents-last-copy.md) |
+| P123 | A sync leaves a long PDF without its text | [2251](../bugs/bug-2251-sync-leaves-a-long-pdf-without-its-text.md) |
+| P128, P129 | A short document that was only put again is taken out, a large loss is named only in part, and a purge clears a few old copies | [1745](../bugs/bug-1745-give-up-dropped-a-retitled-document.md), [2070](../bugs/bug-2070-a-purge-erases-a-given-up-documents-last-copy.md), [2145](../bugs/bug-2145-give-up-names-only-a-part-of-a-large-loss.md) |
+| P136 | Versions of long documents outgrow their room | [2102](../bugs/bug-2102-kept-long-versions-outgrow-their-room.md) |
 | P150 | A distant librarian keeps a new member out | [1163](../bugs/bug-1163-a-distant-librarian-kept-a-new-member-out.md) |
 | P164, P165 | A row that has the bytes of a heading | [1587](../bugs/bug-1587-a-missed-heading-made-titles-texts.md) |
 | P105, P172 | A half-saved or absent file, and a long one that is stored again | [1002](../bugs/bug-1002-a-half-saved-file.md), [1010](../bugs/bug-1010-sync-deleted-what-it-had-not-seen.md), [1183](../bugs/bug-1183-unchanged-files-were-stored-again.md), [2025](../bugs/bug-2025-a-pdf-with-too-long-a-text-is-stored-again.md) |
@@ -82,19 +104,19 @@ A promise is *broken* if any open bug breaks it, however seldom. It is *kept* if
 | P170 | Two patterns that have two meanings | [1878](../bugs/bug-1878-exclude-matched-a-folder-above.md), [1926](../bugs/bug-1926-a-new-entry-switched-exclude-off.md) |
 | P176 | A bare number from before a declared loss | [1011](../bugs/bug-1011-if-match-passed-for-an-unseen-version.md) |
 | P196 | Citers are missed, or are another case's | [1107](../bugs/bug-1107-nothing-cited-a-cited-ruling.md), [1108](../bugs/bug-1108-citers-were-missed-in-silence.md), [1109](../bugs/bug-1109-citers-of-another-case.md) |
-| P201, P202, P203, P204, P205, P214 | Some words and numbers are garbled, hidden or shown wrongly | [1057](../bugs/bug-1057-blacked-out-words-are-found.md), [1104](../bugs/bug-1104-quote-changed-figures-and-words.md), [1118](../bugs/bug-1118-names-are-garbled.md), [1380](../bugs/bug-1380-shown-words-were-taken-for-hidden.md), [1585](../bugs/bug-1585-a-signature-hid-a-name.md), [1586](../bugs/bug-1586-numbers-beside-hebrew-and-arabic.md), [1981](../bugs/bug-1981-lists-lost-their-numbers.md), [1983](../bugs/bug-1983-an-underlined-subscript-was-struck-out.md), [2066](../bugs/bug-2066-a-rule-that-gives-no-room-opens-a-box.md) |
+| P201, P202, P203, P204, P205, P214 | Some words and numbers are garbled, hidden or shown wrongly | [1057](../bugs/bug-1057-blacked-out-words-are-found.md), [1104](../bugs/bug-1104-quote-changed-figures-and-words.md), [1118](../bugs/bug-1118-names-are-garbled.md), [1380](../bugs/bug-1380-shown-words-were-taken-for-hidden.md), [1585](../bugs/bug-1585-a-signature-hid-a-name.md), [1586](../bugs/bug-1586-numbers-beside-hebrew-and-arabic.md), [1981](../bugs/bug-1981-lists-lost-their-numbers.md), [1983](../bugs/bug-1983-an-underlined-subscript-was-struck-out.md) |
 | P228 | Memory creeps | [451](../bugs/bug-451-memory-creeps.md) |
 
-### Kept: 148
+### Kept: 146
 
 | Promises | About | Shown by |
 | --- | --- | --- |
 | P5, P6, P13, P16, P20, P24, P25, P27, P36, P37, P40, P41, P45, P50, P51, P52, P58, P61, P86, P87, P88, P93, P94, P104, P177 | Exact and fresh reads, receipts, restarts, exports, the log and errors | The recorder |
 | P2, P4, P26, P76, P77, P78, P100, P117, P180 | What leaves a reader | The wiretap's tests, `trial::privacy` and `trial::discretion`, and `room` |
-| P29, P31, P42, P43, P48, P62, P63, P92, P101, P108, P109, P114, P119, P124, P125, P131, P136, P152, P154, P155 | Liars, forks, settling, stolen keys, cold starts and sealing | The simulation |
+| P29, P31, P42, P43, P48, P62, P63, P92, P101, P108, P109, P114, P119, P124, P125, P131, P152, P154, P155 | Liars, forks, settling, stolen keys, cold starts and sealing | The simulation |
 | P33, P46, P47, P49 | Clocks and damaged disks | `trial::recovery` |
 | P106, P107 | Workers | `trial::processes workers::` and `commands workers::` |
-| P34, P53, P121, P122, P123, P161, P162, P163, P166, P167, P168, P171, P173, P174, P175, P178, P179, P183, P200, P206, P207, P221, P222 | Names, details, lists, imports, syncs and the API | `commands`: `adding`, `api`, `bad_input`, `collections`, `documents`, `exit_codes`, `importing`, `long`, `records`, `search` and `syncing` |
+| P34, P53, P121, P122, P161, P162, P163, P166, P167, P168, P171, P173, P174, P175, P178, P179, P183, P200, P206, P207, P221, P222 | Names, details, lists, imports, syncs and the API | `commands`: `adding`, `api`, `bad_input`, `collections`, `documents`, `exit_codes`, `importing`, `long`, `records`, `search` and `syncing` |
 | P57, P59, P132, P133, P160 | Undoing and purging | `commands undoing::` |
 | P85, P189, P190, P191, P192, P193, P194, P197, P198, P209 | Searches and the indexer | `commands`: `text`, `formats`, `large_search` and `whole_answers`, and the crates `text` and `formats` |
 | P54, P56, P68, P69, P72, P98, P110, P126, P127, P130, P137, P138, P139, P140, P141, P142, P143, P144, P146, P148, P149, P151, P158, P159 | The tenant's and operators' tools | `operators`, and `commands losses::` |
