@@ -5,8 +5,8 @@ use std::{arch::x86_64::*, mem::MaybeUninit, ops::Range};
 
 use super::row::{load, put};
 use crate::coefficients::Coefficients;
+use crate::identity::{PLANES, STORED, TOUR};
 use crate::kernel::Mode;
-use crate::planes::identity::{PLANES, STORED, TOUR};
 use crate::planes::{GROUP, Steps, TILE, Tile, each, prefetch, tour, weigh};
 
 /// Sets of four inputs in a block.

@@ -5,8 +5,8 @@ use std::{arch::x86_64::*, ops::Range};
 
 use super::planes::{Avx2, FOURS, Tables, with_stored};
 use crate::coefficients::Coefficients;
+use crate::identity::{PLANES, TOUR};
 use crate::kernel::Mode;
-use crate::planes::identity::{PLANES, TOUR};
 use crate::planes::{Steps, Tile, each};
 
 /// A tile's width of bytes.

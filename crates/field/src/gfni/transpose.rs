@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::planes::{each, identity::STORED};
+use crate::{identity::STORED, unroll::each};
 
 const BITS: [u8; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
 

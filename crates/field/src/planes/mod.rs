@@ -1,6 +1,6 @@
 //! The product for a large batch, as 24 matrix products over GF(2).
 //!
-//! The field's multiplier spends 64 products of single bits on a pair of bytes, where [24 are enough](identity). In one
+//! The field's multiplier spends 64 products of single bits on a pair of bytes, where [24 are enough](crate::identity). In one
 //! plane a byte holds one bit of each of several inputs, a byte of the sums holds one bit of each of 8 outputs, and the
 //! coefficients between them are a small bit matrix. So the work has three steps, and the middle one is most of it:
 //!
@@ -10,17 +10,18 @@
 //!
 //! The [`Steps`] differ by instruction set, and are taken in one [`Order`].
 
-pub mod identity;
 mod order;
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
-use identity::{PLANES, TOUR};
 use order::Order;
 
 use crate::coefficients::Coefficients;
+use crate::identity::{PLANES, TOUR};
 use crate::kernel::Mode;
+use crate::unroll::add_some;
+pub(crate) use crate::unroll::each;
 
 /// Columns in a tile.
 pub const TILE: usize = 128;
@@ -151,27 +152,6 @@ impl Tile<'_> {
 pub fn prefetch(row: &[u8], at: usize) {
     // SAFETY: every x86-64 processor has this instruction, and it cannot fault.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().wrapping_add(at).cast()) }
-}
-
-/// Repeats `body` with `i` as a constant. A loop would index an array of registers, and so move it to the stack. And
-/// `map` or `from_fn` would call their closure, because they are compiled without its instructions.
-macro_rules! each {
-    ($i:ident < 4 $body:block) => { each!($i in [0 1 2 3] $body) };
-    ($i:ident < 8 $body:block) => { each!($i in [0 1 2 3 4 5 6 7] $body) };
-    ($i:ident < 24 $body:block) => { each!($i in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23] $body) };
-    ($i:ident in [$($n:literal)*] $body:block) => {{ $({ const $i: usize = $n; $body })* }};
-}
-pub(crate) use each;
-
-/// `sum` plus those of `terms` whose bit is set in `which`.
-#[inline(always)]
-fn add_some<V: Copy>(mut sum: V, terms: [V; 8], which: u8, xor: impl Fn(V, V) -> V) -> V {
-    each!(I < 8 {
-        if which >> I & 1 == 1 {
-            sum = xor(sum, terms[I]);
-        }
-    });
-    sum
 }
 
 /// Makes all 24 planes from the stored ones, and hands each to `take` with its number.

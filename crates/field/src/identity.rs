@@ -13,6 +13,16 @@ pub const PLANES: usize = 24;
 /// one came from a local search for a short [`TOUR`]: 30 additions in all, and no more than two for any plane.
 pub const STORED: [u8; 8] = [85, 141, 95, 164, 24, 240, 13, 191];
 
+/// For each bit of a byte, the stored planes whose sum it is.
+pub const UNSTORED: [u8; 8] = {
+    let (parts_of, mut sums, mut bit) = (parts_of(STORED), [0; 8], 0);
+    while bit < 8 {
+        sums[bit] = parts_of[1 << bit];
+        bit += 1;
+    }
+    sums
+};
+
 /// The planes, in an order in which each takes few additions to make.
 pub const TOUR: [Plane; PLANES] = weigh(tour(masks(), STORED));
 
@@ -85,14 +95,20 @@ const fn masks() -> [u8; PLANES] {
     masks
 }
 
-/// Goes on each time to the plane that takes the fewest additions.
-const fn tour(mut masks: [u8; PLANES], stored: [u8; 8]) -> [Plane; PLANES] {
+/// For each mask, the stored planes whose sum it is.
+const fn parts_of(stored: [u8; 8]) -> [u8; 256] {
     let mut parts_of = [0; 256];
     count!(parts < 256, {
         let mut sum = 0;
         count!(i < 8, { sum ^= stored[i] * (parts >> i & 1) as u8 });
         parts_of[sum as usize] = parts as u8;
     });
+    parts_of
+}
+
+/// Goes on each time to the plane that takes the fewest additions.
+const fn tour(mut masks: [u8; PLANES], stored: [u8; 8]) -> [Plane; PLANES] {
+    let parts_of = parts_of(stored);
     let mut tour = [Plane { mask: 0, weight: 0, keeps: false, adds: u8::MAX }; PLANES];
     count!(step < PLANES, {
         let mut chosen = step;

@@ -1,0 +1,125 @@
+//! Rows kept in the order in which the product reads them, so that a pass goes straight through memory and does little
+//! but multiply.
+//!
+//! A *block* holds [`ROWS`] rows in as many bytes as they would take anyway. It is tile after tile, each of [`COLUMNS`]
+//! columns, so a prefix of whole tiles is a narrower block. A block of zeros has empty rows. The caller owns a block's
+//! memory, which must start on a cache line. The order inside a tile may change with any release: never store or send
+//! a block.
+//!
+//! The work depends on lengths and picks alone, never on the values of rows or coefficients.
+
+mod layout;
+
+use crate::kernel::Mode;
+use crate::{Coefficients, Kernel};
+
+/// Rows in a block.
+pub const ROWS: usize = 96;
+/// Columns in a tile.
+pub const COLUMNS: usize = 128;
+/// The pick of a row that counts for nothing, whatever bytes it has.
+pub const SKIPPED: u32 = u32::MAX;
+
+/// The size of a block whose rows have up to `width` bytes.
+pub const fn block_bytes(width: usize) -> usize {
+    ROWS * width.next_multiple_of(COLUMNS)
+}
+
+/// Replaces all rows of a block. Missing and short rows are padded with zeros.
+pub fn write_block(block: &mut [u8], rows: &[&[u8]]) {
+    Kernel::chosen().write_block(block, rows);
+}
+
+/// Replaces the `nth` row of a block. A short row is padded with zeros. This touches eight times the row's bytes.
+pub fn write_row(block: &mut [u8], nth: usize, row: &[u8]) {
+    Kernel::chosen().write_row(block, nth, row);
+}
+
+/// Fills `row` with the start of the block's `nth` row, and with zeros beyond the block's width. This reads eight times
+/// the row's bytes.
+pub fn read_row(block: &[u8], nth: usize, row: &mut [u8]) {
+    Kernel::chosen().read_row(block, nth, row);
+}
+
+/// As [`read_row`] for each of the block's first rows, but reads the block only once.
+pub fn read_block(block: &[u8], rows: &mut [&mut [u8]]) {
+    Kernel::chosen().read_block(block, rows);
+}
+
+/// As [`crate::multiply_into`], where the inputs are all the rows of `blocks`.
+///
+/// There are [`ROWS`] picks for each block, of which any may be [`SKIPPED`], and no matrix. A block may be narrower or
+/// wider than the outputs.
+pub fn multiply_into(coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    Kernel::chosen().multiply_packed_into(coefficients, blocks, outputs);
+}
+
+/// The functions of [`packed`](self) with this kernel, which must be one of [`Self::available`].
+impl Kernel {
+    /// See [`write_block`].
+    pub fn write_block(self, block: &mut [u8], rows: &[&[u8]]) {
+        assert!(rows.len() <= ROWS && rows.iter().all(|row| row.len() <= width(block)), "the rows fit the block");
+        layout::write_block(block, rows);
+    }
+
+    /// See [`write_row`].
+    pub fn write_row(self, block: &mut [u8], nth: usize, row: &[u8]) {
+        assert!(nth < ROWS && row.len() <= width(block), "the row fits the block");
+        layout::write_row(block, nth, row);
+    }
+
+    /// See [`read_row`].
+    pub fn read_row(self, block: &[u8], nth: usize, row: &mut [u8]) {
+        assert!(nth < ROWS, "the block has this row");
+        row.iter_mut().skip(width(block)).for_each(|byte| *byte = 0);
+        layout::read_row(block, nth, row);
+    }
+
+    /// See [`read_block`].
+    pub fn read_block(self, block: &[u8], rows: &mut [&mut [u8]]) {
+        assert!(rows.len() <= ROWS, "the block has these rows");
+        rows.iter_mut().flat_map(|row| row.iter_mut().skip(width(block))).for_each(|byte| *byte = 0);
+        layout::read_block(block, rows);
+    }
+
+    /// See [`multiply_into`].
+    pub fn multiply_packed_into(self, coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        let Coefficients { lists, picks, .. } = *coefficients;
+        assert_eq!((picks.len(), coefficients.remaining), (blocks.len() * ROWS, 0), "one pick for each row");
+        assert!(blocks.iter().all(|block| width(block) == 0 || block.as_ptr().addr() % 64 == 0), "blocks are aligned");
+        let Some(width) = outputs.first().map(|output| output.len()).filter(|&width| width > 0) else { return };
+        assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
+        // `SKIPPED` wraps to zero.
+        let reach = picks.iter().map(|pick| pick.wrapping_add(1)).max().unwrap_or(0) as usize;
+        if reach == 0 {
+            return Mode::Replace.make_ready(outputs);
+        }
+        let whole = lists.len() == outputs.len() && lists.iter().all(|list| list.len() >= reach);
+        assert!(whole, "each output has a list with every pick");
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Gfni => crate::gfni::packed::multiply_into(coefficients, blocks, outputs),
+            _ => self.multiply_unpacked(coefficients, blocks, outputs),
+        }
+    }
+
+    /// Reads each block back, for a kernel that has only the plain product.
+    fn multiply_unpacked(self, coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        Mode::Replace.make_ready(outputs);
+        let mut bytes = vec![0; ROWS * outputs[0].len()];
+        let mut rows: Vec<&mut [u8]> = bytes.chunks_mut(outputs[0].len()).collect();
+        for (block, picks) in blocks.iter().zip(coefficients.picks.chunks(ROWS)) {
+            self.read_block(block, &mut rows);
+            let counted = || picks.iter().zip(&rows).filter(|&(&pick, _)| pick != SKIPPED);
+            let inputs: Vec<&[u8]> = counted().map(|(_, row)| &row[..]).collect();
+            let matrix = coefficients.lists.iter().flat_map(|list| counted().map(|(&pick, _)| list[pick as usize]));
+            self.multiply_add(&matrix.collect::<Vec<u8>>(), &inputs, outputs);
+        }
+    }
+}
+
+/// The columns of a block.
+fn width(block: &[u8]) -> usize {
+    assert!(block.len().is_multiple_of(block_bytes(COLUMNS)), "a block is whole tiles");
+    block.len() / ROWS
+}
