@@ -148,6 +148,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 
 | Entry | What was run |
 | --- | --- |
+| [where-the-time-goes](measurements/where-the-time-goes.md) | The peak beside its limit: which phases and which machines hold a read up? |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
 | [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | Which servers should a relay ask with 6 down? |
 | [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | The latest runs on many machines: ten million documents, and a run with 414 workers whose results were lost |
