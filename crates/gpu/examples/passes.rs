@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use futures::future::join_all;
 use lanternfold_gpu::{CardScan, CardSettings, Driver};
-use lanternfold_server::scan::{Resident, Scan, Scannable, View};
+use lanternfold_server::scan::{Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -19,7 +19,7 @@ const EACH: Duration = Duration::from_millis(400);
 struct Piece(Resident);
 
 impl Scannable for Piece {
-    fn lanes(&self) -> &[u8] {
+    fn lanes(&self) -> &Resident {
         &self.0
     }
 }
@@ -30,12 +30,12 @@ fn main() {
     let driver = if driver == "software" { Driver::Software } else { Driver::Card };
     let (mut rng, stripes) = (SmallRng::seed_from_u64(0), stripes.parse().expect("a whole number"));
     let view = Arc::new(shard(&mut rng, stripes, !mixed.is_empty()));
-    let shard_bytes = view.pieces().map(|piece| piece.0.len()).sum();
+    let shard_bytes = view.pieces().map(|piece| piece.0.length()).sum();
     let coefficients: Vec<Vec<u8>> = (0..LANES).map(|_| (0..stripes).map(|_| rng.random()).collect()).collect();
 
     let start = Instant::now();
-    let settings = CardSettings { driver, lanes: LANES, answer_bytes: LANE_BYTES, shard_bytes, processor_threads: 1 };
-    let scan = CardScan::open(settings).unwrap_or_else(|error| panic!("{error}"));
+    let settings = CardSettings { driver, lanes: LANES, answer_bytes: LANE_BYTES, shard_bytes };
+    let scan = CardScan::open(settings, &Scanner::new(1)).unwrap_or_else(|error| panic!("{error}"));
     let opened = start.elapsed();
     let ask = |buffer| scan.answer_into(view.clone(), coefficients.clone(), buffer);
     block_on(ask(Vec::new()));

@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lanternfold_scheme::Fingerprint;
-use lanternfold_server::scan::{Scan, Scannable, Scanner, Totals, View};
+use lanternfold_server::scan::{RegionScan, Scan, Scannable, Scanner, Totals, View};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -34,15 +34,13 @@ pub struct CardSettings {
     pub answer_bytes: usize,
     /// About how large the shard is now. That much of the card is taken at once, and more as the shard grows.
     pub shard_bytes: usize,
-    /// For the processor's scan, which answers while the card cannot.
-    pub processor_threads: usize,
 }
 
 /// A scan on a graphics card, and its thread, which ends when it is dropped.
 pub struct CardScan<P> {
     shared: Arc<Shared<P>>,
     thread: Option<JoinHandle<()>>,
-    processor: Scanner<P>,
+    processor: RegionScan<P>,
     lanes: usize,
 }
 
@@ -78,14 +76,14 @@ struct Pass<P> {
 }
 
 impl<P: Scannable> CardScan<P> {
-    /// Fails at once if there is no such device, or no room on it for the shard.
-    pub fn open(settings: CardSettings) -> Result<Self, CardError> {
+    /// Fails at once if there is no such device, or no room on it for the shard. `threads` answer while the card cannot.
+    pub fn open(settings: CardSettings, threads: &Scanner) -> Result<Self, CardError> {
         let shard = Shard::open(&settings)?;
         tracing::info!(card = shard.memory.name(), "scanning on a graphics card");
-        Ok(Self::start(shard, settings, PAUSE_AFTER_A_FAULT))
+        Ok(Self::start(shard, settings, threads, PAUSE_AFTER_A_FAULT))
     }
 
-    pub(crate) fn start(shard: Shard<P>, settings: CardSettings, pause: Duration) -> Self {
+    pub(crate) fn start(shard: Shard<P>, settings: CardSettings, threads: &Scanner, pause: Duration) -> Self {
         let state = State {
             is_open: true,
             waiting: VecDeque::new(),
@@ -97,7 +95,7 @@ impl<P: Scannable> CardScan<P> {
         let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
         let (for_thread, thread) = (shared.clone(), std::thread::Builder::new().name("card".into()));
         let thread = Some(thread.spawn(move || for_thread.run(shard, settings, pause)).expect("a thread starts"));
-        let processor = Scanner::new(settings.processor_threads, settings.lanes, settings.answer_bytes);
+        let processor = RegionScan::new(threads, settings.lanes, settings.answer_bytes);
         Self { shared, thread, processor, lanes: settings.lanes }
     }
 
@@ -136,8 +134,8 @@ impl<P: Scannable> Scan<P> for CardScan<P> {
         pass * (2 + state.waiting.len() / LARGEST_PASS) as u32
     }
 
-    fn processor_threads(&self) -> usize {
-        self.processor.processor_threads()
+    fn threads(&self) -> Scanner {
+        self.processor.threads()
     }
 
     fn totals(&self) -> Totals {

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use lanternfold_scheme::{Fingerprint, Fingerprinter, WeightedSum};
 use lanternfold_server::scan::{Scannable, View};
 
@@ -39,9 +40,9 @@ struct Held<P> {
 }
 
 /// A piece that has its places, but is not yet in them.
-struct Arrival<'a> {
+struct Arrival {
     /// Its lanes, end to end.
-    bytes: &'a [u8],
+    bytes: Bytes,
     slot: u32,
     places: Vec<u32>,
 }
@@ -159,17 +160,18 @@ impl<P: Scannable> Shard<P> {
         }
     }
 
-    fn admit<'a>(&mut self, stripe: usize, piece: &'a Arc<P>) -> Arrival<'a> {
+    fn admit(&mut self, stripe: usize, piece: &Arc<P>) -> Arrival {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.fingerprints.iter_mut().for_each(|lane| lane.push(Fingerprint::default()));
             self.slots() as u32 - 1
         });
-        let width = row(piece.lanes(), self.lanes, 0, self.answer_bytes).len();
+        let bytes = piece.lanes().read();
+        let width = row(&bytes, self.lanes, 0, self.answer_bytes).len();
         let places = self.layout.place(slot, width.div_ceil(TILE * self.memory.strips_in_a_lane()));
         let held = Held { piece: Arc::downgrade(piece), slot, places: places.clone(), bytes: self.lanes * width };
         self.bytes += held.bytes;
         self.pieces.insert((stripe, address(piece)), held);
-        Arrival { bytes: piece.lanes(), slot, places }
+        Arrival { bytes, slot, places }
     }
 
     fn store(&mut self, load: &[Arrival]) -> Result<(), CardError> {
@@ -179,7 +181,7 @@ impl<P: Scannable> Shard<P> {
             let (lane, first) = (strip / strips, strip % strips);
             tiles.fill(0);
             for arrival in load {
-                let row = row(arrival.bytes, self.lanes, lane, self.answer_bytes);
+                let row = row(&arrival.bytes, self.lanes, lane, self.answer_bytes);
                 let own = tiles.split_off_mut(..arrival.places.len() * TILE).expect("there is a tile for each place");
                 for (room, tile) in own.chunks_mut(TILE).zip(row.chunks(TILE).skip(first).step_by(strips)) {
                     room[..tile.len()].copy_from_slice(tile);

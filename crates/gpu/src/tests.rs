@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_field::mul;
-use lanternfold_server::scan::{Scan, Scannable, View};
+use lanternfold_server::scan::{Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -19,10 +19,10 @@ use crate::{CardError, CardScan, CardSettings, Driver};
 /// A pause that outlasts any test.
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 
-struct Piece(Vec<u8>);
+struct Piece(Resident);
 
 impl Scannable for Piece {
-    fn lanes(&self) -> &[u8] {
+    fn lanes(&self) -> &Resident {
         &self.0
     }
 }
@@ -42,7 +42,7 @@ struct Question {
 impl Library {
     fn new(lanes: usize, answer_bytes: usize, stripes: usize) -> Self {
         let driver = if std::env::var_os("LANTERNFOLD_TEST_CARD").is_some() { Driver::Card } else { Driver::Software };
-        let settings = CardSettings { driver, lanes, answer_bytes, shard_bytes: 0, processor_threads: 1 };
+        let settings = CardSettings { driver, lanes, answer_bytes, shard_bytes: 0 };
         let mut library = Self { settings, view: Arc::default(), rng: StdRng::seed_from_u64(stripes as u64) };
         library.commit(stripes, 0);
         library
@@ -57,7 +57,7 @@ impl Library {
             let width = [64, self.rng.random_range(1..=widest / 64) * 64, widest][self.rng.random_range(0..3)];
             let mut bytes = vec![0; self.settings.lanes * width];
             self.rng.fill_bytes(&mut bytes);
-            view.set(stripe, self.rng.random_bool(0.9).then(|| Arc::new(Piece(bytes))));
+            view.set(stripe, self.rng.random_bool(0.9).then(|| Arc::new(Piece(Resident::new(&bytes)))));
         }
         self.view = Arc::new(view);
     }
@@ -75,7 +75,7 @@ impl Library {
     fn question_with(&self, coefficients: Vec<Vec<u8>>) -> Question {
         let CardSettings { lanes, answer_bytes, .. } = self.settings;
         let mut expected = vec![0; lanes * answer_bytes];
-        let pieces = (0..self.view.stripes()).filter_map(|stripe| Some((stripe, &self.view.get(stripe)?.0)));
+        let pieces = (0..self.view.stripes()).filter_map(|stripe| Some((stripe, self.view.get(stripe)?.0.read())));
         for (stripe, bytes) in pieces {
             for (lane, row) in bytes.chunks(bytes.len() / lanes).enumerate() {
                 let sums = expected[lane * answer_bytes..].iter_mut();
@@ -100,7 +100,7 @@ impl Library {
     }
 
     fn scan(&self) -> CardScan<Piece> {
-        CardScan::open(self.settings).unwrap()
+        CardScan::open(self.settings, &Scanner::new(1)).unwrap()
     }
 }
 
@@ -145,7 +145,7 @@ async fn eventually(mut is_so: impl AsyncFnMut() -> bool) {
 async fn every_product_of_two_bytes_is_right() {
     let (mut library, mut view) = (Library::new(1, 256, 0), View::default());
     view.resize(1);
-    view.set(0, Some(Arc::new(Piece((0..=255).collect()))));
+    view.set(0, Some(Arc::new(Piece(Resident::new(&Vec::from_iter(0..=255))))));
     library.view = Arc::new(view);
     let questions: Vec<_> = (0..=255).map(|coefficient| library.question_with(vec![vec![coefficient]])).collect();
     let scan = library.scan();
@@ -213,7 +213,7 @@ fn a_shard_of_mixed_widths_takes_at_most_a_quarter_more_than_its_bytes() {
     let mut view = View::clone(&library.view);
     // A real library's widths are steps of about a tile or more.
     for stripe in 0..view.stripes() {
-        view.set(stripe, Some(Arc::new(Piece(vec![1; 2 * TILE * (1 + stripe % 10)]))));
+        view.set(stripe, Some(Arc::new(Piece(Resident::new(&vec![1; 2 * TILE * (1 + stripe % 10)])))));
     }
     library.view = Arc::new(view);
     let shard = library.shard();
@@ -240,7 +240,7 @@ async fn cancelled_queries_disturb_no_others_and_let_go_of_their_snapshot() {
 fn flipped_bit() -> (Library, Shard<Piece>, Question) {
     let (mut library, mut view) = (Library::new(2, 2 * TILE, 0), View::default());
     view.resize(50);
-    (0..50).for_each(|stripe| view.set(stripe, Some(Arc::new(Piece(vec![stripe as u8 + 1; 4 * TILE])))));
+    (0..50).for_each(|stripe| view.set(stripe, Some(Arc::new(Piece(Resident::new(&[stripe as u8 + 1; 4 * TILE]))))));
     library.view = Arc::new(view);
     let mut shard = library.shard();
     let flip = |lane, tile: &mut [u8]| {
@@ -255,7 +255,7 @@ fn flipped_bit() -> (Library, Shard<Piece>, Question) {
 #[tokio::test]
 async fn one_flipped_bit_on_the_card_is_caught_in_the_first_answer_that_it_spoils() {
     let (library, shard, question) = flipped_bit();
-    let scan = CardScan::start(shard, library.settings, FOR_GOOD);
+    let scan = CardScan::start(shard, library.settings, &Scanner::new(1), FOR_GOOD);
     for _ in 0..3 {
         question.check(&scan).await;
     }
@@ -265,7 +265,7 @@ async fn one_flipped_bit_on_the_card_is_caught_in_the_first_answer_that_it_spoil
 #[tokio::test]
 async fn after_a_fault_the_card_is_filled_afresh_and_used_again() {
     let (library, shard, question) = flipped_bit();
-    let scan = CardScan::start(shard, library.settings, Duration::from_millis(20));
+    let scan = CardScan::start(shard, library.settings, &Scanner::new(1), Duration::from_millis(20));
     question.check(&scan).await;
     eventually(async || {
         let before = scan.processor_totals().bytes_read;
@@ -283,7 +283,7 @@ async fn a_card_that_is_lost_at_any_step_costs_no_answer() {
         let mut shard = library.shard();
         shard.memory.lose_card_after(lists);
         library.commit(61, 1);
-        let scan = CardScan::start(shard, library.settings, FOR_GOOD);
+        let scan = CardScan::start(shard, library.settings, &Scanner::new(1), FOR_GOOD);
         check_all(&scan, &library.questions(5 * LARGEST_PASS)).await;
         assert_eq!(scan.totals().card_faults, 1);
     }
@@ -294,7 +294,7 @@ async fn a_card_that_fills_up_costs_no_answer() {
     let mut library = Library::new(2, 1088, 60);
     let mut shard = library.shard();
     shard.memory.allow_no_more();
-    let scan = CardScan::start(shard, library.settings, FOR_GOOD);
+    let scan = CardScan::start(shard, library.settings, &Scanner::new(1), FOR_GOOD);
     library.question().check(&scan).await;
     assert_the_card_did_it_all(&scan);
     library.commit(4 * PAGE, 0);
@@ -319,7 +319,8 @@ fn a_lane_that_no_buffer_could_hold_is_dealt_out_to_several() {
 async fn a_shard_that_outgrows_its_buffers_goes_back_to_the_card() {
     let mut library = Library::new(2, 4 * TILE, 4 * PAGE);
     assert!(matches!(library.shard_in_buffers_of(5).hold(&library.view), Err(CardError::Outgrown)));
-    let scan = CardScan::start(library.shard_in_buffers_of(5), library.settings, Duration::from_millis(20));
+    let scan =
+        CardScan::start(library.shard_in_buffers_of(5), library.settings, &Scanner::new(1), Duration::from_millis(20));
     let question = library.question();
     eventually(async || {
         question.check(&scan).await;
@@ -332,5 +333,5 @@ async fn a_shard_that_outgrows_its_buffers_goes_back_to_the_card() {
 #[test]
 fn a_card_that_is_too_small_is_refused_at_the_start() {
     let settings = CardSettings { shard_bytes: 1 << 40, ..Library::new(6, 43_776, 0).settings };
-    assert!(matches!(CardScan::<Piece>::open(settings), Err(CardError::TooSmall { .. })));
+    assert!(matches!(CardScan::<Piece>::open(settings, &Scanner::new(1)), Err(CardError::TooSmall { .. })));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use lanternfold_scheme::Scheme;
 use lanternfold_server::LocalPiece;
-use lanternfold_server::scan::{Scan, Scannable, Scanner};
+use lanternfold_server::scan::{RegionScan, Scan, Scannable, Scanner};
 use serde::{Deserialize, Serialize};
 
 use crate::cores;
@@ -44,7 +44,7 @@ impl ScanWith {
     #[cfg_attr(not(feature = "gpu"), expect(unused_variables))]
     pub(crate) fn open<P: Scannable>(
         self,
-        threads: usize,
+        threads: &Scanner,
         lanes: usize,
         answer_bytes: usize,
         shard_bytes: usize,
@@ -56,10 +56,10 @@ impl ScanWith {
             use lanternfold_gpu::{CardScan, CardSettings, Driver};
 
             let driver = if self == Self::Gpu { Driver::Card } else { Driver::Software };
-            let settings = CardSettings { driver, lanes, answer_bytes, shard_bytes, processor_threads: threads };
-            return Ok(Arc::new(CardScan::open(settings).context("cannot scan on a graphics card")?));
+            let settings = CardSettings { driver, lanes, answer_bytes, shard_bytes };
+            return Ok(Arc::new(CardScan::open(settings, threads).context("cannot scan on a graphics card")?));
         }
-        Ok(Arc::new(Scanner::new(threads, lanes, answer_bytes)))
+        Ok(Arc::new(RegionScan::new(threads, lanes, answer_bytes)))
     }
 }
 
@@ -71,5 +71,5 @@ pub(crate) fn open(settings: &NodeSettings, scheme: &Scheme, has_workers: bool) 
     let files = walkdir::WalkDir::new(&settings.data).into_iter().take_while(|_| needs_size).flatten();
     let files = files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"piece-"));
     let bytes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len() as usize).sum();
-    with.open(threads, scheme.lanes, scheme.answer_bytes(), bytes)
+    with.open(&Scanner::new(threads), scheme.lanes, scheme.answer_bytes(), bytes)
 }

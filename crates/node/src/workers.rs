@@ -15,7 +15,7 @@ use lanternfold_protocol::scanning::Scanning;
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::{Node, PublicKey};
 use lanternfold_server::LocalPiece;
-use lanternfold_server::scan::Scanner;
+use lanternfold_server::scan::{RegionScan, Scanner};
 use lanternfold_worker::{Crew, Pool, Worker};
 use serde::{Deserialize, Serialize};
 
@@ -173,11 +173,12 @@ pub(crate) fn run(file: &Path) -> Result<()> {
     let keys: NodeKeys = read_secret_toml(&file.with_file_name(WorkerSettings::KEYS))?;
     let (with, threads) = (settings.scan.unwrap_or_default(), settings.scan_threads.unwrap_or_else(cores).max(1));
     // A card that is not there should stop the start. How much it is to hold shows only later.
-    with.open::<LocalPiece>(0, 1, 64, 0)?;
+    let scanner = Scanner::new(threads);
+    with.open::<LocalPiece>(&scanner, 1, 64, 0)?;
     let open = move |lanes, width, bytes| {
-        with.open(threads, lanes, width, bytes).unwrap_or_else(|error| {
+        with.open(&scanner, lanes, width, bytes).unwrap_or_else(|error| {
             tracing::error!(error = format!("{error:#}"), "the processor scans this part");
-            Arc::new(Scanner::new(threads, lanes, width))
+            Arc::new(RegionScan::new(&scanner, lanes, width))
         })
     };
     let worker = Worker::new(settings.server, monitor::memory_kib().map(|kib| kib << 10), Box::new(open));

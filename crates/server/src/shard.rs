@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_protocol::catalog::Piece;
+use lanternfold_protocol::catalog::{Label, Piece};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
 
@@ -12,11 +12,12 @@ use crate::scan::{Resident, Shard};
 impl Server {
     /// A piece of the shard, from memory or else from the disk.
     pub(crate) async fn piece_of_shard(&self, root: Digest) -> Option<Piece> {
-        {
+        let in_memory = {
             let inventory = self.inventory.lock();
-            if !inventory.is_on_disk_alone(&root) {
-                return inventory.piece(&root);
-            }
+            (!inventory.is_on_disk_alone(&root)).then(|| inventory.in_memory(&root))
+        };
+        if let Some(found) = in_memory {
+            return found.map(read_out);
         }
         let piece = self.store.read_piece(root, self.share).await;
         if piece.is_none() {
@@ -24,6 +25,10 @@ impl Server {
         }
         piece
     }
+}
+
+pub(crate) fn read_out((label, bytes): (Label, Resident)) -> Piece {
+    Piece { label, data: bytes.read() }
 }
 
 #[async_trait::async_trait]

@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_field::mul;
-use lanternfold_server::scan::{Resident, Scan, Scannable, Scanner, View};
+use lanternfold_server::scan::{RegionScan, Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 struct Piece(Resident);
 
 impl Scannable for Piece {
-    fn lanes(&self) -> &[u8] {
+    fn lanes(&self) -> &Resident {
         &self.0
     }
 }
@@ -50,8 +50,8 @@ impl Shard {
         Self { lanes, answer_bytes, views, rng }
     }
 
-    fn scanner(&self, threads: usize) -> Scanner<Piece> {
-        Scanner::new(threads, self.lanes, self.answer_bytes)
+    fn scanner(&self, threads: usize) -> RegionScan<Piece> {
+        RegionScan::new(&Scanner::new(threads), self.lanes, self.answer_bytes)
     }
 
     fn questions(&mut self, count: usize) -> Vec<Question> {
@@ -61,7 +61,8 @@ impl Shard {
                 (0..self.lanes).map(|_| (0..=view.stripes()).map(|_| self.rng.random()).collect()).collect();
             let mut expected = vec![0; self.lanes * self.answer_bytes];
             for (stripe, piece) in (0..view.stripes()).filter_map(|stripe| Some((stripe, view.get(stripe)?))) {
-                let lanes = coefficients.iter().zip(piece.0.chunks(piece.0.len() / self.lanes));
+                let bytes = piece.0.read();
+                let lanes = coefficients.iter().zip(bytes.chunks(bytes.len() / self.lanes));
                 for ((lane, bytes), expected) in lanes.zip(expected.chunks_mut(self.answer_bytes)) {
                     expected.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= mul(lane[stripe], byte));
                 }
@@ -73,7 +74,7 @@ impl Shard {
 }
 
 impl Question {
-    async fn check(&self, scanner: &Scanner<Piece>) {
+    async fn check(&self, scanner: &RegionScan<Piece>) {
         let used = vec![0xa5; self.expected.len()];
         let answer = scanner.answer_into(self.view.clone(), self.coefficients.clone(), used).await;
         assert!(answer == self.expected, "a wrong sum");
@@ -141,7 +142,7 @@ async fn a_piece_whose_length_fits_no_lanes_does_not_stop_the_scan() {
     for (stripe, length) in [0, 2, 5, 1000].into_iter().enumerate() {
         view.set(stripe, Some(Arc::new(Piece(Resident::new(&vec![1; length])))));
     }
-    let answer = Scanner::new(0, 3, 64).answer(Arc::new(view), vec![vec![1; 5]; 3]).await;
+    let answer = RegionScan::new(&Scanner::new(0), 3, 64).answer(Arc::new(view), vec![vec![1; 5]; 3]).await;
     assert_eq!(answer.len(), 3 * 64);
 }
 
@@ -150,7 +151,9 @@ async fn nothing_of_a_used_buffer_is_left_where_no_piece_reaches() {
     let mut view = View::default();
     view.resize(1);
     view.set(0, Some(Arc::new(Piece(Resident::new(&[1; 3 * 64])))));
-    let answer = Scanner::new(0, 3, 20_000).answer_into(Arc::new(view), vec![vec![1]; 3], vec![7; 60_000]).await;
+    let answer = RegionScan::new(&Scanner::new(0), 3, 20_000)
+        .answer_into(Arc::new(view), vec![vec![1]; 3], vec![7; 60_000])
+        .await;
     assert!(answer == [vec![1; 64], vec![0; 20_000 - 64]].concat().repeat(3));
 }
 

@@ -85,7 +85,8 @@ impl Worker {
 
     /// The bytes of the pieces that it holds.
     pub fn held_bytes(&self) -> usize {
-        let bytes = |holding: &Arc<Holding>| holding.pieces.lock().values().map(|piece| piece.0.len()).sum::<usize>();
+        let bytes =
+            |holding: &Arc<Holding>| holding.pieces.lock().values().map(|piece| piece.0.length()).sum::<usize>();
         self.holdings.lock().values().map(bytes).sum()
     }
 
@@ -180,6 +181,11 @@ impl Holding {
             self.scan.prepare(view.clone());
             self.views.lock().insert(new.id, view);
         }
+        // The view that came last may have been an old one, and the scan must not keep its pieces once it is dropped.
+        if !changes.dropped_views.is_empty() {
+            let newest = self.views.lock().values().next_back().cloned();
+            self.scan.prepare(newest.unwrap_or_default());
+        }
         Ok(())
     }
 }
@@ -201,7 +207,7 @@ fn require(holds: bool) -> Result<(), Refusal> {
 }
 
 impl Scannable for PartOfPiece {
-    fn lanes(&self) -> &[u8] {
+    fn lanes(&self) -> &Resident {
         &self.0
     }
 }

@@ -7,7 +7,7 @@ use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, Node, SigningKey};
 use lanternfold_protocol::{Network, Refusal};
 use lanternfold_scheme::Settings;
-use lanternfold_server::scan::Scanner;
+use lanternfold_server::scan::{RegionScan, Scanner};
 use lanternfold_worker::Worker;
 use lanternfold_worker::messages::{Changes, NewView, Order, Sum, Summed, Update};
 
@@ -16,8 +16,11 @@ fn start() -> (Node, SigningKey) {
     let (server, key, listener) =
         (SigningKey::generate(), SigningKey::generate(), bind(([127, 0, 0, 1], 0).into()).unwrap());
     let node = Node { address: listener.local_addr().unwrap().to_string(), key: key.public() };
-    let worker =
-        Worker::new(server.public(), None, Box::new(|lanes, width, _| Arc::new(Scanner::new(1, lanes, width))));
+    let worker = Worker::new(
+        server.public(),
+        None,
+        Box::new(|lanes, width, _| Arc::new(RegionScan::new(&Scanner::new(1), lanes, width))),
+    );
     tokio::spawn(async move { serve(listener, &key, worker, std::future::pending()).await });
     (node, server)
 }

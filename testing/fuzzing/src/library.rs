@@ -21,7 +21,7 @@ use lanternfold_protocol::{AccessControl, Health, Link, Membership, Network, Ref
 use lanternfold_relay::Relay;
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
-use lanternfold_server::scan::{Scan, Scanner};
+use lanternfold_server::scan::{RegionScan, Scan, Scanner};
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_testbed::generated::{Generated, Sizes};
 use lanternfold_worker::{Crew, Pool};
@@ -174,7 +174,7 @@ impl Library {
             _ => {
                 let disk = Arc::new(InMemory(Mutex::new(disks[usize::from(party)].clone())));
                 let scheme = membership.members().roster.scheme;
-                let scan = Arc::new(Scanner::new(0, scheme.lanes, scheme.answer_bytes()));
+                let scan = Arc::new(RegionScan::new(&Scanner::new(0), scheme.lanes, scheme.answer_bytes()));
                 let crew =
                     Crew { workers: vec![Node { address: "worker".into(), key: keys[1].public() }], ..Crew::default() };
                 let pool = worker.map(|worker| Pool::new(scan.clone(), &scheme, worker, crew));

@@ -8,7 +8,7 @@ use lanternfold_net::transport::{Admitted, Gate};
 use lanternfold_protocol::trust::Node;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link, Network, Refusal};
-use lanternfold_server::scan::Scanner;
+use lanternfold_server::scan::{RegionScan, Scanner};
 use lanternfold_worker::Worker;
 use lanternfold_worker::messages::Order;
 use parking_lot::Mutex;
@@ -88,7 +88,7 @@ fn serve_with_a_worker(meddler: Meddler) {
 
 impl Line {
     fn new(meddler: Meddler) -> Self {
-        let open_scan = Box::new(|lanes, width, _| Arc::new(Scanner::new(0, lanes, width)) as _);
+        let open_scan = Box::new(|lanes, width, _| Arc::new(RegionScan::new(&Scanner::new(0), lanes, width)) as _);
         Self(Worker::new(FOUNDING.keys[0].public(), None, open_scan), meddler)
     }
 }

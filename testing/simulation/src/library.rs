@@ -18,7 +18,7 @@ use lanternfold_protocol::trust::{Credential, Node, PublicKey, Role, Roster, Sha
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
-use lanternfold_server::scan::{Scan, Scanner};
+use lanternfold_server::scan::{RegionScan, Scan, Scanner};
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_server::{KeySchedule, Server};
 use lanternfold_testbed::generated::{Generated, Sizes};
@@ -237,7 +237,8 @@ impl Library {
                 let (owner, disk) = (machine.clone(), machine.drive.mount(process));
                 let wall_clock = Arc::new(move || owner.clock.lock().now());
                 let schedule = KeySchedule { period: self.shape.key_period, wall_clock };
-                let scanner = Scanner::new(0, self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
+                let scanner =
+                    RegionScan::new(&Scanner::new(0), self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
                 let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
                 let crew = Some(machine.state.lock().crew.clone()).filter(|_| self.shape.has_workers);
                 let pool = crew.map(|crew| Pool::new(scan.clone(), &self.shape.scheme, Arc::new(dialer), crew));

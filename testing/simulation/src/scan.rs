@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_server::scan::{Scan, Scannable, Scanner, Totals, View};
+use lanternfold_server::scan::{RegionScan, Scan, Scannable, Scanner, Totals, View};
 use tokio::time::sleep;
 
 use crate::machine::Machine;
@@ -16,7 +16,7 @@ const STEP: Duration = Duration::from_millis(20);
 /// The real scan, slowed to its machine's `time_for_a_query`.
 pub struct Timed<P> {
     pub machine: Arc<Machine>,
-    pub scanner: Scanner<P>,
+    pub scanner: RegionScan<P>,
     /// Each query on the scan holds a copy.
     pub batch: Arc<()>,
 }
@@ -39,6 +39,14 @@ impl<P: Scannable> Scan<P> for Timed<P> {
     fn expected_turn(&self) -> Duration {
         let batch = Arc::strong_count(&self.batch) - 1;
         self.machine.state.lock().time_for_a_query * batch.max(CHEAP_BATCH) as u32
+    }
+
+    fn prepare(&self, view: Arc<View<P>>) {
+        self.scanner.prepare(view);
+    }
+
+    fn threads(&self) -> Scanner {
+        self.scanner.threads()
     }
 
     fn totals(&self) -> Totals {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_protocol::scanning::{Scanning, WorkerState};
 use lanternfold_protocol::trust::{PublicKey, Role};
-use lanternfold_server::scan::{Scan, Scanner};
+use lanternfold_server::scan::{RegionScan, Scan, Scanner};
 use lanternfold_worker::{Crew, Worker};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -120,7 +120,11 @@ fn mend(library: &Arc<Library>, worker: &Arc<Machine>) {
 pub async fn run_worker(process: Arc<Process>, server: PublicKey) {
     let machine = process.machine.clone();
     let open = move |lanes, width, _| -> Arc<dyn Scan<_>> {
-        Arc::new(Timed { machine: machine.clone(), scanner: Scanner::new(0, lanes, width), batch: Arc::default() })
+        Arc::new(Timed {
+            machine: machine.clone(),
+            scanner: RegionScan::new(&Scanner::new(0), lanes, width),
+            batch: Arc::default(),
+        })
     };
     let worker = Worker::new(server, None, Box::new(open));
     process.machine.state.lock().worker = Some(worker.clone());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use lanternfold_protocol::catalog::{Label, Piece};
+use lanternfold_protocol::catalog::Label;
 use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
@@ -32,9 +32,9 @@ pub struct OnDisk {
 impl Inventory {
     /// Gives a piece its bytes.
     pub(super) fn fill(&mut self, local_piece: &LocalPiece, label: Label, bytes: Resident) {
-        local_piece.length.store(bytes.len(), Relaxed);
+        local_piece.length.store(bytes.length(), Relaxed);
         match &mut self.on_disk {
-            Some(on_disk) if bytes.len() != on_disk.block_length => {
+            Some(on_disk) if bytes.length() != on_disk.block_length => {
                 on_disk.fresh.insert(local_piece.root, (label, bytes, Instant::now()));
             }
             _ => _ = local_piece.resident.set((label, bytes)),
@@ -47,11 +47,11 @@ impl Inventory {
         self.on_disk.iter_mut().for_each(|on_disk| _ = on_disk.fresh.remove(&root));
     }
 
-    /// A copy of the piece, if it is in memory.
-    pub fn piece(&self, root: &Digest) -> Option<Piece> {
+    /// The piece, if it is in memory. Reading it may take a while, so that is left until the lock is let go.
+    pub fn in_memory(&self, root: &Digest) -> Option<(Label, Resident)> {
         let resident = self.local_pieces.get(root)?.resident.get().map(|(label, bytes)| (label, bytes));
         let fresh = || self.on_disk.as_ref()?.fresh.get(root).map(|(label, bytes, _)| (label, bytes));
-        resident.or_else(fresh).map(|(label, bytes)| Piece { label: label.clone(), data: bytes.to_vec().into() })
+        resident.or_else(fresh).map(|(label, bytes)| (label.clone(), bytes.clone()))
     }
 
     /// Whether the piece has come, and its file is the only copy here.
@@ -150,7 +150,7 @@ impl Stored for LocalPiece {
 }
 
 impl Scannable for LocalPiece {
-    fn lanes(&self) -> &[u8] {
+    fn lanes(&self) -> &Resident {
         &self.resident.get().expect("a view is scanned here only once all of it is in memory").1
     }
 }

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use lanternfold_protocol::scanning::Scanning;
 
-use crate::scan::{Elsewhere, LARGEST_BATCH, Totals, View};
+use crate::scan::{Elsewhere, LARGEST_BATCH, Scanner, View};
 
-/// Answers queries over views of a shard. The processor's is [`super::Scanner`], whose methods say more.
+/// Answers queries over views of a shard. The processor's is [`super::RegionScan`], whose methods say more.
 #[async_trait::async_trait]
 pub trait Scan<P>: Send + Sync {
     /// Each lane's sum over `view`, end to end, written over `buffer`. Dropping the future cancels the query.
     async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8>;
 
-    /// Says that queries will soon name `view`, for a scan that keeps its own copy of the pieces. It does not block.
+    /// Says that queries will soon name `view`, so that the scan can lay its pieces out. It does not wait for that.
     fn prepare(&self, _view: Arc<View<P>>) {}
 
     /// Where queries go instead of to [`Self::answer_into`], while other machines do the work. A scan says so before it has
@@ -45,11 +45,26 @@ pub trait Scan<P>: Send + Sync {
     /// How long a query that came now would take.
     fn expected_turn(&self) -> Duration;
 
-    /// The threads that the processor may give to a second scan, of the few stripes that hold blocks.
-    fn processor_threads(&self) -> usize {
-        0
-    }
+    /// The processor's threads, which the server's other regions share with this one.
+    fn threads(&self) -> Scanner;
 
     /// The work done so far.
     fn totals(&self) -> Totals;
+}
+
+/// Running totals, from which rates and the mean batch follow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    /// Bytes of the shard.
+    pub bytes_read: u64,
+    /// Those bytes, each times the queries in its batch.
+    pub multiply_adds: u64,
+    /// Time spent in units, summed over the threads.
+    pub busy: Duration,
+    /// How often a graphics card was wrong, lost or full, or could not be opened again.
+    pub card_faults: u64,
+    /// The memory that is taken on a graphics card now.
+    pub card_bytes: u64,
+    /// How many of workers' sums failed their check.
+    pub wrong_sums: u64,
 }

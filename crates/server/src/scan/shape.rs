@@ -39,6 +39,18 @@ impl Shape {
         let start = unit % self.bands() * self.band;
         (unit / self.bands(), start..self.answer_bytes.min(start + self.band))
     }
+
+    /// Which bytes of a piece of this length lie in a unit. There may be none.
+    pub fn row(self, length: usize, unit: usize) -> Range<usize> {
+        let ((lane, columns), width) = (self.lane_and_columns(unit), length / self.lanes);
+        lane * width + columns.start.min(width)..lane * width + columns.end.min(width)
+    }
+
+    /// The width of each lane in a piece of this length, if it has bytes and the units cover all of them.
+    pub fn width_of(self, length: usize) -> Option<usize> {
+        let width = length / self.lanes;
+        (length.is_multiple_of(self.lanes) && (1..=self.answer_bytes).contains(&width)).then_some(width)
+    }
 }
 
 /// The lanes' sums, end to end. Each unit's part is lent out once, so threads write them in place with no lock.

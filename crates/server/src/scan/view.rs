@@ -1,16 +1,19 @@
 use std::sync::Arc;
 
-use crate::scan::block::{BLOCK, Block};
+use crate::scan::Resident;
+
+/// Stripes in a block, which is the part of a view that a commit copies.
+const BLOCK: usize = 1024;
 
 /// A piece as the scan sees it.
 pub trait Scannable: Send + Sync + 'static {
     /// The lanes end to end, all of one width. Whatever lies beyond that width counts as zeros.
-    fn lanes(&self) -> &[u8];
+    fn lanes(&self) -> &Resident;
 }
 
 /// A shard at one snapshot: the piece of each stripe. Views share what they have in common, so a copy is cheap.
 pub struct View<P> {
-    pub(crate) blocks: Vec<Arc<Block<P>>>,
+    blocks: Vec<Arc<[Option<Arc<P>>; BLOCK]>>,
     stripes: usize,
 }
 
@@ -22,25 +25,25 @@ impl<P> View<P> {
 
     /// The piece of this stripe, unless the stripe is empty.
     pub fn get(&self, stripe: usize) -> Option<&Arc<P>> {
-        self.blocks.get(stripe / BLOCK)?.pieces()[stripe % BLOCK].as_ref()
+        self.blocks.get(stripe / BLOCK)?[stripe % BLOCK].as_ref()
     }
 
     /// The pieces of the stripes that are not empty, in order.
     pub fn pieces(&self) -> impl Iterator<Item = &Arc<P>> {
-        self.blocks.iter().flat_map(|block| block.pieces().iter().flatten())
+        self.blocks.iter().flat_map(|block| block.iter().flatten())
     }
 
     /// Does nothing for a stripe beyond the end.
     pub fn set(&mut self, stripe: usize, piece: Option<Arc<P>>) {
         if stripe < self.stripes {
-            Arc::make_mut(&mut self.blocks[stripe / BLOCK]).set(stripe % BLOCK, piece);
+            Arc::make_mut(&mut self.blocks[stripe / BLOCK])[stripe % BLOCK] = piece;
         }
     }
 
     /// Adds empty stripes at the end, or drops the last ones.
     pub fn resize(&mut self, stripes: usize) {
         (stripes..self.stripes).for_each(|stripe| self.set(stripe, None));
-        self.blocks.resize_with(stripes.div_ceil(BLOCK), Arc::default);
+        self.blocks.resize_with(stripes.div_ceil(BLOCK), || Arc::new([const { None }; BLOCK]));
         self.stripes = stripes;
     }
 }
@@ -64,4 +67,9 @@ impl<P> Clone for View<P> {
     fn clone(&self) -> Self {
         Self { blocks: self.blocks.clone(), stripes: self.stripes }
     }
+}
+
+/// What tells one piece from another, for as long as a reference to it lasts, also a weak one. Zero stands for none.
+pub(crate) fn identity<P>(piece: Option<&Arc<P>>) -> usize {
+    piece.map_or(0, |piece| Arc::as_ptr(piece).addr())
 }

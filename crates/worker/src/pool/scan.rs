@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternfold_protocol::scanning::{Scanning, WorkerState};
 use lanternfold_protocol::timing::QUERY_LIFETIME;
 use lanternfold_protocol::trust::Node;
-use lanternfold_server::scan::{Elsewhere, LARGEST_BATCH, Scan, Totals, View};
+use lanternfold_server::scan::{Elsewhere, LARGEST_BATCH, Scan, Scanner, Totals, View};
 use tokio::time::Instant;
 
 use super::{Piece, Pool, State};
@@ -29,7 +29,7 @@ impl<P: Piece> Scan<P> for Pool<P> {
         if !state.is_in_use {
             self.own.prepare(view);
         } else if is_news {
-            // A card lets go of its copy when it is next given a view.
+            // A card, or the packs, let go of their copy when they are next given a view.
             self.own.prepare(Arc::default());
         }
     }
@@ -101,8 +101,8 @@ impl<P: Piece> Scan<P> for Pool<P> {
         last.map_or(QUERY_LIFETIME, |(report, _)| report.turn.min(QUERY_LIFETIME))
     }
 
-    fn processor_threads(&self) -> usize {
-        self.own.processor_threads()
+    fn threads(&self) -> Scanner {
+        self.own.threads()
     }
 
     fn totals(&self) -> Totals {

@@ -1,0 +1,102 @@
+//! The memory of the packs, cut up by unit so that changing one piece holds up hardly any scanning.
+
+use bytes::Bytes;
+use lanternfold_field::Coefficients;
+use lanternfold_field::packed::{self, ROWS};
+use parking_lot::RwLock;
+
+use crate::scan::memory::Stretch;
+use crate::scan::shape::Shape;
+
+/// A place for one piece: its pack's number times [`ROWS`], plus its row there.
+pub(crate) type Slot = usize;
+
+pub(crate) struct Packs {
+    shape: Shape,
+    /// For each unit and pack, its block, unless it is too narrow to reach that unit.
+    units: Vec<RwLock<Vec<Option<Stretch>>>>,
+}
+
+/// What a round does to one pack.
+pub(crate) enum Change {
+    /// A new one with lanes of this width, and its pieces.
+    Make(usize, Vec<Bytes>),
+    /// New pieces for some of its rows. No bytes empty a row.
+    Replace(Vec<(usize, Bytes)>),
+    Drop,
+}
+
+impl Packs {
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, units: (0..shape.units()).map(|_| RwLock::default()).collect() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.units.iter().map(|unit| unit.read().iter().flatten().map(|block| block.len()).sum::<usize>()).sum()
+    }
+
+    /// Fills `piece`, which must be as long as the one in `slot`.
+    pub fn read(&self, slot: Slot, piece: &mut [u8]) {
+        let length = piece.len();
+        for (unit, blocks) in self.units.iter().enumerate() {
+            let row = &mut piece[self.shape.row(length, unit)];
+            if !row.is_empty() {
+                // It need not wait for a writer that is itself waiting for a scan.
+                let blocks = blocks.read_recursive();
+                packed::read_row(
+                    blocks[slot / ROWS].as_ref().expect("a pack is as wide as its pieces"),
+                    slot % ROWS,
+                    row,
+                );
+            }
+        }
+    }
+
+    /// Takes each with the number of its pack.
+    pub fn change(&self, changes: &[(usize, Change)]) {
+        // Against the scan's direction, so as to wait for it only once.
+        for (unit, blocks) in self.units.iter().enumerate().rev() {
+            let made = changes.iter().filter_map(|(pack, change)| match change {
+                Change::Make(width, pieces) => Some((*pack, self.block(unit, *width, pieces))),
+                Change::Replace(_) => None,
+                Change::Drop => Some((*pack, None)),
+            });
+            let mut swapped = Vec::from_iter(made);
+            let mut blocks = blocks.write();
+            for (pack, block) in &mut swapped {
+                let packs = blocks.len().max(*pack + 1);
+                blocks.resize_with(packs, || None);
+                std::mem::swap(&mut blocks[*pack], block);
+            }
+            for (pack, change) in changes {
+                if let (Change::Replace(rows), Some(block)) = (change, &mut blocks[*pack]) {
+                    for (nth, piece) in rows {
+                        packed::write_row(block, *nth, &piece[self.shape.row(piece.len(), unit)]);
+                    }
+                }
+            }
+        }
+    }
+
+    fn block(&self, unit: usize, width: usize, pieces: &[Bytes]) -> Option<Stretch> {
+        let columns = self.shape.row(self.shape.lanes * width, unit).len();
+        let mut block = (columns > 0).then(|| Stretch::for_a_pack(packed::block_bytes(columns)))?;
+        let rows = Vec::from_iter(pieces.iter().map(|piece| &piece[self.shape.row(piece.len(), unit)]));
+        packed::write_block(&mut block, &rows);
+        Some(block)
+    }
+
+    /// Writes over each of `sums` the unit's rows, each times its slot's coefficient in that sum's list. Packs beyond the
+    /// shortest list are left out. Returns the bytes that it read.
+    pub fn multiply(&self, unit: usize, lists: &[&[u8]], sums: &mut [&mut [u8]]) -> usize {
+        let reach = lists.iter().map(|list| list.len() / ROWS).min().unwrap_or(0);
+        let all = self.units[unit].read();
+        let (mut picks, mut blocks) = (Vec::with_capacity(reach * ROWS), Vec::with_capacity(reach));
+        for (pack, block) in (0..reach).zip(all.iter()).filter_map(|(pack, block)| Some((pack, block.as_ref()?))) {
+            picks.extend((pack * ROWS) as u32..((pack + 1) * ROWS) as u32);
+            blocks.push(&block[..]);
+        }
+        packed::multiply_into(&Coefficients { lists, picks: &picks, ..Coefficients::default() }, &blocks, sums);
+        blocks.iter().map(|block| block.len()).sum()
+    }
+}

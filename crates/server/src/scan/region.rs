@@ -1,0 +1,149 @@
+//! The scan of one region of pieces, on the processor.
+//!
+//! A unit is one band of one lane's columns, over all stripes. No other unit has those columns, so the kernel writes straight
+//! into the answers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use lanternfold_field::multiply_add;
+use parking_lot::Mutex;
+
+use crate::scan::packing::{Packer, Packing};
+use crate::scan::shape::{Answer, Shape};
+use crate::scan::terms::{Factors, Terms};
+use crate::scan::{Circle, Pass, Scan, Scannable, Scanner, Totals, View};
+
+/// Regions of pieces are equals on a scanner.
+const WEIGHT: f64 = 1.0;
+
+/// Answers queries over the views of one region, and packs the one that was last [prepared](Scan::prepare).
+pub struct RegionScan<P> {
+    scanner: Scanner,
+    circle: Circle<Pieces<P>>,
+    /// Those of the queries that are on the scan.
+    terms: Mutex<Vec<Weak<Terms<P>>>>,
+}
+
+struct Pieces<P> {
+    shape: Shape,
+    packer: Arc<Packer<P>>,
+}
+
+/// One query on its way through the scan.
+struct Job<P> {
+    terms: Arc<Terms<P>>,
+    by_lane: Vec<Factors>,
+    answer: Answer,
+}
+
+impl<P: Scannable> RegionScan<P> {
+    /// Adds a region to `scanner`, for pieces of so many lanes, each of up to `answer_bytes`.
+    pub fn new(scanner: &Scanner, lanes: usize, answer_bytes: usize) -> Self {
+        let shape = Shape::new(lanes, answer_bytes, scanner.threads());
+        let circle = scanner.circle(Pieces { shape, packer: Arc::new(Packer::new(shape)) }, WEIGHT);
+        Self { scanner: scanner.clone(), circle, terms: Mutex::default() }
+    }
+
+    /// For each lane, the sum of that lane of `view`'s pieces, each times `coefficients[lane][stripe]`: `lanes` sums of
+    /// `answer_bytes`, end to end. Every query is taken at once, so the caller must limit how many there are. Dropping
+    /// the future ends the work.
+    pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>) -> Vec<u8> {
+        self.answer_into(view, coefficients, Vec::new()).await
+    }
+
+    /// How far it is packed.
+    pub fn packing(&self) -> Packing {
+        self.circle.pass().packer.packing()
+    }
+
+    fn terms_of(&self, view: Arc<View<P>>) -> Arc<Terms<P>> {
+        let table = self.circle.pass().packer.table();
+        let mut known = self.terms.lock();
+        known.retain(|terms| terms.strong_count() > 0);
+        let is_same = |terms: &Arc<Terms<P>>| Arc::ptr_eq(&terms.view, &view) && Arc::ptr_eq(&terms.table, &table);
+        known.iter().rev().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
+            let terms = Arc::new(Terms::new(view, table));
+            known.push(Arc::downgrade(&terms));
+            terms
+        })
+    }
+}
+
+#[async_trait::async_trait]
+impl<P: Scannable> Scan<P> for RegionScan<P> {
+    /// An earlier answer's `buffer` saves zeroing a new one.
+    async fn answer_into(&self, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
+        let (shape, terms) = (self.circle.pass().shape, self.terms_of(view));
+        coefficients.resize(shape.lanes, Vec::new());
+        let by_lane = coefficients.into_iter().map(|lane| terms.factors(lane)).collect();
+        self.circle.run(Job { terms, by_lane, answer: Answer::new(shape, buffer) }).await.answer.into_bytes()
+    }
+
+    fn prepare(&self, view: Arc<View<P>>) {
+        self.circle.pass().packer.follow(view, self.scanner.threads() > 0);
+    }
+
+    fn expected_turn(&self) -> Duration {
+        self.circle.expected_turn()
+    }
+
+    fn capacity(&self) -> Option<f64> {
+        self.circle.capacity()
+    }
+
+    fn threads(&self) -> Scanner {
+        self.scanner.clone()
+    }
+
+    fn totals(&self) -> Totals {
+        self.circle.totals()
+    }
+}
+
+impl<P: Scannable> Pass for Pieces<P> {
+    type Job = Job<P>;
+
+    fn units(&self) -> usize {
+        self.shape.units()
+    }
+
+    fn scan(&self, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
+        let (lane, _) = self.shape.lane_and_columns(unit);
+        let lists = Vec::from_iter(batch.iter().map(|job| &job.by_lane[lane].by_slot[..]));
+        let mut sums = Vec::from_iter(batch.iter().map(|job| job.answer.part(unit)));
+        self.packer.packs.multiply(unit, &lists, &mut sums) + self.add_loose(unit, batch, &mut sums)
+    }
+}
+
+impl<P: Scannable> Pieces<P> {
+    /// Adds every loose piece that any job of the batch has, with zeros for the jobs that lack it. Returns their bytes.
+    fn add_loose(&self, unit: usize, batch: &[Arc<Job<P>>], sums: &mut [&mut [u8]]) -> usize {
+        let distinct = BTreeMap::from_iter(batch.iter().map(|job| (Arc::as_ptr(&job.terms), &job.terms.loose)));
+        let all = distinct.values().flat_map(|loose| loose.iter());
+        let rows = all.map(|loose| (loose.key, &loose.bytes[self.shape.row(loose.bytes.len(), unit)]));
+        let mut rows = Vec::from_iter(rows.filter(|(_, row)| !row.is_empty()));
+        rows.sort_by_key(|&(key, _)| key);
+        rows.dedup_by_key(|&mut (key, _)| key);
+        if rows.is_empty() {
+            return 0;
+        }
+
+        // For each of those pieces that reaches this unit: which it is of the terms' own, and which of the rows.
+        let places = BTreeMap::from_iter(distinct.into_iter().map(|(terms, loose)| {
+            let place = |nth: usize| Some((nth, rows.binary_search_by_key(&loose[nth].key, |&(key, _)| key).ok()?));
+            (terms, Vec::from_iter((0..loose.len()).filter_map(place)))
+        }));
+        let ((lane, _), mut matrix) = (self.shape.lane_and_columns(unit), vec![0; batch.len() * rows.len()]);
+        for (job, own) in batch.iter().zip(matrix.chunks_mut(rows.len())) {
+            let factors = &job.by_lane[lane].of_loose;
+            places[&Arc::as_ptr(&job.terms)].iter().for_each(|&(nth, row)| own[row] = factors[nth]);
+        }
+
+        let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
+        let width = rows.iter().map(|row| row.len()).max().unwrap_or(0);
+        multiply_add(&matrix, &rows, &mut Vec::from_iter(sums.iter_mut().map(|sum| &mut sum[..width])));
+        rows.iter().map(|row| row.len()).sum()
+    }
+}
