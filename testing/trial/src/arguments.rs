@@ -12,6 +12,7 @@ use lanternfold_scheme::Settings;
 use lanternfold_testbed::generated::Sizes;
 use lanternfold_testbed::local::{EtcdSettings, Plan, WorkerPlan};
 
+use crate::clock::Start;
 use crate::cluster::Cluster;
 use crate::followers::Follow;
 use crate::lines::Lines;
@@ -116,9 +117,10 @@ pub struct Run {
     /// The clients of this part, such as 500..1000, for parts of unequal sizes [default: every Nth]
     #[arg(long, value_name = "FROM..TO", requires = "part", value_parser = clients)]
     pub part_clients: Option<Range<u32>>,
-    /// Time zero, the same for all parts
-    #[arg(long, value_name = "UNIXTIME", value_parser = amount)]
-    pub start_at: Option<f64>,
+    /// Time zero, the same for all parts. With `-` it prints `ready` once every device is open, and then reads the time
+    /// from standard input
+    #[arg(long, value_name = "UNIXTIME")]
+    pub start_at: Option<Start>,
     #[command(flatten)]
     pub faults: Faults,
     /// The library can carry this load, so a refusal for overload is a violation too, and so is a write that fails
@@ -282,7 +284,7 @@ fn clients(text: &str) -> anyhow::Result<Range<u32>> {
     Ok(from.parse()?..to.parse()?)
 }
 
-fn amount(text: &str) -> anyhow::Result<f64> {
+pub fn amount(text: &str) -> anyhow::Result<f64> {
     let amount = text.parse()?;
     ensure!((0.0..1e12).contains(&amount), "expected a number that is not negative");
     Ok(amount)

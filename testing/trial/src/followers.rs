@@ -25,7 +25,7 @@ use lanternfold_testbed::generated::Generated;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::clock::Clock;
+use crate::clock::Start;
 use crate::devices::{own_profile, tenant_in};
 
 /// As a reader does: after each failure in a row twice as many ticks go by, up to this many.
@@ -38,9 +38,9 @@ pub struct Follow {
     profile: PathBuf,
     #[arg(long, value_name = "N")]
     devices: usize,
-    /// Time zero. The devices connect without waiting for it
+    /// Time zero, or `-` as for `run`. The devices connect as soon as it is known
     #[arg(long, value_name = "UNIXTIME")]
-    start_at: Option<f64>,
+    start_at: Option<Start>,
     #[arg(long, value_name = "S")]
     seconds: u64,
     /// All hang up at this second, and begin again as if their relay had lost everything
@@ -73,7 +73,7 @@ impl Follow {
         allow_many_connections();
         tokio::runtime::Runtime::new()?.block_on(async {
             let followers = self.followers().await?;
-            let clock = Clock::new(self.start_at)?;
+            let clock = Start::clock(self.start_at).await?;
             let moment = |second| Instant::from(clock.instant(Duration::from_secs(second)));
             let (cut, end) = (moment(self.reconnect_at.unwrap_or(self.seconds)), moment(self.seconds));
             let live = |mut follower: Follower| async move {

@@ -16,7 +16,7 @@ use lanternfold_testbed::local::{Library, Plan};
 use rayon::prelude::*;
 
 use crate::arguments::{Part, Run, Writes};
-use crate::clock::Clock;
+use crate::clock::Start;
 use crate::cpu::Meter;
 use crate::devices::{Devices, tenant_in};
 use crate::faults::{Saboteur, declared};
@@ -97,7 +97,7 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     }
 
     eprintln!("offering {} operations (seed {seed})", trace.requests.len());
-    let clock = Clock::new(run.start_at)?;
+    let clock = Start::clock(run.start_at).await?;
     let locate_ahead = run.hinted.then_some(CHOOSING_A_RESULT);
     tokio::time::sleep_until((clock.instant(Duration::ZERO) - locate_ahead.unwrap_or_default()).into()).await;
     // Parts that share a machine with the nodes would otherwise each count them.
