@@ -12,6 +12,7 @@ pub mod monitor;
 pub mod printing;
 pub mod scan;
 pub mod settings;
+mod trace;
 pub mod workers;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -78,6 +79,9 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     });
     run_process(threads, settings.congestion_control.as_deref(), async {
         let stop = stop_signal()?;
+        if settings.trace {
+            trace::start(settings.trace_file())?;
+        }
         let bind =
             |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);

@@ -42,6 +42,13 @@ pub struct NodeSettings {
     pub message_threads: Option<usize>,
     /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`.
     pub congestion_control: Option<String>,
+    /// Whether a server or relay notes when each step of every fourth retrieval happened, in [`Self::trace_file`].
+    ///
+    /// It shows which servers and which phases hold reads up, and is no gain in speed. It costs about a hundredth of a
+    /// core at 600 reads a second, and at most 64 MiB of disk. It is off because a node otherwise keeps no record of single
+    /// retrievals. Turn it on while you look for the cause of slow reads. See journal/decisions/tracing.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trace: bool,
     /// How often a server makes a new sealing key, at most and by default every 3,600. It is for tests: open readers
     /// count on the default, and with less their retrievals often take a second try.
     pub sealing_key_seconds: Option<NonZero<u64>>,
@@ -82,6 +89,7 @@ impl NodeSettings {
             scan_threads: None,
             message_threads: None,
             congestion_control: None,
+            trace: false,
             sealing_key_seconds: None,
             etcd: None,
             web: None,
@@ -113,6 +121,11 @@ impl NodeSettings {
     /// The file with a server's [workers](crate::workers::WorkerList).
     pub fn worker_list(&self) -> PathBuf {
         self.roster.with_file_name("workers.toml")
+    }
+
+    /// Where the node writes its [trace](Self::trace).
+    pub fn trace_file(&self) -> PathBuf {
+        self.roster.with_file_name("trace.jsonl")
     }
 
     /// Reads the node's roster, both as it was signed and opened.

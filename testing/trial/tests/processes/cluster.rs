@@ -69,3 +69,36 @@ fn a_librarians_host_that_starts_before_etcd_waits_for_it() {
         says started; kill $HOST; wait $HOST"#,
     );
 }
+
+#[test]
+fn nodes_that_are_told_to_trace_note_the_same_retrievals_and_only_their_times_sizes_and_tickets() {
+    shell(
+        r#"lanternfold-trial cluster plan plan --servers localhost --relays localhost --librarians localhost \
+            --port $PORT --documents 100 --slot-bytes 8192
+        host() { rm -f out; lanternfold-trial cluster run plan localhost --data data >out & HOST=$!
+            until grep -qs started out; do kill -0 $HOST; sleep 0.1; done; }
+        host; kill $HOST; wait $HOST
+        sed -i '1i trace = true' data/nodes/{relay-00,server-[0-2]?}/node.toml; host
+        for node in data/nodes/*; do lanternfold node wait $node; done
+
+        # The load begins only when it is told to, as in a benchmark.
+        mkfifo zero
+        lanternfold-trial run --profile plan/reader.toml --rate 40 --seconds 2 --seed 1 --readers 1 --start-at - \
+            --history history <zero >report & TRIAL=$!
+        exec 3>zero; until grep -qsx ready report; do kill -0 $TRIAL; sleep 0.1; done
+        ZERO=$((EPOCHSECONDS + 5)); echo $ZERO >&3; wait $TRIAL; grep -q "\"start\":${ZERO}000000" history
+
+        tickets() { cat "${@:2}" | grep "$1" | cut -d, -f1 | cut -d: -f2 | sort -u; }
+        shared() { comm -12 <(tickets enough data/nodes/relay-00/trace.jsonl) \
+            <(tickets 'found.*placed.*summed' data/nodes/server-*/trace.jsonl); }
+        for _ in {1..100}; do [ -z "$(shared)" ] || break; sleep 0.1; done
+        kill $HOST; wait $HOST; [ -n "$(shared)" ]
+        [ -z "$(find data/nodes/server-3? -name 'trace*')" ]
+        cat data/nodes/*/trace.jsonl >all; [ -z "$(tickets ticket all | awk '$1 % 4 != 1')" ]
+        TIME='[0-9]{1,8}' SHARE='[1-3]?[0-9]'
+        STEP="\"(found|placed|summed)\",$TIME|\"queued\",$TIME,$TIME|\"asked\",$TIME,$SHARE,[0-6]"
+        STEP+="|\"(answered|refused)\",$TIME,$SHARE|\"enough\",$TIME,[0-9]{4}"
+        LINE="\{\"ticket\":[0-9]{1,10},\"began\":[0-9]{16},\"lasted\":$TIME,\"steps\":\[(\[($STEP)\],?)*\]\}"
+        [ $(grep -cEx "$LINE" all) = $(wc -l <all) ]"#,
+    );
+}
