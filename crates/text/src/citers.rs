@@ -83,7 +83,7 @@ impl SearchPlan {
             };
             let pages = self.shelves.iter().map(|shelf| page_of(shelf).filter(|_| is_unaware(shelf))).collect_vec();
             if self.make_room(pages.iter().enumerate().filter_map(|(at, page)| Some((at, (*page)?))), room) {
-                let need = Need { kind, label: String::new(), weight: 1, marks: 0 };
+                let need = Need { kind, label: String::new(), weight: 1, marks: 0, compound: None };
                 self.needs.push((need, pages.into_iter().map(Vec::from_iter).collect()));
             } else if let Kind::Parties(citation) = kind {
                 self.uncompared.extend(pages.iter().positions(Option::is_some).map(|at| (Kind::Word(citation), at)));

@@ -15,6 +15,7 @@ mod build;
 mod cases;
 mod citations;
 mod citers;
+mod compounds;
 mod courts;
 mod decoding;
 mod disguised;

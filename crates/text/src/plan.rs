@@ -32,6 +32,8 @@ pub struct SearchPlan {
     pub not_understood: Vec<String>,
     /// The index cannot tell whether a document has a phrase.
     pub(crate) doubts_phrase: bool,
+    /// Likewise these [compounds](Need::compound), or there was no block to ask it.
+    pub(crate) doubted: Vec<u32>,
     /// The lists that are kept under a cited document's name, and the first part in which they are about its present case.
     pub(crate) outdated_lists: Option<([Term; 2], usize)>,
     /// Some shelf cannot tell for sure what cites that case by its parties.
@@ -52,7 +54,8 @@ impl SearchPlan {
         let is_former = shelves.iter().any(|shelf| shelf.is_former);
         let parts_at_unseen = shelves.iter().any(|shelf| shelf.parts_at_unseen);
         let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen).unwrap_or(&question.needs);
-        let doubts_phrase = is_former && asked.iter().any(|need| need.kind == Kind::FormerPair(None));
+        let untold = asked.iter().filter(|need| is_former && need.kind == Kind::FormerPair(None));
+        let doubts_phrase = untold.clone().any(|need| need.compound.is_none());
         let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
         let wanted = asked.iter().filter_map(in_format).collect_vec();
         let pages_of = |kind: Kind| {
@@ -74,6 +77,7 @@ impl SearchPlan {
             is_partial,
             not_understood,
             doubts_phrase,
+            doubted: untold.filter_map(|need| need.compound).collect(),
             outdated_lists,
             misses_citers,
             parties,
@@ -90,7 +94,10 @@ impl SearchPlan {
                 }
                 None if matches!(need.kind, Kind::Table(_)) || need.label.is_empty() => {}
                 None if crate::words::is_common(&need.label) || plan.left_out.contains(&need.label) => {}
-                None => plan.left_out.push(need.label.clone()),
+                None => {
+                    plan.left_out.push(need.label.clone());
+                    plan.doubted.extend(need.compound);
+                }
             }
         }
         plan.is_partial = plan.needs.len() < wanted.len();
@@ -100,8 +107,13 @@ impl SearchPlan {
         }
 
         // The blocks that are left go to the long lists in turn, and to those of words such as `the` last.
+        // A compound reads on in one list, unless another does: the time for ranking allows for each block once.
+        let leaders = plan.needs.iter().enumerate().filter(|(_, (need, _))| need.compound.is_some());
+        let leaders = leaders.unique_by(|(_, (need, _))| need.compound).unique_by(|(_, (need, _))| need.kind.term());
+        let leaders = leaders.map(|(at, _)| at).collect_vec();
         for is_common in [false, true] {
             let needs = plan.needs.iter().positions(|(need, _)| crate::words::is_common(&need.label) == is_common);
+            let needs = needs.filter(|at| plan.needs[*at].0.compound.is_none() || leaders.contains(at));
             let mut lists = needs.cartesian_product(0..plan.shelves.len()).collect_vec();
             for _ in 0..room {
                 lists.retain(|&(need, shelf)| {

@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 
-use crate::citations::{Citation, Cited, find_typed_citations};
-use crate::hashes::{Run, Term, former_pair};
+use crate::citations::{Citation, Cited, find_citations, find_typed_citations};
+use crate::compounds::{Piece, compounds};
+use crate::hashes::{self, Run, Term, former_pair};
 use crate::readings::Readings;
-use crate::words;
+use crate::{statutes, words};
 
 /// What is typed beyond this is left out.
 const MOST_CHARACTERS: usize = 1000;
@@ -40,6 +41,16 @@ pub(crate) struct Need {
     pub weight: u32,
     /// See [`Label::marks`].
     pub marks: u32,
+    /// The needs that share this are of [one typed word](crate::compounds), and count only together. It can do without
+    /// those that have no label.
+    pub compound: Option<u32>,
+}
+
+/// A need, after its order of importance.
+type Wish = (u8, Need);
+
+fn wish(order: u8, kind: Kind, label: impl Into<String>) -> Wish {
+    (order, Need { kind, label: label.into(), weight: 1, marks: 0, compound: None })
 }
 
 /// One of the keys by which [a device without a listing](crate::Source::labels) finds documents.
@@ -102,10 +113,10 @@ impl Question {
     /// Words, `"quoted phrases"` and citations.
     pub fn typed(text: &str) -> Self {
         if text.trim() == WITHOUT_TEXT {
-            return Self::of(vec![(0, Kind::Word(Term::without_text()), WITHOUT_TEXT.into())]);
+            return Self::of(vec![wish(0, Kind::Word(Term::without_text()), WITHOUT_TEXT)]);
         }
         if text.trim() == MACHINE_READ {
-            return Self::of(vec![(0, Kind::Word(Term::machine_read()), MACHINE_READ.into())]);
+            return Self::of(vec![wish(0, Kind::Word(Term::machine_read()), MACHINE_READ)]);
         }
         let end = text.char_indices().nth(MOST_CHARACTERS).map(|(end, _)| end);
         // Half a word is another word.
@@ -129,8 +140,8 @@ impl Question {
     /// The documents that cite the one of this name, by its parties or by any of these citations.
     pub fn citing<'a>(collection: u16, name: &str, citations: impl Iterator<Item = &'a str>) -> Self {
         let mut needs = vec![
-            (0, Kind::Word(Term::citing(collection, name)), name.into()),
-            (2, Kind::Perhaps(Term::perhaps_citing(collection, name)), name.into()),
+            wish(0, Kind::Word(Term::citing(collection, name)), name),
+            wish(2, Kind::Perhaps(Term::perhaps_citing(collection, name)), name),
         ];
         let mut not_understood = Vec::new();
         for citation in citations {
@@ -139,10 +150,10 @@ impl Question {
             for cited in &found {
                 for key in cited.citations().filter_map(Citation::key) {
                     if cited.is_in_table {
-                        needs.push((1, Kind::Perhaps(Term::citation(&key)), key));
+                        needs.push(wish(1, Kind::Perhaps(Term::citation(&key)), key));
                     } else {
-                        needs.push((1, Kind::Word(Term::citation(&key)), key.clone()));
-                        needs.push((3, Kind::Table(Term::table(&key)), key));
+                        needs.push(wish(1, Kind::Word(Term::citation(&key)), key.clone()));
+                        needs.push(wish(3, Kind::Table(Term::table(&key)), key));
                     }
                 }
             }
@@ -159,18 +170,19 @@ impl Question {
             label: String::new(),
             weight: 1,
             marks: labels.iter().filter(|other| other.key == *key).fold(0, |marks, other| marks | other.marks),
+            compound: None,
         };
         Self { needs: labels.iter().unique_by(|label| &label.key).map(need).collect(), ..Self::of(Vec::new()) }
     }
 
     /// Within an order of importance the longer words come first, as they tend to be the rarer.
-    fn of(mut all: Vec<(u8, Kind, String)>) -> Self {
-        all.sort_by_key(|(order, _, label)| (*order, Reverse(label.len())));
+    fn of(mut all: Vec<Wish>) -> Self {
+        all.sort_by_key(|(order, need)| (*order, Reverse(need.label.len())));
         let mut needs = Vec::<Need>::new();
-        for (_, kind, label) in all {
-            match needs.iter_mut().find(|need| need.kind == kind) {
+        for (_, new) in all {
+            match needs.iter_mut().find(|need| (need.kind, need.compound) == (new.kind, new.compound)) {
                 Some(need) => need.weight += 1,
-                None => needs.push(Need { kind, label, weight: 1, marks: 0 }),
+                None => needs.push(new),
             }
         }
         Self { needs, parted_needs: None, not_understood: Vec::new(), rest: None }
@@ -178,78 +190,132 @@ impl Question {
 }
 
 /// Adds the needs of the text within one pair of quotation marks, or between two, each with its order of importance.
-fn add_run(needs: &mut Vec<(u8, Kind, String)>, run: &str, is_quoted: bool) {
+fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
     let scored = if is_quoted { Kind::Quoted } else { Kind::Word };
     let mut known = Vec::new();
     for cited in find_typed_citations(run) {
         let Some((citation, key)) = cited.citation.as_ref().and_then(|it| Some((it, it.key()?))) else { continue };
-        needs.push((0, Kind::Case(Term::case(&key)), key.clone()));
+        needs.push(wish(0, Kind::Case(Term::case(&key)), key.clone()));
         // What only looks like a citation keeps its words. So does `10 or 20`.
         if citation.is_known()
             && !words::is_common(&cited.written.replace(|one: char| one.is_ascii_digit() || one == ' ', ""))
         {
-            needs.push((0, scored(Term::citation(&key)), key));
+            needs.push(wish(0, scored(Term::citation(&key)), key));
             known.push(cited.range.start..cited.pinned_end);
-        } else {
-            needs.push((3, Kind::Word(Term::citation(&key)), key));
+        } else if !run[cited.range.end..].chars().take_while(|it| !it.is_whitespace()).any(char::is_alphanumeric) {
+            // `9 NYCRR 2524.2` is not all of `9 NYCRR 2524`.
+            needs.push(wish(3, Kind::Word(Term::citation(&key)), key));
         }
+    }
+
+    // The name of a cited case is one word too, and its court and year belong to the citation.
+    let mut names = Vec::new();
+    for cited in if is_quoted || known.is_empty() { Vec::new() } else { find_citations(run) } {
+        let Some(range) = known.iter_mut().find(|range| range.start == cited.range.start) else { continue };
+        let after = run[range.end..].split_once(')').filter(|(inside, _)| inside.trim_start().starts_with('('));
+        range.end += after.filter(|_| cited.year.is_some()).map_or(0, |(inside, _)| inside.len());
+        names.extend(cited.parties.map(|parties| parties.range));
     }
 
     let written = words::split(run);
     let readings = Readings::new(&written);
-    let is_cited = |at: usize| known.iter().any(|range| range.contains(&written[at].range.start));
+    let sections = statutes::sections(&written, |at| readings.after(at));
     // A raised mark in a pasted passage is no word of it.
-    let words = readings.likeliest().filter(|(at, _)| !written[*at].is_raised);
-    let words = words.map(|(at, reading)| (!is_cited(at)).then_some((reading.text, written[at].before.contains('§'))));
-    for run in words.collect_vec().split(Option::is_none) {
-        let (run, are_sections): (Vec<&str>, Vec<bool>) = run.iter().flatten().map(|it| (&*it.0, it.1)).unzip();
-        // A phrase's runs tell more than its words, but they need one list to be asked about.
-        let leader = run.iter().position_max_by_key(|word| (!words::is_common(word), word.len()));
-        for (at, &word) in run.iter().enumerate() {
-            let stem = Term::stem(&words::stem(word));
-            if are_sections[at] && !is_quoted {
-                needs.push((3, Kind::Word(Term::section(word)), format!("§{word}")));
-                needs.push((4, Kind::Bare(stem), word.into()));
-            } else if is_quoted && leader == Some(at) {
-                needs.push((1, scored(stem), word.into()));
-            } else {
-                needs.push((if words::is_common(word) { 5 } else { 3 }, scored(stem), word.into()));
-            }
-        }
-        if is_quoted {
-            // Further on, the words before the number say what it is, with the sign or without.
-            if are_sections.first() == Some(&true) {
-                needs.push((2, Kind::Pair(Run::section(run[0]).hash()), format!("§{}", run[0])));
-                needs.push((2, Kind::FormerPair(None), String::new()));
-            }
-            if run.len() > 1 {
-                add_phrase(needs, &run);
-                add_former_phrase(needs, &run);
-            }
+    let pieces = readings.likeliest().filter(|(at, _)| !written[*at].is_raised).map(|(at, reading)| Piece {
+        text: reading.text,
+        written: [&written[at], &written[reading.last]],
+        is_section: if is_quoted { written[at].before.contains('§') } else { sections.contains(&at) },
+        is_in_capitals: run[written[at].range.clone()].bytes().all(|letter| letter.is_ascii_uppercase()),
+    });
+    let place = |piece: &Piece| {
+        [&known, &names].map(|ranges| ranges.iter().position(|range| range.contains(&piece.written[0].range.start)))
+    };
+    for pieces in pieces.collect_vec().chunk_by(|one, next| place(one) == place(next)) {
+        match place(&pieces[0]) {
+            [Some(_), _] => {}
+            _ if is_quoted => add_quoted(needs, pieces),
+            [_, Some(_)] => add_word(needs, run, pieces),
+            _ => compounds(pieces).into_iter().for_each(|compound| add_word(needs, run, compound)),
         }
     }
 }
 
-fn add_phrase(needs: &mut Vec<(u8, Kind, String)>, phrase: &[&str]) {
+fn stem(piece: &Piece) -> Term {
+    Term::stem(&words::stem(&piece.text))
+}
+
+fn order_of(piece: &Piece) -> u8 {
+    if words::is_common(&piece.text) { 5 } else { 3 }
+}
+
+/// A phrase's runs tell more than its words, but they need one list to be asked about.
+fn leader(pieces: &[Piece]) -> Option<usize> {
+    pieces.iter().position_max_by_key(|piece| (!words::is_common(&piece.text), piece.text.len()))
+}
+
+fn add_quoted(needs: &mut Vec<Wish>, pieces: &[Piece]) {
+    let (run, leader) = (pieces.iter().map(|piece| &*piece.text).collect_vec(), leader(pieces));
+    for (at, piece) in pieces.iter().enumerate() {
+        needs.push(wish(if leader == Some(at) { 1 } else { order_of(piece) }, Kind::Quoted(stem(piece)), run[at]));
+    }
+    // Further on, the words before the number say what it is, with the sign or without.
+    if pieces[0].is_section {
+        needs.push(wish(2, Kind::Pair(Run::section(run[0]).hash()), format!("§{}", run[0])));
+        needs.push(wish(2, Kind::FormerPair(None), ""));
+    }
+    if run.len() > 1 {
+        add_phrase(needs, &run);
+    }
+}
+
+/// Adds what is meant as one word of the `typed` text, of however many pieces.
+fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
+    let section = pieces.iter().position(|piece| piece.is_section);
+    let list = |piece: &Piece| Kind::Word(if piece.is_section { Term::section(&piece.text) } else { stem(piece) });
+    needs.extend(section.map(|at| wish(4, Kind::Bare(stem(&pieces[at])), &*pieces[at].text)));
+    let sign = if pieces[0].is_section { "§" } else { "" };
+    if let [word] = pieces {
+        return needs.push(wish(order_of(word), list(word), format!("{sign}{}", word.text)));
+    }
+
+    let (run, leader) = (pieces.iter().map(|piece| &*piece.text).collect_vec(), section.or(leader(pieces)));
+    let (first, last) = (pieces[0].written[0], pieces[pieces.len() - 1].written[1]);
+    let end = last.range.end + usize::from(last.before.ends_with('(') && last.gap.starts_with(')'));
+    let label = format!("{sign}{}", &typed[first.range.start..end]);
+    let mut own = Vec::new();
+    for (at, piece) in pieces.iter().enumerate() {
+        own.push(wish(if leader == Some(at) { 2 } else { 5 }, list(piece), ""));
+    }
+    add_phrase(&mut own, &run);
+    // What it cannot do without gets its blocks together, as one word does.
+    let compound = Some(hashes::print(label.to_lowercase().as_bytes()));
+    for (order, need) in own {
+        let (order, label) = if order == 2 { (3, label.clone()) } else { (order.max(5), String::new()) };
+        needs.push((order, Need { label, compound, ..need }));
+    }
+}
+
+fn add_phrase(needs: &mut Vec<Wish>, phrase: &[&str]) {
     let kind = |run: &[&str]| Kind::Pair(run[1..].iter().map(|it| Run::of(it)).fold(Run::of(run[0]), Run::and).hash());
     let length = phrase.len().min(Run::MOST_WORDS);
     for (at, run) in phrase.windows(length).enumerate() {
         // These have every join of the phrase. The others only make surer.
         let is_needed = at % (length - 1) == 0 || at + length == phrase.len();
-        needs.push(if is_needed { (2, kind(run), quoted(run)) } else { (4, kind(run), String::new()) });
+        needs.push(if is_needed { wish(2, kind(run), quoted(run)) } else { wish(4, kind(run), "") });
     }
     if phrase.len() == length && length > 2 {
-        needs.extend(phrase.windows(length - 1).map(|run| (6, kind(run), String::new())));
+        needs.extend(phrase.windows(length - 1).map(|run| wish(6, kind(run), "")));
     }
+    add_former_phrase(needs, phrase);
 }
 
-fn add_former_phrase(needs: &mut Vec<(u8, Kind, String)>, phrase: &[&str]) {
+fn add_former_phrase(needs: &mut Vec<Wish>, phrase: &[&str]) {
     let stems = phrase.iter().map(|word| words::stem(word)).collect_vec();
     for (from, to) in phrase.iter().positions(|word| !words::is_common(word)).tuple_windows() {
-        needs.push((2, Kind::FormerPair(former_pair(&stems[from..=to])), quoted(&phrase[from..=to])));
+        needs.push(wish(2, Kind::FormerPair(former_pair(&stems[from..=to])), quoted(&phrase[from..=to])));
     }
     if words::is_common(phrase[0]) || words::is_common(phrase[phrase.len() - 1]) {
-        needs.push((2, Kind::FormerPair(None), String::new()));
+        needs.push(wish(2, Kind::FormerPair(None), ""));
     }
 }
 

@@ -15,6 +15,8 @@ use crate::question::{Kind, Need, Question};
 
 /// So many neighbouring numbers are tallied at a time, which keeps the tallies in the processor's cache.
 const WINDOW: u64 = 4096;
+/// A word's pieces that stand apart count only enough to put the near misses in order.
+const WORTH_APART: f64 = 0.001;
 
 /// What a search's blocks came to.
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub struct Found {
 pub enum Doubt {
     /// What it cites fits this case, but may be another of that name and year, or on that page of a table.
     Namesake,
-    /// It has the words of a phrase, but no reading of it has them in a row. A mark or a footnote may still be all that
+    /// It has the words of a phrase or the pieces of a word, but no reading of it has them in a row. A mark or a footnote may still be all that
     /// parts them. Or it has a section's number, but not as that of a section.
     Apart,
 }
@@ -73,6 +75,13 @@ struct Tally {
     doubt: Option<Doubt>,
     marks: u32,
     identity: Option<Identity>,
+}
+
+/// A document that has all the pieces of [a typed word](crate::compounds).
+struct Candidate {
+    number: u64,
+    score: f64,
+    is_in_a_row: bool,
 }
 
 /// The opened pages of one shelf, by their numbers.
@@ -110,17 +119,81 @@ impl SearchPlan {
 
         let of_pairs = self.needs.iter().filter(|(need, _)| matches!(need.kind, Kind::Pair(_)));
         let mut of_pairs = of_pairs.flat_map(|(_, wanted)| wanted.iter().zip(&pages).map(|(page, all)| &all[&page[0]]));
-        let is_cut_short = self.misses_citers
-            || lists.iter().flatten().any(|pieces| is_cut(pieces))
+        let of_words = self.needs.iter().zip(&lists).filter(|((need, _), _)| need.compound.is_none());
+        let mut is_cut_short = self.misses_citers
+            || of_words.flat_map(|(_, lists)| lists).any(|pieces| is_cut(pieces))
             || of_pairs.any(|page| pairs::is_crowded(page));
+
+        let mut candidates = Vec::from_iter(pages.iter().map(|_| Vec::new()));
+        let compounds = self.needs.iter().map(|(need, _)| need).filter(|need| need.compound.is_some());
+        for first in compounds.unique_by(|need| need.compound) {
+            let on_shelf = |(at, pages)| self.candidates(first.compound, at, pages, &lists, &mut is_cut_short);
+            let mut own = pages.iter().enumerate().map(on_shelf).collect_vec();
+            let rarity = self.rarity_of(own.iter().flatten().filter(|it| it.is_in_a_row).count() as f64);
+            for it in own.iter_mut().flatten() {
+                it.score *= if it.is_in_a_row { f64::from(first.weight) * rarity } else { WORTH_APART };
+            }
+            candidates.iter_mut().zip(own).for_each(|(all, own)| all.push(own));
+        }
         let mut found = Vec::new();
-        pages.iter().enumerate().for_each(|(at, pages)| self.rank_shelf(at, pages, &lists, &mut found));
+        for (at, pages) in pages.iter().enumerate() {
+            self.rank_shelf(at, pages, &lists, &candidates[at], &mut found);
+        }
         Ok(Ranking { found, is_cut_short })
     }
 
-    fn rank_shelf(&self, at: usize, pages: &Pages, lists: &[Vec<Vec<List>>], found: &mut Vec<Found>) {
+    /// Those of one shelf, by number. Each scores as its least frequent piece does, since it has the whole no more often.
+    fn candidates(
+        &self,
+        compound: Option<u32>,
+        at: usize,
+        pages: &Pages,
+        lists: &[Vec<Vec<List>>],
+        is_cut_short: &mut bool,
+    ) -> Vec<Candidate> {
+        let (mut pairs, mut own) = (Vec::new(), Vec::new());
+        for ((need, wanted), lists) in self.needs.iter().zip(lists).filter(|((need, _), _)| need.compound == compound) {
+            match need.kind {
+                Kind::Pair(pair) => pairs.push((pair, &pages[&wanted[at][0]])),
+                _ => own.push(&lists[at]),
+            }
+        }
+        // A list that was cut short cannot show that a document lacks its piece.
+        if own.iter().all(|pieces| is_cut(pieces)) {
+            *is_cut_short |= !own.is_empty();
+            own.truncate(1);
+        } else {
+            own.retain(|pieces| !is_cut(pieces));
+        }
+        let mut own =
+            own.iter().map(|pieces| pieces.iter().map(List::postings).kmerge_by(|one, other| one.0 < other.0));
+        let (first, mut others) = (own.next(), own.map(Iterator::peekable).collect_vec());
+        let is_sure = !self.doubted.iter().any(|&doubted| Some(doubted) == compound);
+        let candidate = |(number, mut score): (u64, f64)| {
+            for postings in &mut others {
+                while postings.next_if(|other| other.0 < number).is_some() {}
+                score = score.min(postings.next_if(|other| other.0 == number)?.1);
+            }
+            Some(Candidate { number, score, is_in_a_row: is_sure && self.has_pairs(at, &pairs, number) })
+        };
+        first.into_iter().flatten().filter_map(candidate).collect()
+    }
+
+    fn has_pairs(&self, at: usize, pairs: &[(u32, &Vec<u8>)], number: u64) -> bool {
+        let shelf = &self.shelves[at];
+        pairs.iter().all(|(pair, page)| pairs::may_hold(shelf.filter(page, number), *pair, number, shelf.is_former))
+    }
+
+    fn rank_shelf(
+        &self,
+        at: usize,
+        pages: &Pages,
+        lists: &[Vec<Vec<List>>],
+        candidates: &[Vec<Candidate>],
+        found: &mut Vec<Found>,
+    ) {
         let (mut required, mut rests, mut pairs, mut readers) = (0, 0.0, Vec::new(), Vec::new());
-        for ((need, wanted), lists) in self.needs.iter().zip(lists) {
+        for ((need, wanted), lists) in self.needs.iter().zip(lists).filter(|((need, _), _)| need.compound.is_none()) {
             if let Kind::Pair(pair) = need.kind {
                 pairs.push((pair, &pages[&wanted[at][0]]));
             }
@@ -138,15 +211,12 @@ impl SearchPlan {
             readers.extend(pieces.iter().map(|piece| (piece.postings().peekable(), add)));
         }
 
-        let (shelf, counts) = (&self.shelves[at], self.counts(at));
+        let counts = self.counts(at);
         let judge = |number, tally: Tally| {
-            let has_pair = |(pair, page): &(u32, &Vec<u8>)| {
-                pairs::may_hold(shelf.filter(page, number), *pair, number, shelf.is_former)
-            };
             let doubt = if tally.identity.is_some() {
                 None
             } else if tally.listed > 0 && tally.required == required {
-                (self.doubts_phrase || !pairs.iter().all(has_pair)).then_some(Doubt::Apart)
+                (self.doubts_phrase || !self.has_pairs(at, &pairs, number)).then_some(Doubt::Apart)
             } else {
                 Some(tally.doubt.filter(|_| tally.required == required)?)
             };
@@ -156,13 +226,25 @@ impl SearchPlan {
         };
 
         let mut tallies = vec![Tally::default(); WINDOW as usize];
-        while let Some(first) = readers.iter_mut().filter_map(|(postings, _)| Some(postings.peek()?.0)).min() {
+        let mut candidates = candidates.iter().map(|of_one| of_one.iter().peekable()).collect_vec();
+        loop {
+            let next = readers.iter_mut().filter_map(|(postings, _)| Some(postings.peek()?.0));
+            let next = next.chain(candidates.iter_mut().filter_map(|of_one| Some(of_one.peek()?.number)));
+            let Some(first) = next.min() else { break };
             let mut touched = [0_u64; WINDOW as usize / 64];
+            let mut touch = |number: u64| {
+                let place = (number - first) as usize;
+                touched[place / 64] |= 1 << (place % 64);
+                place
+            };
             for (postings, add) in &mut readers {
                 while let Some((number, score)) = postings.next_if(|&(number, _)| number - first < WINDOW) {
-                    let place = (number - first) as usize;
-                    touched[place / 64] |= 1 << (place % 64);
-                    add(&mut tallies[place], number, score);
+                    add(&mut tallies[touch(number)], number, score);
+                }
+            }
+            for of_one in &mut candidates {
+                while let Some(candidate) = of_one.next_if(|it| it.number - first < WINDOW) {
+                    tallies[touch(candidate.number)].add_candidate(candidate);
                 }
             }
             for (word, mut bits) in touched.into_iter().enumerate() {
@@ -184,7 +266,7 @@ impl SearchPlan {
         let page = Waiting::new(term, (0..POSTINGS).map(posting), usize::MAX, POSTINGS).encode(6, usize::MAX).0;
         move || {
             let mut found = Vec::new();
-            plan.rank_shelf(0, &Pages::new(), &[vec![Vec::from_iter(lists::find(&page, term))]], &mut found);
+            plan.rank_shelf(0, &Pages::new(), &[vec![Vec::from_iter(lists::find(&page, term))]], &[], &mut found);
             std::hint::black_box(found.into_iter().min_by(Found::best_first));
         }
     }
@@ -202,11 +284,15 @@ impl SearchPlan {
         move |number| outdated.iter().all(|numbers| numbers.binary_search(number).is_err())
     }
 
-    /// BM25's inverse document frequency.
     fn rarity(&self, lists: &[Vec<List>]) -> f64 {
-        let all = self.sum(|shelf| shelf.with_words) as f64;
         let counts = lists.iter().filter_map(|pieces| pieces.first()).map(|list| f64::from(list.heading.documents));
-        let with_term = counts.sum::<f64>().min(all);
+        self.rarity_of(counts.sum())
+    }
+
+    /// BM25's inverse document frequency, of what so many documents have.
+    fn rarity_of(&self, documents: f64) -> f64 {
+        let all = self.sum(|shelf| shelf.with_words) as f64;
+        let with_term = documents.min(all);
         (1.0 + (all - with_term + 0.5) / (with_term + 0.5)).ln()
     }
 }
@@ -216,6 +302,15 @@ fn is_cut(pieces: &[List]) -> bool {
 }
 
 impl Tally {
+    fn add_candidate(&mut self, candidate: &Candidate) {
+        self.score += candidate.score;
+        if candidate.is_in_a_row {
+            self.listed = self.listed.saturating_add(1);
+        } else {
+            self.doubt = Some(Doubt::Apart);
+        }
+    }
+
     /// For being in a list with this `score`, which is worth `gain`.
     fn add(&mut self, need: &Need, score: f64, gain: f64, is_required: bool) {
         self.marks |= need.marks;

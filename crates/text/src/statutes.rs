@@ -5,7 +5,7 @@ use crate::words::Word;
 /// As in `U. S. C. A.` and `Code of Federal Regulations`.
 const MOST_WORDS: usize = 4;
 const MOST_IN_A_LIST: usize = 24;
-const SECTION: [&str; 5] = ["section", "sections", "sec", "secs", "ss"];
+pub const SECTION: [&str; 5] = ["section", "sections", "sec", "secs", "ss"];
 
 /// Each code's spellings, with their letters run together. The first stands for all.
 const CODES: [&[&str]; 2] = [

@@ -35,6 +35,7 @@ fn up_indexes_what_is_put_and_a_search_finds_words_phrases_citations_and_scans()
 
     assert_eq!(found("bargains pleas"), ["lafler.txt", "brief.pdf"]);
     assert_eq!(found("\"plea bargain\""), ["lafler.txt"]);
+    assert_eq!(found("plea-bargain"), ["lafler.txt"]);
     assert_eq!(found("deportation"), ["brief.pdf"]);
     assert_eq!(search(&["--text", "plea", "--year", "2012", "--court", "supreme"]).lines(), ["lafler.txt"]);
     assert!(search(&["--text", "plea", "--court", "Ohio"]).lines().is_empty());

@@ -1,0 +1,32 @@
+# What is typed as one word
+
+**The problem.** The index cuts words at every sign, and so did a question. A document needs only one word, so `§2254(d)(1)` matched whatever has a `1`.
+A review made within the project found it "in the text of" 193 of 193 rulings, of which 13 have it.
+
+| Option | Why, or why not |
+| --- | --- |
+| Treat such a word as quoted | The counts are right. But a quoted phrase is required, so `post-conviction habeas` would lose every ruling that has only `habeas`. Not built. |
+| Index whole compounds | It needs a new index, and a choice among their spellings at the ends of lines. Not built. |
+| **Ask the runs, for each compound apart** | Chosen. Its lists are intersected and held against its runs, which gives one more list to rank by. It takes one list and one page of pairs for up to four pieces, within the same 16 blocks. |
+
+A compound that got no block for one of its runs gives only near misses, and is named as left out. Scoring by the pieces' own rarities would give `12(b)(6)` no weight, so the rarity is that of its matches.
+
+Where a compound begins is a guess only if it has spaces (`compounds.rs`): a number takes the abbreviations and the words such as `Rule` before it. `ERISA § 502` stays two words, since `AEDPA §2254` usually is.
+
+**Against a scan** of 180 opinions of the Supreme Court with a regular expression for each, by the example `ranked`. In 38 questions no document that the scan found was missed.
+
+| Typed | Matches | The scan | The others have |
+| --- | --- | --- | --- |
+| `§2254(d)(1)` | 12 | 12 | |
+| `§1437f(o)` | 0 | 0 | |
+| `10b-5` | 3 | 3 | |
+| `42 U.S.C. § 1983` | 23 | 23 | |
+| `Title VII` | 8 | 8 | |
+| `28 U.S.C. § 2254(d)` | 16 | 15 | It, across a page's end |
+| `post-conviction` | 5 | 3 | `post`, a line's end, `conviction` |
+| `third-party` | 19 | 11 | `third party` |
+| `$75,000` | 6 | 5 | `75,000 new inmates` |
+| `$5,000` | 9 | 6 | `$5,000,000`, `5,000 times` |
+| `$500` | 56 | 7 | `500 U. S. 20` |
+
+**What is left.** Sums. The index holds no `$`, and does not know where a number ends, so no question can tell these apart. `sums_are_told_from_other_numbers` is expected to fail until it has a term for each sum, as it has for each section.
