@@ -46,6 +46,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [reading-from-28](decisions/reading-from-28.md) | How does a read complete when 6 servers return empty and 6 others go? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [long-documents](decisions/long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
+| [the-version-last-opened](decisions/the-version-last-opened.md) | How does the page keep a clerk from replacing a colleague's work with an edit of an older copy, without telling what she opened? |
 | [one-typed-word](decisions/one-typed-word.md) | How is `§2254(d)(1)` or `post-conviction` matched as one word, on an index that has only its pieces? |
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |

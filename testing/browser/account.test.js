@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { assertAccessible, click, fill, linger, open, sees, signInAs, texts, until } from "./support/browser.js";
+import { holdFiles } from "./support/clerk.js";
 import { RULINGS, TEXT } from "./support/documents.js";
 import { TestProvider } from "./support/provider.js";
 import { suite } from "./support/suite.js";
@@ -176,6 +177,26 @@ test("signing out lets the uploads that are under way finish", async () => {
   await sees(reader, "#count", "in the library");
   await fill(reader, "#query", "parting");
   await sees(reader, "#count", "9 documents found");
+});
+
+test("a change that is refused in another view is told of at signing out, and at the next sign-in", async () => {
+  const page = await signIn("clara");
+  await sees(page, "#count", "in the library");
+  const release = await holdFiles(page);
+  await page.evaluate(() => {
+    const chosen = new DataTransfer();
+    chosen.items.add(new File([], "empty.pdf"));
+    Object.assign(document.getElementById("files"), { files: chosen.files }).dispatchEvent(new Event("change"));
+  });
+  await click(page, "Library");
+  await release();
+  await sees(page, "#refused", "1 change of yours");
+  await click(page, "Sign out");
+  await sees(page, "#abandoned", "ended with 1 change not acknowledged");
+  await page.reload();
+  await signInAs(page, "clara");
+  await sees(page, "#write-tab");
+  await sees(page, "#abandoned", "ended with 1 change not acknowledged");
 });
 
 test("signing out clears the screen before the provider has answered, and an upload that hangs can be stopped", async () => {

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertAccessible, click, fill, sees, texts } from "./support/browser.js";
-import { choose, clerk, colleague, find } from "./support/clerk.js";
+import { assertAccessible, click, fill, open, sees, texts } from "./support/browser.js";
+import { choose, clerk, colleague, find, holdFiles } from "./support/clerk.js";
 import { suite } from "./support/suite.js";
 
 const { library, proxy, enter } = await suite({}, ["--settling-ms", "0"]);
@@ -52,6 +52,140 @@ test("a row that looks the same after a refresh does not replace or delete a col
   await click(page, "Delete it");
   await click(page, "Delete");
   await sees(page, "#writes li", "Deleted. Acknowledged");
+});
+
+/** Opens a document in the Library. Its list may be older than the text that is `shown`. */
+async function read(page, name, shown) {
+  await click(page, "Library");
+  await open(page, name);
+  await sees(page, ".sheet", shown);
+}
+
+/** With a list that is as new as the library. */
+async function findAfresh(page, name) {
+  await dan.put(`${name}-sign`, `${Math.random()}`, { title: `Sign ${++signs}.` });
+  await click(page, "Status");
+  await click(page, "Add or delete");
+  await find(page, name);
+  await sees(page, "#changeable", `Sign ${signs}.`);
+  await find(page, name);
+}
+let signs = 0;
+const newest = (page, outcome) => sees(page, "#writes li:first-child", outcome);
+
+test("a colleague's version is not replaced, deleted or renamed by whoever last opened an earlier one", async () => {
+  await dan.put("offer.txt", "the first");
+  const page = await claraFinds("offer.txt");
+  await read(page, "offer.txt", "the first");
+  await dan.put("offer.txt", "Dan's own");
+  await findAfresh(page, "offer");
+  const [hers, refused] = [file("offer.txt", "Clara's"), "has been changed since you looked at it in the Library"];
+  const changes = [
+    () => replace(page, "offer.txt", hers),
+    () => replace(page, "offer.txt", file("offer.html", "<p>Clara's")),
+    () => click(page, "Delete offer.txt").then(() => click(page, "Delete", "#confirm button")),
+  ];
+  const sent = await proxy.during(async () => {
+    for (const [at, change] of changes.entries()) {
+      await change();
+      await sees(page, "#batch-count", `${at + 1} to look at`);
+      await newest(page, refused);
+    }
+  });
+  assert.deepEqual(sent.filter(({ kind }) => kind === "Write"), []);
+  await choose(page, "Choose files", [hers]);
+  await newest(page, "this name is taken");
+  await click(page, "Replace it", "#writes li:first-child button");
+  await newest(page, refused);
+  assert.deepEqual([await dan.get("offer.txt"), await dan.get("offer.html")], ["Dan's own", null]);
+
+  // Neither what she has now read nor her own changes stand in her way.
+  await read(page, "offer.txt", "Dan's own");
+  await click(page, "Add or delete");
+  await correct(page, "offer.txt", { title: "Offer" });
+  await click(page, "Save", "#correcting button");
+  await newest(page, "Corrected. Acknowledged");
+  for (const [at, text] of ["Clara's", "Clara's second"].entries()) {
+    await replace(page, "offer.txt", file(`offer-${at}.txt`, text));
+    await sees(page, "#batch-count", `${at + 2} of ${at + 6} changes acknowledged`);
+    assert.equal(await dan.get("offer.txt"), text);
+  }
+});
+
+test("that holds after a reload, and in another tab for a saved copy, though the device keeps only a snapshot's number", async () => {
+  for (const name of ["terms.txt", "rider.txt", "annex.txt"]) await dan.put(name, "the first");
+  const page = await claraFinds("annex.txt");
+  await read(page, "terms.txt", "the first");
+  await dan.put("terms.txt", "Dan's own");
+  await read(page, "rider.txt", "the first");
+  await sees(page, "#details", "rider.txt");
+  await page.evaluate(() => void (HTMLAnchorElement.prototype.click = () => {}));
+  await click(page, "Save");
+  await dan.put("rider.txt", "Dan's own");
+  const kept = await page.evaluate(() => [sessionStorage, localStorage].flatMap(Object.entries));
+  assert.match(kept.filter(([key]) => !key.includes("credential")).join(";"), /^lanternfold opened \d+,\d+;lanternfold opened \d+,\d+$/);
+
+  for (const name of ["terms.txt", "rider.txt"]) {
+    // The second time it has only what a new tab would.
+    if (name === "rider.txt") await page.evaluate(() => sessionStorage.clear());
+    await page.goto("about:blank");
+    await page.goto(library.page("writer"));
+    await findAfresh(page, name.slice(0, 5));
+    await replace(page, name, file("mine.txt", "Clara's"));
+    await newest(page, "changed since you looked, if you opened or saved it before this page was loaded");
+    assert.equal(await dan.get(name), "Dan's own");
+  }
+  await click(page, "Replace it");
+  await newest(page, "Replaced. Acknowledged");
+  await find(page, "annex");
+  await replace(page, "annex.txt", file("mine.txt", "Clara's"));
+  await sees(page, "#batch-count", "2 of 2 changes acknowledged");
+});
+
+test("Back to the form does not make a colleague's file one that she has seen", async () => {
+  await dan.put("writ.txt", "the first");
+  const page = await claraFinds("writ.txt");
+  await correct(page, "writ.txt", { title: "Hers" });
+  await dan.put("writ.txt", "Dan's longer one");
+  await click(page, "Save");
+  await newest(page, "The file itself is new.");
+  await click(page, "Back to the form");
+  await click(page, "Save");
+  await newest(page, "Corrected. Acknowledged");
+  await replace(page, "writ.txt", file("mine.txt", "Clara's"));
+  await newest(page, "Not stored: it has been changed since you looked");
+  assert.equal(await dan.get("writ.txt"), "Dan's longer one");
+});
+
+test("a refusal is told in another view, and in the next visit until a writer has been there", async () => {
+  await dan.put("elsewhere.txt", "the first");
+  const page = await claraFinds("elsewhere.txt");
+  const release = await holdFiles(page);
+  await replace(page, "elsewhere.txt", file("mine.txt", "Clara's"));
+  await click(page, "Library");
+  await dan.put("elsewhere.txt", "Dan's own");
+  await release();
+  await sees(page, "#refused", "1 change of yours was not acknowledged");
+  await assertAccessible(page);
+  await click(page, "See why");
+  await newest(page, "changed since you looked");
+  assert.deepEqual(await texts(page, "#refused"), []);
+  for (const [role, notices] of [["reader", [true]], ["writer", [true]], ["writer", []]]) {
+    await page.goto("about:blank");
+    await page.goto(library.page(role));
+    await sees(page, "#health", "shares up");
+    assert.deepEqual((await texts(page, "#abandoned")).map((text) => text.includes("1 change not")), notices);
+  }
+});
+
+test("a file that was kept beside another is recognised when it is added again", async () => {
+  await dan.put("twin.txt", "Dan's own");
+  const [page, path] = [await claraFinds("twin.txt"), file("twin.txt", "Clara's")];
+  await choose(page, "Choose files", [path]);
+  await click(page, "Keep both");
+  await newest(page, /twin \(2\)\.txt.*Added/);
+  await choose(page, "Choose files", [path]);
+  await newest(page, /twin \(2\)\.txt.*Already there/);
 });
 
 test("Back to the form keeps what a colleague has saved beside what was typed", async () => {

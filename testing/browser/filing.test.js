@@ -1,10 +1,11 @@
 // A clerk who writes in two collections and in everybody's. Nothing of one gets into another.
 
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import { createPrivateKey } from "node:crypto";
+import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, sees, settled, texts, until } from "./support/browser.js";
+import { assertAccessible, click, fill, lists, sees, settled, texts, until } from "./support/browser.js";
 import { choose, clerk, colleague, find, holdFiles } from "./support/clerk.js";
 import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
@@ -80,6 +81,35 @@ test("a writer who is in no collection, or no longer, is told that everybody wil
   assert.equal(await dan.get("privileged.txt"), null);
   await page.evaluate(() => void (location.hash = "#document=advice.txt&collection=Housing"));
   await sees(page, ".notice", "You are not a member of Housing");
+});
+
+test("answering where a file goes does not make a colleague's version one that she has seen", async () => {
+  await dan.put("roster.txt", "the first");
+  const page = await filingIn();
+  await find(page, "roster");
+  await sees(page, "#changeable", "roster.txt");
+  await dan.put("roster.txt", "Dan's own");
+  await choose(page, "Choose files", [file("roster-2.txt", "Another.")]);
+  await sees(page, "#placing");
+  await page.select("#placing-collection", "");
+  await click(page, "Add to Everybody’s");
+  await sees(page, "#changeable", "roster-2.txt");
+  await click(page, "Delete roster.txt");
+  await click(page, "Delete", "#confirm button");
+  await sees(page, "#writes li", "Not deleted: it has been changed since you looked");
+  assert.equal(await dan.get("roster.txt"), "Dan's own");
+});
+
+test("everybody's document is not replaced before a collection has been chosen", async () => {
+  const page = await filingIn();
+  await find(page, "advice");
+  await choose(page, "Replace advice.txt", [file("privileged.txt", "Settle.")]);
+  await sees(page, "#placing");
+  await page.select("#placing-collection", "Housing");
+  await click(page, "Add to Housing");
+  await sees(page, "#writes li", "Not replaced: that one is in Everybody’s");
+  await sees(page, "#changeable", "advice.txt in Housing");
+  assert.deepEqual([await dan.get("advice.txt"), await dan.get("advice.txt", HOUSING)], ["Everybody's advice.", "Housing's advice."]);
 });
 
 test("a name that is taken is not replaced unasked, although another collection is chosen while it is looked up", async () => {
@@ -199,4 +229,20 @@ test("an export's history and collections are left out when the rest of it is ad
 test("only the help of a command that takes a collection offers one", async () => {
   const offers = async (...command) => (await run(process.env.LANTERNFOLD, [...command, "--help"])).stdout.includes("--collection <");
   assert.deepEqual([await offers("put"), await offers("open"), await offers("tenant", "sign")], [true, false, false]);
+});
+
+test("a member who is removed is not told that files go there, and still finds what is new for everybody", async () => {
+  const [page, tenant] = [await filingIn("Family"), join(library.dir, "tenant")];
+  cpSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
+  for (const name of ["roster", "published/roster-1"]) cpSync(join(library.home, "nodes/relay-00/roster"), join(tenant, name));
+  const [, seed] = /secret.key = "(\w+)"/.exec(readFileSync(join(library.home, "writer-Family.toml"), "utf8"));
+  const secret = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${seed}`, "hex"), format: "der", type: "pkcs8" });
+  const key = Buffer.from(secret.export({ format: "jwk" }).x, "base64url").toString("hex");
+  await run(process.env.LANTERNFOLD, ["tenant", "--dir", tenant, "collection", "remove", "Family", key, "--profile", join(library.home, "admin.toml"), "--state", join(library.dir, "admin")]);
+  await library.put("public-ruling.txt", "For everybody.");
+  await click(page, "Status");
+  await click(page, "Add or delete");
+  await sees(page, "#audience", "No file can be added to Family");
+  await click(page, "Library");
+  await lists(page, "public-ruling", "public-ruling.txt");
 });

@@ -133,6 +133,24 @@ test("a document that the index does not have yet is recognised, and replaced on
   await sees(page, "#writes li", "Deleted. Acknowledged");
 });
 
+test("a colleague's version is not deleted by whoever last opened an earlier one", async () => {
+  await library.put("offer.txt", "the first");
+  const page = await enter(library.page("writer"), { isNew: true });
+  await settled(page);
+  for (const [shown, outcome] of [["the first", "changed since you looked at it in the Library"], ["the other", "Deleted. Acknowledged"]]) {
+    await page.evaluate(() => void (location.hash = "#document=offer.txt"));
+    await sees(page, ".sheet", shown);
+    if (shown === "the first") await library.put("offer.txt", "the other").then(() => library.index());
+    await click(page, "Add or delete");
+    await find(page, "offer.txt");
+    await page.focus("#change-query");
+    await page.keyboard.press("Enter");
+    await click(page, "Delete offer.txt");
+    await click(page, "Delete", "#confirm button");
+    await sees(page, "#writes li", outcome);
+  }
+});
+
 test("a search for a cited case, or for a document to change, says that new documents were not searched", async () => {
   await library.put("unindexed.txt", "Stored since the index was made.");
   const page = await enter(library.page("writer"), { isNew: true });

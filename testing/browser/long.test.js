@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, lists, open, sees, settled, texts } from "./support/browser.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
+import { spoilIf } from "./support/openings.js";
 import { suite } from "./support/suite.js";
 
 const documents = {
@@ -30,6 +31,26 @@ test("a long PDF opens as its text with one retrieval, and its original, 16, com
   assert.equal(await retrievalsDuring(answer("Cancel")), 0);
   assert.equal(await retrievalsDuring(answer("Get the original")), 1 + 16);
   assert.deepEqual(await texts(page, "#as-text, #print-label, #save-label"), ["Print", "Save"]);
+});
+
+test("an original that is not fetched leaves its text on the desk, and says why", async () => {
+  await library.put("birch.pdf", lengthened(lengthened(lengthened(rulingPdf("Birch v. Orchard County", "22-302")))));
+  const page = await enter(library.page("reader"), { isNew: true, isPatient: true });
+  await open(page, "birch");
+  for (const [slots, why] of [["4", "longer than the size that you asked for"], ["16", "failed verification"]]) {
+    await click(page, "Get the original…");
+    await sees(page, "#confirm select");
+    await page.select("#confirm select", slots);
+    proxy.meddle = spoilIf(slots === "16");
+    await click(page, "Get the original", "#confirm button");
+    await sees(page, "#caution", new RegExp(`The original was not fetched.*${why}`));
+    await sees(page, ".sheet", "Orchard County");
+  }
+  proxy.meddle = undefined;
+  await click(page, "Get the original…");
+  await click(page, "Get the original", "#confirm button");
+  await sees(page, ".textLayer", "Orchard County");
+  assert.deepEqual(await texts(page, "#caution"), []);
 });
 
 test("a long document without a text is one retrieval too, and then waits for a person", async () => {

@@ -282,3 +282,26 @@ test("a case that the library does not know by the typed citation says so, in th
   await open(page, "Reyes v. Alder, No. 20-418");
   await until(async () => (await texts(page, "#unconfirmed, #result-0 .near")).length === 0);
 });
+
+test("turning a phone keeps the page of a reflowed text, in the Library or in another view", async () => {
+  await library.put("turning.txt", Array.from({ length: 40 }, (_, at) => `Leaf ${at + 1}. ${"The tenant paid her rent. ".repeat(90)}`).join("\f"));
+  const page = await enter(library.page("reader"), { isNew: true });
+  const [upright, turned] = [{ width: 360, height: 740 }, { width: 740, height: 360 }];
+  await page.setViewport(upright);
+  await open(page, "turning.txt");
+  await sees(page, ".reflowed", "Leaf 1.");
+  await fill(page, "#page", "15");
+  await page.keyboard.press("Enter");
+  const atTop = () => page.$$eval(".sheet", (all) => all.find((it) => it.offsetTop + it.offsetHeight > document.getElementById("sheets").scrollTop + 16).dataset.page);
+  const frames = () => page.evaluate(() => new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn))));
+  await until(async () => (await atTop()) === "15");
+  for (const [viewport, isAway] of [[turned], [upright], [turned, true]]) {
+    await frames();
+    if (isAway) await page.$eval("[data-view=status]", (tab) => tab.click());
+    await page.setViewport(viewport);
+    await until(() => page.evaluate((width) => innerWidth === width, viewport.width));
+    if (isAway) await page.$eval("[data-view=read]", (tab) => tab.click());
+    await frames();
+    assert.deepEqual([await atTop(), await value(page, "#page")], ["15", "15"]);
+  }
+});

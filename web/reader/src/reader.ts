@@ -281,6 +281,14 @@ export class Reader {
   }
 
   /**
+   * The snapshots after `from`, and up to `to`, in which a document was stored or described. It sends nothing, and gives
+   * `undefined` if this reader has not taken in all of their commits.
+   */
+  writtenBetween(name: string, from: number, to: number, collection = this.#collection): number[] | undefined {
+    return this.#recent.writtenBetween(name.normalize(), from, to, collection);
+  }
+
+  /**
    * Searches the documents' text privately: peers see that a search was made, and nothing of its subject. Documents that
    * `listing` lacks are left out, so keep it current. The promise settles at a moment that was set before ranking began.
    * `filter` is asked about every document of the listing. A large library needs no listing, so there `Listing.empty` will do,

@@ -69,6 +69,17 @@ export class RecentCommits {
     return source === "listing" || source?.isText;
   }
 
+  /** The snapshots after `from`, and up to `to`, that changed a name. It is `undefined` if one of them is missing. */
+  writtenBetween(name: string, from: number, to: number, collection: Title = null): number[] | undefined {
+    const written = [];
+    for (let number = from + 1; number <= to; number++) {
+      const changes = this.#changes(number, collection);
+      if (!changes) return;
+      if (changes.has(name)) written.push(number);
+    }
+    return written;
+  }
+
   /** What speaks for a name as it is in `snapshot`, if anything does. */
   #sourceOf(name: string, collection: Title, snapshot: number, listed?: ListedAt): Change | "listing" | undefined {
     // A listing from before a librarian was revoked may be a thief's, whatever its number.

@@ -35,6 +35,14 @@ test("a listed text is one for as long as no other upload has taken its name, an
   );
 });
 
+test("the snapshots that wrote a name are known exactly, or not at all", () => {
+  const recent = new RecentCommits(({ snapshot }) => [{ name: `${snapshot % 2}`, isText: false, details: {} }]);
+  for (const snapshot of [2, 3, 4, 5, 7]) recent.note({ snapshot, sealed });
+  const between = (from: number, to: number) => recent.writtenBetween("0", from, to);
+  assert.deepEqual([between(1, 5), between(2, 4), between(4, 5), between(9, 5)], [[2, 4], [4], [], []]);
+  assert.deepEqual([between(0, 3), between(4, 7)], [undefined, undefined]);
+});
+
 test("a commit is opened only for the collection that is asked about, and says nothing while its key is lacking", () => {
   const opened: (string | null)[] = [];
   const recent = new RecentCommits((_, collection) => (opened.push(collection) > 1 ? [] : undefined));

@@ -4,7 +4,9 @@ import { byId, input, setText } from "./dom.ts";
 import type { Library } from "./library.ts";
 import type { Collection, Place } from "./search/index.ts";
 
-export const titleOf = (collection: Collection) => collection ?? "Everybody’s";
+/** A tenant may have given a collection the same title. */
+export const titleOf = (collection: Collection) =>
+  /^everybody\W?s$/i.test(collection ?? "") ? `${collection} (members only)` : (collection ?? "Everybody’s");
 
 /** Who can read it. */
 export const readersOf = (collection: Collection) => (collection ? `the members of ${collection}` : "every reader");
@@ -16,7 +18,7 @@ export const whereIs = ({ collection }: Pick<Place, "collection">, library: Libr
 export async function chooseCollection(library: Library, collection: Collection) {
   byId<HTMLSelectElement>("collection").value = collection ?? "";
   await library.choose(collection);
-  for (const id of ["query", "change-query"]) input(id).dispatchEvent(new Event("input", { bubbles: true }));
+  input("query").dispatchEvent(new Event("input", { bubbles: true }));
 }
 
 export function startCollections(library: Library) {

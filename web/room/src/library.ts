@@ -104,6 +104,8 @@ export class Library {
   #fetched?: number;
   /** Whether the catalog has been given a collection to open, which takes longer the larger that is. */
   #opensCollections = false;
+  /** The reader's choice: the person's, for as long as they are a member. */
+  #listedCollection: Collection = null;
 
   constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
     this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
@@ -164,7 +166,7 @@ export class Library {
 
   /** It sends nothing. */
   choose(collection: Collection): Promise<void> {
-    this.collection = collection;
+    this.collection = this.#listedCollection = collection;
     this.hasChosen = this.#opensCollections = true;
     const chosen = this.#reader.choose(collection);
     return this.#inTurn(async () => {
@@ -220,6 +222,11 @@ export class Library {
   isTextAt({ text, snapshot, since, collection }: Partial<Hit>, at: number): boolean | undefined {
     const listed = snapshot === undefined ? undefined : { snapshot, since };
     return this.#reader.isTextAt(text!, at, listed, collection ?? null);
+  }
+
+  /** The snapshots after `from`, and up to `to`, that wrote a place, if they are known. Nor does this send anything. */
+  writtenBetween({ collection, name }: Place, from: number, to: number) {
+    return this.#reader.writtenBetween(name, from, to, collection);
   }
 
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
@@ -405,7 +412,13 @@ export class Library {
   async #fetchNewest(): Promise<number> {
     // A new device has yet to learn how large the library is.
     const snapshot = this.isLarge || this.#fetched === undefined ? await this.#reader.refresh() : 0;
-    return this.isLarge ? snapshot : this.#reader.refreshListing();
+    if (this.isLarge) return snapshot;
+    const listed = this.#listedCollection;
+    return this.#reader.refreshListing().catch((error: ReaderError) => {
+      // It has fetched the listing all the same. Asking again would show which collection was chosen.
+      if (error.kind === "not-authorised" && !this.isMember(listed)) return this.#fetched ?? 0;
+      throw error;
+    });
   }
 
   #noteCheck(check: Check) {
@@ -447,8 +460,10 @@ export class Library {
     if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
 
-  /** Sends nothing. */
-  #stored(): Promise<ListingUpdate | undefined> {
+  /** Sends nothing. A collection that the person has lost stays chosen, but only everybody's documents can be listed. */
+  async #stored(): Promise<ListingUpdate | undefined> {
+    const listed = this.isMember(this.collection) ? this.collection : null;
+    if (listed !== this.#listedCollection) await this.#reader.choose((this.#listedCollection = listed));
     return this.#reader.updateListing({ stored: true }).catch(() => undefined);
   }
 

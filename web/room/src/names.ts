@@ -16,7 +16,7 @@ export function describe(name: string, details: Details = {}): Caption {
   const [, folder, stem, kind = ""] = name.match(/^(?:(.*)\/)?(.*?)(?:\.([a-z][a-z0-9]{1,3}))?$/is)!;
   const [parties, ...rest] = stem.split("_");
   const isCase = /-vs?\.?-/i.test(parties);
-  const known = [...citations, docket && `No. ${docket}`, court, date?.slice(0, 4)].filter(Boolean);
+  const known = [...citations, docket && numbered(docket), court, date?.slice(0, 4)].filter(Boolean);
   const inName = isCase ? rest.map((part) => part.replace(/^No-/, "No. ")) : [];
   return {
     title: title || (isCase ? parties.replaceAll("-", " ").replace(/ vs? /i, " v. ") : stem) || name,
@@ -26,6 +26,9 @@ export function describe(name: string, details: Details = {}): Caption {
     kind: kind.toUpperCase(),
   };
 }
+
+/** A writer may have typed the `No.` too. */
+const numbered = (docket: string) => `No. ${docket.replace(/^(?:(?:case|docket) )?(?:nos?(?:\.|(?= ))|#)\s*/i, "")}`;
 
 function guessesIn({ guessed = [], ...fields }: Details): string | undefined {
   if (guessed.length === 0) return;
@@ -57,7 +60,7 @@ export function citationOf(name: string, details: Details = {}, slipPage?: strin
   const remarks = [[where, when].filter(Boolean).join(" "), reported && slipPage].filter(Boolean);
   const known = [
     describe(name, details).title,
-    ...(reported ? [reported] : [docket && `No. ${docket.replace(/(?<=\d-\d+)(?:, \d+-\d+)+$/, "")}`, slipPage]),
+    ...(reported ? [reported] : [docket && numbered(docket.replace(/(?<=\d-\d+)(?:, \d+-\d+)+$/, "")), slipPage]),
   ];
   return [known.filter(Boolean).join(", "), ...remarks.map((remark) => `(${remark})`)].join(" ");
 }

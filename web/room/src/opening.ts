@@ -26,6 +26,7 @@ const WHAT_THE_ORIGINAL_SHOWS =
   "The library’s servers will be able to tell that you asked for a long document, though not which one. " +
   "Long documents are a small part of most libraries, so that narrows down what you may be reading.";
 const NOT_ALLOWED = "This library keeps long documents, but its owner has not allowed fetching them.";
+const TOO_SMALL = "It is longer than the size that you asked for.";
 const CHANGED = "This document has changed since the list of names was made. Check that it is the one that you wanted.";
 const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
 const UNSURE_TEXT =
@@ -57,6 +58,10 @@ interface Opening extends Start {
   /** It is absent before the retrieval has been sent, and once too many other documents have been opened. */
   outcome?: Promise<Retrieved | ReaderError>;
   position?: Position;
+  /** While a long PDF is fetched: the opening of its text, which comes back if that fails. */
+  ofText?: Opening;
+  /** Why the original did not take this text's place. */
+  setback?: string;
   /** How the list of names differed from what was retrieved, if it did. */
   caution?: string;
   /** The retrieval that `choice` has been held against. */
@@ -71,8 +76,17 @@ interface Opening extends Start {
   onReturn?(): void;
 }
 
+/** A version that has been on the desk. */
+export interface Opened extends Place {
+  snapshot: number;
+  /** In a large library, that of its bytes, which are those of a long PDF's text if it `isText`. */
+  hash?: string;
+  isText: boolean;
+}
+
 export class Openings {
   onChange = () => {};
+  onOpened: (opened: Opened, isSaved: boolean) => void = () => {};
   onCitation: OnCitation = () => {};
   #library: Library;
   #viewer: Promise<Viewer>;
@@ -111,7 +125,7 @@ export class Openings {
       byId("confirm-detail").after(field);
       const agrees = await confirm("Get the original PDF?", WHAT_THE_ORIGINAL_SHOWS, "Get the original", "primary");
       field.remove();
-      if (agrees && opening === this.#current) this.#again(opening, slots());
+      if (agrees && opening === this.#current) this.#again(opening, slots(), opening);
     });
   }
 
@@ -154,8 +168,8 @@ export class Openings {
     if (!signal.aborted) this.#retrieve(opening);
   }
 
-  #again(earlier: Opening, slots: Slots) {
-    const opening = { ...earlier, slots, outcome: undefined };
+  #again(earlier: Opening, slots: Slots, ofText?: Opening) {
+    const opening = { ...earlier, slots, outcome: undefined, ofText, setback: undefined };
     this.#trail.replace(opening);
     return this.#retrieve(opening);
   }
@@ -183,9 +197,16 @@ export class Openings {
     notify({ symbol: "search", title: "This document is no longer open", detail, actions: [again] });
   }
 
-  async #present(opening: Opening, signal: AbortSignal) {
+  async #present(opening: Opening, signal: AbortSignal): Promise<void> {
     const [retrieved] = await Promise.all([opening.outcome!, this.#deskNoted]);
     const isFound = !(retrieved instanceof ReaderError) && retrieved.outcome === "found";
+    if (opening.ofText && !isFound && !signal.aborted) {
+      const text = Object.assign(opening.ofText, {
+        setback: `The original was not fetched. ${this.#whyNot(retrieved)}`,
+      });
+      this.#trail.replace(text);
+      return this.#present(text, this.#begin(text));
+    }
     const hash = isFound && this.#library.isLarge ? hex(await sha256(retrieved.bytes)) : undefined;
     if (opening.isUnlisted && !(retrieved instanceof ReaderError)) await this.#lookUpLate(opening, retrieved);
     if (signal.aborted) return;
@@ -193,7 +214,8 @@ export class Openings {
       if (this.#library.isLarge) holdAgainstRecord(opening, retrieved, hash);
       else this.#date(opening, retrieved);
     }
-    const { choice, slots, caution = "" } = opening;
+    const { choice, slots } = opening;
+    const caution = [opening.setback, opening.caution].filter(Boolean).join(" ");
     setText("caution", caution);
     byId("caution").hidden = !caution;
     // Only now. Some titles take 20 ms longer than others to lay out, which would show in when the retrieval left.
@@ -211,8 +233,8 @@ export class Openings {
       if (signal.aborted) return;
       const title = "This is a long document";
       if (classes.length === 0) return notify({ symbol: "split", title, detail: NOT_ALLOWED });
-      const next = slots > 1 ? "It is longer than the size that you asked for." : "You can get the whole of it.";
-      const detail = `${why} to read instead. ${next} ${WHAT_THE_ORIGINAL_SHOWS}`;
+      const next = slots > 1 ? TOO_SMALL : `${why} to read instead. You can get the whole of it.`;
+      const detail = `${next} ${WHAT_THE_ORIGINAL_SHOWS}`;
       const chooser = classChooser(classes);
       const whole = button("Get the whole document", () => this.#again(opening, chooser.slots()), "primary");
       return notify({ symbol: "split", title, detail, actions: [chooser.field, whole] });
@@ -232,6 +254,8 @@ export class Openings {
       this.#forms[kind] = form;
       this.#present(opening, this.#begin(opening));
     };
+    const opened = { name: choice.name, collection: choice.collection, snapshot, hash, isText: Boolean(isText) };
+    this.onOpened(opened, false);
     this.#toolbar.hold({
       linked: choice.name,
       collection: choice.collection,
@@ -239,6 +263,7 @@ export class Openings {
       name,
       bytes,
       onForm,
+      onSave: () => this.onOpened(opened, true),
     });
     const onTrouble = () => {
       if (signal.aborted) return;
@@ -268,9 +293,15 @@ export class Openings {
     await this.#toolbar.attach(shown, position, opening.find);
     const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
     if (signal.aborted) return;
-    announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
+    announce(opening.setback ?? `${title} is open, verified at snapshot ${snapshot}.${doubt}`);
     opening.onReturn?.();
     opening.onReturn = undefined;
+  }
+
+  #whyNot(retrieved: Retrieved | ReaderError) {
+    if (!(retrieved instanceof ReaderError)) return retrieved.outcome === "long" ? TOO_SMALL : "It has been deleted.";
+    const { title, detail } = failure(retrieved, Boolean(this.#library.overview.command?.hasStopped), () => {});
+    return `${title}. ${detail}`;
   }
 
   /** A collection that is not chosen is opened only after the retrieval, whose leaving would show how large it is. */

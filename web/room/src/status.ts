@@ -37,10 +37,11 @@ export function startStatus(library: Library) {
 
     const { tone, title, detail } = verdict(status);
     const stale = catalog && refreshProblem && `The list of names may be out of date: ${refreshProblem.message}`;
-    const banner = tone === "good" ? stale : byId("status").hidden ? `${title}. ${detail}` : undefined;
+    const minutes = Math.floor((Date.now() - status.asked) / 60_000);
+    const age = minutes ? ` That was so ${counted(minutes, "minute")} ago: Status checks again.` : "";
+    const banner = tone === "good" ? stale : byId("status").hidden ? `${title}. ${detail}${age}` : undefined;
     if (wasRefused && tone !== "bad") showHealth("warn", "The last opening was refused");
     else showHealth(tone, `${status.sharesUp} of ${status.shares} shares up`, banner);
-    const minutes = Math.floor((Date.now() - status.asked) / 60_000);
     setText(
       "checked",
       isChecking ? "Checking…" : `Checked ${minutes ? counted(minutes, "minute") : "less than a minute"} ago`,

@@ -7,7 +7,7 @@ import { fileName } from "./names.ts";
 import { bareCitation, quotation } from "./quoting.ts";
 import type { Sought } from "./viewer/finding.ts";
 import type { Shown } from "./viewer/index.ts";
-import { type Form, type Listeners, pageAt } from "./viewer/layout.ts";
+import { ABOVE_A_PAGE_PX, type Form, type Listeners, pageAt } from "./viewer/layout.ts";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2, 3];
 const COPIED_MS = 4000;
@@ -21,6 +21,7 @@ interface Held {
   bytes: Uint8Array<ArrayBuffer>;
   /** Shows it again in another form. */
   onForm(form: Form): void;
+  onSave(): void;
 }
 
 /** The page at the top of the desk, and the part of it that has been scrolled past. It holds in either form and at any width. */
@@ -38,6 +39,8 @@ export class Toolbar {
   /** Whether the desk is at the place where reading was to begin, so that any move is the person's. */
   #hasArrived = false;
   #sought?: Sought;
+  /** The words of the search that led here. While the box has them, they are meant as that search meant them. */
+  #searched?: string;
   #onSeek: (sought: Sought | undefined) => void;
   #zoom = 1;
   #toastTimer?: ReturnType<typeof setTimeout>;
@@ -120,6 +123,7 @@ export class Toolbar {
     this.#printing?.abort();
     this.#clearPaper();
     [this.#shown, this.#hasArrived, this.#sought] = [shown, false, undefined];
+    this.#searched = sought?.isOfSearch ? sought.query : undefined;
     this.#showFinding(false);
     input("find-query").value = "";
     for (const id of ["viewing", "quote", "print"]) byId(id).hidden = !shown;
@@ -144,7 +148,7 @@ export class Toolbar {
 
   #position(): Position {
     const [{ sheets }, { scrollTop, scrollLeft, scrollWidth }] = [this.#shown!.layout, byId("sheets")];
-    const at = pageAt(sheets, scrollTop + 16);
+    const at = pageAt(sheets, scrollTop + ABOVE_A_PAGE_PX);
     const part = Math.max(0, (scrollTop - sheets[at].offsetTop) / (sheets[at].offsetHeight || 1));
     return { page: at + 1, part, across: scrollLeft / scrollWidth };
   }
@@ -164,7 +168,8 @@ export class Toolbar {
 
   #find(step: 0 | 1 | -1) {
     if (step !== 0) return this.#shown?.finding.step(step);
-    this.#sought = { query: byId("finding").hidden ? "" : input("find-query").value };
+    const query = byId("finding").hidden ? "" : input("find-query").value;
+    this.#sought = { query, isOfSearch: query.trim() === this.#searched?.trim() };
     this.#onSeek(this.#sought.query ? this.#sought : undefined);
     this.#shown?.finding.start(this.#sought);
   }
@@ -204,7 +209,8 @@ export class Toolbar {
   }
 
   #save() {
-    const { name, details, bytes } = this.#held!;
+    const { name, details, bytes, onSave } = this.#held!;
+    onSave();
     const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
     make("a", { href, download: fileName(name, details) }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);

@@ -48,13 +48,16 @@ export interface Place {
 export const keyOf = ({ collection, name }: Place) => JSON.stringify([collection, name.normalize()]);
 
 /** What a place held at one snapshot. A change carries this whole, from where it was shown to the commit. */
-export interface Version extends Place, Pick<Listed, "bytes" | "details"> {
+export interface Version
+  extends Place, Pick<Listed, "bytes" | "details">, Pick<SearchHit, "fingerprint" | "text_fingerprint"> {
   snapshot: number;
   /** In a large library: the index is behind, so neither its size nor its details are known. */
   outdated?: true;
+  /** The writer has been told that it may be newer than what they had. */
+  isToldOf?: boolean;
 }
 
-export interface Hit extends Version, Listed, Pick<SearchHit, "fingerprint" | "text_fingerprint"> {
+export interface Hit extends Version, Listed {
   near: SearchHit["near"];
   /** Whether a typed citation, docket number or year is not among its details, and no other typed number singles it out. */
   unconfirmed: boolean;

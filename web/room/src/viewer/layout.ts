@@ -39,12 +39,37 @@ export interface Layout {
   paperNow?(): HTMLElement[];
 }
 
+/** A page counts as at the top of the desk with so much room above it. */
+export const ABOVE_A_PAGE_PX = 16;
+
 /** The page, from 0, that is so far down the desk's contents. */
 export const pageAt = (sheets: HTMLElement[], top: number) =>
   Math.max(
     0,
     lastUpTo(sheets, ({ offsetTop }) => offsetTop, top),
   );
+
+/**
+ * For text that flows anew when the desk's width changes, as when a phone is turned. By the time that a script hears of it the
+ * pages have moved, so the place is noted at each scroll.
+ */
+export function keepPlaceAtAnyWidth({ desk, signal }: Place, sheets: HTMLElement[]) {
+  let [width, sheet, part] = [desk.clientWidth, sheets[0], 0];
+  const note = () => {
+    if (desk.clientWidth !== width) return;
+    sheet = sheets[pageAt(sheets, desk.scrollTop + ABOVE_A_PAGE_PX)];
+    part = Math.max(0, desk.scrollTop - sheet.offsetTop) / (sheet.offsetHeight || 1);
+  };
+  const resizes = new ResizeObserver(() => {
+    // A desk has no width while another view is shown.
+    if ([0, width].includes(desk.clientWidth)) return;
+    width = desk.clientWidth;
+    if (part > 0 || sheet !== sheets[0]) desk.scrollTop = sheet.offsetTop + part * sheet.offsetHeight;
+  });
+  desk.addEventListener("scroll", note, { signal });
+  resizes.observe(desk);
+  signal.addEventListener("abort", () => resizes.disconnect());
+}
 
 /** Keeps the same part of a page in the middle of the desk while its size changes. */
 export function keepingPlace(desk: HTMLElement, sheets: HTMLElement[], change: () => void) {

@@ -1,7 +1,7 @@
 /** Shows a text page by page, either reflowed or in its own lines. */
 
 import { make } from "../dom.ts";
-import { type Form, type Layout, type Place, keepingPlace } from "./layout.ts";
+import { type Form, type Layout, type Place, keepPlaceAtAnyWidth, keepingPlace } from "./layout.ts";
 import { type Links, linked, nodeOf } from "./nodes.ts";
 import type { PageText } from "./lines.ts";
 import { spotOf } from "./pieces.ts";
@@ -41,6 +41,7 @@ export async function showText(source: Source, first: Reading, place: Place, for
   if (signal.aborted) return;
   desk.replaceChildren(all);
   desk.scrollTo(0, 0);
+  keepPlaceAtAnyWidth(place, sheets);
   performance.mark("drawn");
 
   let completing: Promise<void> | undefined;

@@ -19,10 +19,12 @@ import type { Library } from "../library.ts";
 import { type Place, type Version, keyOf } from "../search/index.ts";
 import type { Viewer } from "../viewer/index.ts";
 import type { Destination } from "./destination.ts";
-import { guardUnfinished } from "./leaving.ts";
+import { guardUnfinished, tellOfRefusal } from "./leaving.ts";
+import { otherNames } from "./naming.ts";
+import type { OpenedVersions } from "./opened.ts";
 import type { Questions } from "./questions.ts";
 import { type Change, type Outcome, changeOf, failed, send } from "./sending.ts";
-import { freeName, wordsFor } from "./verdicts.ts";
+import { wordsFor } from "./verdicts.ts";
 
 const AT_ONCE = 4;
 const ACKNOWLEDGING = "Waiting for the servers to acknowledge…";
@@ -42,6 +44,7 @@ export class Batch {
   #library: Library;
   #viewer: Promise<Viewer>;
   #questions: Questions;
+  #opened: OpenedVersions;
   #waiting: Entry[] = [];
   #sending = new Set<Entry>();
   /** Those that are stored, and not yet acknowledged. */
@@ -57,7 +60,8 @@ export class Batch {
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
   #noteUnfinished = guardUnfinished();
 
-  constructor(library: Library, viewer: Promise<Viewer>, questions: Questions) {
+  constructor(library: Library, viewer: Promise<Viewer>, questions: Questions, opened: OpenedVersions) {
+    this.#opened = opened;
     this.#library = library;
     this.#questions = questions;
     this.#viewer = viewer;
@@ -147,7 +151,8 @@ export class Batch {
     }
     this.#conclude(entry, outcome);
     this.#startNext();
-    if (this.#unfinished > 0) return;
+    // A refresh without a write would show that the document had been opened.
+    if (this.#unfinished > 0 || (outcome.is === "taken" && outcome.since === "opening")) return;
     // The header should not go on saying that all is well.
     void (this.#retries.size > 0 ? this.#library.check() : this.#library.refresh());
   }
@@ -158,16 +163,39 @@ export class Batch {
     entry.collection = collection;
     if (!isPlaced(entry)) return { is: "unplaced" };
     this.#report(entry, undefined, ACKNOWLEDGING);
-    const [{ former }, noteMade] = [entry, (place: Place, at: number) => this.#madeAt.set(keyOf(place), at)];
-    const outcome = await send(this.#library, this.#viewer, entry);
+    const outcome = await this.#sendUnlessBehind(entry);
     if (entry.isOverUnseen) this.#unseenAt.set(keyOf(entry), entry.over!.snapshot);
     // Those very details may have come with a colleague's file.
     if (outcome.is === "made" && outcome.isRepeat && !entry.file)
       this.#unseenAt.set(keyOf(entry), outcome.receipt.snapshot);
     if (outcome.is === "made" && entry.file) this.#unseenAt.delete(keyOf(entry));
-    if (outcome.is === "made") noteMade(entry, outcome.receipt.snapshot);
-    if (entry.former && entry.former !== former) noteMade(entry.former, entry.former.snapshot);
     return outcome;
+  }
+
+  /** Every change that does away with a document's bytes is held against the version that the person has opened. */
+  async #sendUnlessBehind(entry: Entry & Change): Promise<Outcome> {
+    const [opened, isOfBytes] = [this.#opened, Boolean(entry.file) || !entry.details];
+    const roles = (["former", "over"] as const).filter((role) => isOfBytes && entry[role]);
+    const doomed = roles.map((role) => entry[role]!);
+    const behind = doomed.find((version) => !version.isToldOf && opened.isBehind(version));
+    if (behind) return { is: "taken", by: behind, since: "opening" };
+    // Also after she was told, or what is sent would show that she had opened this one.
+    for (const role of roles) entry[role] = opened.asOfOtherVisits(entry[role]!);
+    const [{ former }, asked] = [entry, roles.map((role) => entry[role]!)];
+    const outcome = await send(this.#library, this.#viewer, entry);
+    if (entry.former && entry.former !== former) this.#noteMade(entry.former, entry.former.snapshot, true);
+    if (outcome.is === "made") this.#noteMade(entry, outcome.receipt.snapshot, isOfBytes, outcome.isRepeat);
+    const at = outcome.is === "taken" ? doomed.map(keyOf).indexOf(keyOf(outcome.by)) : -1;
+    if (outcome.is !== "taken" || at < 0) return outcome;
+    const isOfOtherVisit = asked[at] !== doomed[at];
+    opened.noteRefused(outcome.by, isOfOtherVisit);
+    return isOfOtherVisit ? { ...outcome, since: "another visit" } : outcome;
+  }
+
+  /** The snapshot of a repeat may be that of a colleague's change. */
+  #noteMade(place: Place, snapshot: number, isOfBytes: boolean, isRepeat = false) {
+    this.#madeAt.set(keyOf(place), snapshot);
+    if (isOfBytes || !isRepeat) this.#opened.noteOwn(place, snapshot, isOfBytes);
   }
 
   /** A long file is the only one on its way. Only the bar changes, so that a screen reader is not kept talking. */
@@ -207,6 +235,7 @@ export class Batch {
     const offers = Object.entries(this.#offers(entry, outcome));
     if (error && offers.length > 0) this.#retries.set(entry.row, () => again({}));
     this.#tally.failed++;
+    tellOfRefusal();
     this.#report(entry, tone, words, ...offers.map(([label, choose]) => button(label, () => choose().then(again))));
   }
 
@@ -223,18 +252,23 @@ export class Batch {
       return { "Store it": async () => (outcome.was === over ? { over: undefined } : { former: undefined }) };
     const held = outcome.is === "taken" ? outcome.by : outcome.is === "failed" && !file && details && over;
     if (!held) return {};
-    if (!file && details) return { "Back to the form": () => questions.correction(held, entry) };
-    if (!file) return { "Delete it": () => questions.deletion(held) };
+    const besides = (more: Partial<Change>) => (change?: Change) => change && { ...change, ...more };
+    // The form shows a colleague's details, but not their bytes.
+    const isOverUnseen = entry.isOverUnseen || outcome.is === "taken";
+    if (!file && details)
+      return { "Back to the form": () => questions.correction(held, entry).then(besides({ isOverUnseen })) };
+    // That a name is taken does not say that its document has changed.
+    const told = [over, former].some((seen) => seen && keyOf(seen) === keyOf(held))
+      ? { ...held, isToldOf: true }
+      : held;
+    if (!file) return { "Delete it": () => questions.deletion(told) };
     // Under its own ending, the file is in nobody's way.
     const keepBoth = async () =>
       former && keyOf(held) === keyOf(former)
         ? { former: undefined }
-        : { name: await freeName(this.#library, entry), over: undefined };
-    const replace = async () => {
-      const change = await questions.replacement(held, file, true);
-      // The file keeps a name that it has been given since.
-      return change && { ...change, name: entry.name };
-    };
+        : { name: (await otherNames(this.#library, entry)).free, over: undefined };
+    // The file keeps a name that it has been given since.
+    const replace = () => questions.replacement(told, file, true).then(besides({ name: entry.name }));
     return { "Keep both": keepBoth, "Replace it": replace };
   }
 

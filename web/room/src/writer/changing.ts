@@ -7,6 +7,7 @@ import type { Library } from "../library.ts";
 import { type Hit, type Page, type Version, gapsOf, keyOf } from "../search/index.ts";
 import type { Batch } from "./batch.ts";
 import { areSame } from "./details.ts";
+import type { Destination } from "./destination.ts";
 import type { Questions } from "./questions.ts";
 import type { Change } from "./sending.ts";
 
@@ -18,7 +19,7 @@ const NO_MATCH = "Nothing matches by name, citation or docket number";
 type Results = Page & { others: number };
 const NO_RESULTS: Results = { total: 0, found: 0, documents: [], others: 0 };
 
-export function startChanging(library: Library, batch: Batch, questions: Questions) {
+export function startChanging(library: Library, batch: Batch, questions: Questions, destinationNow: () => Destination) {
   const [query, list] = [input("change-query"), byId("changeable")];
   let wanted = SHOWN_AT_FIRST;
   let shown = NO_RESULTS;
@@ -29,6 +30,16 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
   const seen = new Map<string, Hit>();
   /** These count the searches and the pressed buttons, so that a late answer gives way to a newer one. */
   let [searches, presses] = [0, 0];
+
+  /** Everybody's documents are listed until a collection is chosen, and a file that replaces one is published. */
+  async function isMeant({ collection, name }: Hit) {
+    const { decide } = destinationNow();
+    const meant = decide ? await decide() : collection;
+    if (meant instanceof Error) batch.remark(name, `Not replaced: ${meant.message}`);
+    else if (meant !== undefined && meant !== collection)
+      batch.remark(name, `Not replaced: that one is in ${titleOf(collection)}. The list now shows ${titleOf(meant)}.`);
+    return meant === collection;
+  }
 
   function row(hit: Hit) {
     const first = () => seen.get(keyOf(hit)) ?? hit;
@@ -58,7 +69,9 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
       picker.onchange = () => {
         const [file] = picker.files!;
         picker.value = "";
-        void act(version, (held) => questions.replacement(withBytesSeen(version, held), file));
+        void act(version, async (held) =>
+          (await isMeant(hit)) ? questions.replacement(withBytesSeen(version, held), file) : undefined,
+        );
       };
       picker.click();
     }
@@ -112,6 +125,7 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
 
   async function find() {
     const search = ++searches;
+    if (!library.isMember(library.collection)) return show(NO_RESULTS, "Choose another collection.");
     if (library.isLarge) return show(NO_RESULTS, "Press Enter to search. Nothing is opened.");
     if (!query.value.trim() || !library.overview.catalog)
       return show(NO_RESULTS, "Nothing is opened, and no search leaves this device.");
@@ -125,10 +139,11 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
   );
   onClick("change-more", () => (library.isLarge ? findInLarge(shown) : ((wanted += SHOWN_MORE), find())));
 
-  let listed: unknown = -1;
+  let listed: string | undefined;
   library.watch(() => {
     // A large library's results stand, since only the person may send a search.
-    const now = library.isLarge || library.overview.catalog?.snapshot;
+    const { catalog, collection = null } = library.overview;
+    const now = JSON.stringify([library.isLarge || catalog?.snapshot, collection, library.isMember(collection)]);
     if (now !== listed) find();
     listed = now;
   });

@@ -25,7 +25,11 @@ export function startDestination(library: Library): () => Destination {
   let open: { answer?: Promise<Collection | undefined> } = {};
   library.watch(() => {
     const audience = library.hasChosen ? audienceOf(library.collection) : "You will be asked for their collection.";
-    setText("audience", library.about.hasCollections ? audience : "");
+    const removed = `No file can be added to ${titleOf(library.collection)}. Choose another collection.`;
+    setText(
+      "audience",
+      library.isMember(library.collection) ? (library.about.hasCollections ? audience : "") : removed,
+    );
   });
 
   return () => {

@@ -13,6 +13,8 @@ import { startChanging } from "./changing.ts";
 import { type Destination, startDestination } from "./destination.ts";
 import { type Named, catchDrops, named } from "./dropping.ts";
 import { privilegedAmong } from "./exports.ts";
+import { forgetUnfinished } from "./leaving.ts";
+import { OpenedVersions } from "./opened.ts";
 import { Questions } from "./questions.ts";
 
 export { finishChanges, tellOfUnfinished } from "./leaving.ts";
@@ -21,7 +23,9 @@ const MOST_NAMED = 5;
 
 export function startWriter(library: Library, session: Session, viewer: Promise<Viewer>, openings: Openings) {
   const [questions, destinationNow] = [new Questions(library, openings), startDestination(library)];
-  const batch = new Batch(library, viewer, questions);
+  const opened = new OpenedVersions(library);
+  openings.onOpened = (version, isSaved) => opened.note(version, isSaved);
+  const batch = new Batch(library, viewer, questions, opened);
   questions.onObstacle = (subject, words) => batch.remark(subject, words);
 
   function leaveOut(names: string[], why: string) {
@@ -53,6 +57,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
     if (!library.canWrite && !byId("write").hidden) showView("read");
   }
   showRole();
+  if (library.canWrite) forgetUnfinished();
   session.addEventListener("change", () => session.identity && showRole());
   catchDrops(beginAdding, () => library.canWrite);
   onClick("read-only-close", () => (byId("read-only").hidden = true));
@@ -67,7 +72,7 @@ export function startWriter(library: Library, session: Session, viewer: Promise<
       beginAdding()(files.map(named), files[0]?.webkitRelativePath.split("/")[0] || undefined);
     });
   }
-  startChanging(library, batch, questions);
+  startChanging(library, batch, questions, destinationNow);
   library.watch(() =>
     setText("limit", `Each can be up to ${size(library.about.documentBytes)}, and is listed under its file name.`),
   );

@@ -7,8 +7,8 @@ import type { Openings } from "../opening.ts";
 import type { Place, Version } from "../search/index.ts";
 import { askForDetails } from "./correcting.ts";
 import { givenIn } from "./details.ts";
+import { stemAndEnding } from "./naming.ts";
 import { type Change, changeOf } from "./sending.ts";
-import { stemAndEnding } from "./verdicts.ts";
 
 const UNINDEXED =
   "Not changed: its details could not be looked up, or are newer than the index. Find it again in a while.";

@@ -6,6 +6,7 @@ import { type Library, QUIET_MS } from "../library.ts";
 import type { Place, Version } from "../search/index.ts";
 import type { Viewer } from "../viewer/index.ts";
 import { areSame, givenIn } from "./details.ts";
+import { otherNames } from "./naming.ts";
 
 /** As many as the command sends. */
 const HEADING_PAGES = 4;
@@ -37,7 +38,7 @@ export type Outcome =
   | { is: "made"; receipt: Receipt; cautions: Caution[]; isRepeat?: boolean }
   | { is: "defective"; caution: Caution }
   /** The place holds something that the person has not been shown. */
-  | { is: "taken"; by: Version }
+  | { is: "taken"; by: Version; since?: "opening" | "another visit" }
   /** What they were shown has been deleted. */
   | { is: "gone"; was: Version }
   /** They did not say which collection it is for. */
@@ -48,7 +49,7 @@ export const failed = (error: ReaderError): Outcome => ({ is: "failed", error })
 
 export async function send(library: Library, viewer: Promise<Viewer>, change: Change): Promise<Outcome> {
   const { over, file, details } = change;
-  if (file) return store(library, await viewer, file, change);
+  if (file) return storeOnce(library, await viewer, file, change);
   const receipt = await (details ? library.describe(over!, details) : library.delete(over!));
   if (!(receipt instanceof ReaderError))
     return details && !receipt.existed ? { is: "gone", was: over! } : { is: "made", receipt, cautions: [] };
@@ -71,6 +72,17 @@ async function readAtRest(file: File): Promise<Uint8Array<ArrayBuffer>> {
   )
     return bytes;
   throw new ReaderError("input", "it has changed since it was chosen; add it again once it is saved");
+}
+
+/** A file whose name is taken may have been kept under another before. `change` then gets that name. */
+async function storeOnce(library: Library, viewer: Viewer, file: File, change: Change): Promise<Outcome> {
+  const outcome = await store(library, viewer, file, change);
+  if (outcome.is !== "taken" || change.over || change.former) return outcome;
+  for (const { name } of (await otherNames(library, change)).taken) {
+    const repeat = await store(library, viewer, file, { ...change, name });
+    if (repeat.is === "made") return ((change.name = name), repeat);
+  }
+  return outcome;
 }
 
 async function store(library: Library, viewer: Viewer, file: File, change: Change): Promise<Outcome> {

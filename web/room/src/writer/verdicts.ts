@@ -1,9 +1,14 @@
 /** What a writer is told of a change. */
 
 import { type Tone, number, size } from "../dom.ts";
-import type { Library } from "../library.ts";
 import type { Place } from "../search/index.ts";
 import type { Change, Outcome } from "./sending.ts";
+
+const SINCE = {
+  opening: " at it in the Library, as far as this page can tell",
+  "another visit": ", if you opened or saved it before this page was loaded",
+};
+const COMPARE = "Open it again, to see what would be lost.";
 
 /** It `wasInDoubt` if an earlier try may have been stored. */
 export function wordsFor(
@@ -33,7 +38,10 @@ export function wordsFor(
       const holder = outdated ? "a document that the index cannot describe yet" : known;
       if (!over && subject(outcome.by) === "it")
         return ["warn", `Not stored: this name is taken by ${holder}, which is a different file.`];
-      return ["warn", `${not}: ${subject(outcome.by)} has been changed since you looked, and is now ${holder}.`];
+      const changed = `${not}: ${subject(outcome.by)} has been changed since you looked`;
+      if (outcome.since) return ["warn", `${changed}${SINCE[outcome.since]}, and is now ${holder}. ${COMPARE}`];
+      const isNew = over && !outdated && !over.outdated && over.bytes !== bytes ? "is" : "may be";
+      return ["warn", `${changed}, and is now ${holder}.${file ? "" : ` The file itself ${isNew} new.`}`];
     }
     case "gone":
       return ["warn", `${not}: ${subject(outcome.was)} has been deleted.`];
@@ -46,23 +54,5 @@ export function wordsFor(
       const why = /\((.*)\)/.exec(message)?.[0];
       return ["warn", `${["Not acknowledged: it may or may not have been", verb, why].filter(Boolean).join(" ")}.`];
     }
-  }
-}
-
-/** A name cut into its stem and its ending, such as `.pdf`, which may be empty. */
-export function stemAndEnding(name: string): [string, string] {
-  const [, stem, ending = ""] = /^(.*?)(\.[a-z][a-z0-9]{1,3})?$/is.exec(name)!;
-  return [stem, ending];
-}
-
-/** For a file whose name is taken: that name below its folder's, or with a number. */
-export async function freeName(library: Library, { collection, name, folder }: Change): Promise<string> {
-  // If that cannot be told now, it is looked at again before the file is sent.
-  const isFree = async (name: string) => !(await library.holderOf({ collection, name }).catch(() => undefined));
-  if (folder && (await isFree(`${folder}/${name}`))) return `${folder}/${name}`;
-  const [stem, ending] = stemAndEnding(name);
-  for (let copy = 2; ; copy++) {
-    const other = `${stem} (${copy})${ending}`;
-    if (await isFree(other)) return other;
   }
 }

@@ -1,0 +1,91 @@
+/**
+ * The versions that a writer has opened or saved, and may be working on. A colleague's later one must not be replaced or
+ * deleted without a word.
+ *
+ * Nothing that is sent or stored tells which documents those are. In this visit they are in memory, and are compared on the
+ * device. Of other visits only the number of a snapshot is kept, and it goes with a change of any document.
+ */
+
+import type { Library } from "../library.ts";
+import type { Opened } from "../opening.ts";
+import { type Place, type Version, keyOf } from "../search/index.ts";
+
+/** A saved copy outlasts its tab. So long it is taken to be in work. */
+const SAVED_FOR_MS = 7 * 86_400_000;
+const PREFIX = "lanternfold opened ";
+
+export class OpenedVersions {
+  #library: Library;
+  /** `null` if it can only have been in another visit, and has changed since. */
+  #last = new Map<string, Opened | null>();
+  /** The snapshots of this person's changes at each place, and whether other visits no longer count there. */
+  #own = new Map<string, { snapshots: number[]; isSettled: boolean }>();
+  /** The keys that this visit has stored. */
+  #kept = new Map<Storage, string>();
+
+  constructor(library: Library) {
+    this.#library = library;
+  }
+
+  note(opened: Opened, isSaved: boolean) {
+    this.#last.set(keyOf(opened), opened);
+    if (!this.#library.canWrite) return;
+    // No later start of `lanternfold open` could find or remove what outlasts the tab.
+    withStorage(() => this.#keep(isSaved && !this.#library.overview.command ? localStorage : sessionStorage, opened));
+  }
+
+  noteOwn(place: Place, snapshot: number, isOfBytes: boolean) {
+    const { snapshots = [], isSettled = false } = this.#own.get(keyOf(place)) ?? {};
+    this.#own.set(keyOf(place), { snapshots: [...snapshots, snapshot], isSettled: isSettled || isOfBytes });
+    if (isOfBytes) this.#last.delete(keyOf(place));
+  }
+
+  /** The library has refused a change, perhaps for the snapshot of `asOfOtherVisits`. From now on this visit decides. */
+  noteRefused(place: Place, isOfOtherVisit: boolean) {
+    this.#own.set(keyOf(place), { snapshots: this.#own.get(keyOf(place))?.snapshots ?? [], isSettled: true });
+    if (isOfOtherVisit && !this.#last.has(keyOf(place))) this.#last.set(keyOf(place), null);
+  }
+
+  /** Whether this version may have a colleague's work that the person's copy lacks. It sends nothing. */
+  isBehind(held: Version): boolean {
+    const opened = this.#last.get(keyOf(held));
+    if (!opened) return opened === null;
+    if (opened.hash !== undefined) {
+      const print = opened.isText ? held.text_fingerprint : held.fingerprint;
+      if (print && !held.outdated) return !opened.hash.startsWith(print);
+    }
+    const own = this.#own.get(keyOf(held))?.snapshots ?? [];
+    return this.#library.writtenBetween(held, opened.snapshot, held.snapshot)?.some((at) => !own.includes(at)) ?? true;
+  }
+
+  /** This version, as of the earliest snapshot at which another visit may have taken a copy, if that is earlier. */
+  asOfOtherVisits(held: Version): Version {
+    if (this.#own.get(keyOf(held))?.isSettled) return held;
+    const others = (storage: Storage) =>
+      keysIn(storage).flatMap((key) => (key === this.#kept.get(storage) ? [] : Number(storage.getItem(key))));
+    const snapshot = Math.min(...(withStorage(() => [sessionStorage, localStorage].flatMap(others)) ?? []));
+    return snapshot < held.snapshot ? { ...held, snapshot } : held;
+  }
+
+  #keep(storage: Storage, { snapshot }: Opened) {
+    if (!this.#kept.has(storage)) this.#kept.set(storage, PREFIX + Date.now());
+    const key = this.#kept.get(storage)!;
+    storage.setItem(key, `${Math.min(snapshot, Number(storage.getItem(key) ?? Infinity))}`);
+  }
+}
+
+/** It removes those that are too old. */
+function keysIn(storage: Storage): string[] {
+  const keys = () => Object.keys(storage).filter((key) => key.startsWith(PREFIX));
+  for (const key of keys()) if (Date.now() - Number(key.slice(PREFIX.length)) > SAVED_FOR_MS) storage.removeItem(key);
+  return keys();
+}
+
+/** A browser may allow none. */
+export function withStorage<T>(work: () => T): T | undefined {
+  try {
+    return work();
+  } catch {
+    return undefined;
+  }
+}
