@@ -9,8 +9,8 @@ use lanternfold_node::scan::ScanWith;
 use lanternfold_node::settings::{read_toml, write};
 use lanternfold_node::stop_signal;
 use lanternfold_protocol::catalog::Keeping;
-use lanternfold_testbed::Shape;
 use lanternfold_testbed::local::{Library, Plan, WebPlan, WorkerPlan, supervise};
+use lanternfold_testbed::{Servers, Shape};
 
 use crate::session::{default_library, online};
 use crate::terminal::bar;
@@ -23,6 +23,9 @@ pub struct Up {
     /// Begin a new library with all that this export holds: its documents, its log and its earlier versions
     #[arg(long, value_name = "EXPORT", conflicts_with = "documents")]
     from: Option<PathBuf>,
+    /// How many servers a new library has
+    #[arg(long, value_enum, default_value_t, value_name = "N")]
+    servers: Servers,
     /// The first of the nodes' ports [default: as last time, or 7400]
     #[arg(long)]
     port: Option<u16>,
@@ -74,14 +77,15 @@ impl Up {
                 .zip(self.certificate_key.map(absolute).transpose()?),
         };
         let usual = self.from.as_ref().map_or(Keeping::default(), |from| Export::keeping_in(from, Keeping::default()));
+        let scheme = self.shape.scheme(self.servers)?;
         let plan = Plan {
             dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
             generated: self.shape.generated(rand::random()),
             from: self.from,
-            scheme: self.shape.scheme()?,
+            scheme,
             long_documents: self.shape.long_documents,
-            settling_ms: self.shape.settling_ms,
+            settling_ms: self.shape.settling_ms(scheme),
             large_from: self.shape.large_from,
             keeping: Keeping::new(
                 self.restore_days.unwrap_or(usual.days()),

@@ -21,7 +21,7 @@ use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Share, SigningK
 use lanternfold_scheme::Scheme;
 
 pub use crate::profiles::hand_out;
-pub use crate::shape::Shape;
+pub use crate::shape::{Servers, Shape};
 
 /// For a node whose own files are in `nodes/NAME/` of the library's folder.
 pub fn node_settings(library: PublicKey, role: Role, index: usize, listen: SocketAddr) -> NodeSettings {

@@ -15,9 +15,9 @@ pub struct Shape {
     /// Let `get --long` fetch documents that are longer than a slot
     #[arg(long)]
     pub long_documents: bool,
-    /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first
-    #[arg(long, default_value_t = Roster::USUAL_SETTLING_MS, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=5000))]
-    pub settling_ms: u16,
+    /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first [default: 1000, or 0 in a pilot]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=5000))]
+    settling_ms: Option<u16>,
     /// Keep the register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
@@ -32,8 +32,9 @@ pub struct Shape {
     pub large_from: Option<u64>,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
     slot_bytes: usize,
-    #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
-    lanes: usize,
+    /// [default: 6, or 2 in a pilot]
+    #[arg(long, help_heading = "For tests")]
+    lanes: Option<usize>,
     #[arg(long, default_value_t = Settings::default().axes, help_heading = "For tests")]
     axes: usize,
 }
@@ -50,9 +51,32 @@ impl Shape {
         self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() })
     }
 
-    /// Its parameters, if they fit together.
-    pub fn scheme(&self) -> Result<Scheme, SettingsError> {
+    /// Its parameters with so many servers, if they fit together.
+    pub fn scheme(&self, servers: Servers) -> Result<Scheme, SettingsError> {
+        let usual = match servers {
+            Servers::Full => Settings::default(),
+            Servers::Pilot => {
+                Settings { servers: 10, seats: 4, colluders: 2, silent: 2, lanes: 2, ..Settings::default() }
+            }
+        };
         let &Self { slot_bytes, lanes, axes, .. } = self;
-        Settings { slot_bytes, lanes, axes, ..Settings::default() }.try_into()
+        Settings { slot_bytes, lanes: lanes.unwrap_or(usual.lanes), axes, ..usual }.try_into()
     }
+
+    /// How long its writes wait. Unless it was told, they wait only if there are enough servers for readers to gain by it.
+    pub fn settling_ms(&self, scheme: Scheme) -> u16 {
+        self.settling_ms.unwrap_or(if scheme.can_settle() { Roster::USUAL_SETTLING_MS } else { 0 })
+    }
+}
+
+/// How many servers a test library has.
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum Servers {
+    /// A pilot: any 2 learn nothing together, and 2 may be down
+    #[value(name = "10")]
+    Pilot,
+    /// A full library: any 4 learn nothing together, and 6 may be down
+    #[default]
+    #[value(name = "40")]
+    Full,
 }

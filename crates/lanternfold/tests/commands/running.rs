@@ -50,6 +50,25 @@ fn documents_come_back_exactly_with_six_servers_killed_and_after_a_restart_but_s
 }
 
 #[test]
+fn a_pilot_has_ten_servers_of_which_two_may_be_down_and_resumes_as_a_pilot() {
+    let (mut user, document) = (User::new(), random_bytes(SLOT_BYTES));
+    user.run(&["up", "--servers", "12"]).fails(2, &["10, 40"]);
+    user.up(&["--servers", "10", "--port", &free_ports()]);
+    user.write("ruling", &document);
+    user.run(&["put", "ruling"]).succeeds();
+    user.stop(Signal::TERM);
+    user.up(&[]);
+
+    let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
+    assert_eq!(servers.len(), 10);
+    eventually("every server is ready", || user.status()["spare_failures"] == 2);
+    servers[..2].iter().for_each(|server| server.kill());
+    assert_eq!(user.run(&["get", "ruling"]).bytes(), document);
+    servers[2].kill();
+    user.run(&["get", "ruling"]).fails(4, &["7 of 10"]);
+}
+
+#[test]
 fn nodes_json_lists_every_process_and_its_command_brings_back_a_wiped_server() {
     let (mut user, port) = (User::new(), free_ports());
     user.up(&["--documents", "30", "--port", &port]);

@@ -21,7 +21,7 @@ use lanternfold_protocol::trust::{Node, Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
 use lanternfold_testbed::local::DEFAULT_PORT;
-use lanternfold_testbed::{Shape, enlist, hand_out};
+use lanternfold_testbed::{Servers, Shape, enlist, hand_out};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -109,13 +109,13 @@ impl Cluster {
 impl Plan {
     /// The time goes into coding every document once, for the genesis.
     fn write(&self) -> Result<()> {
-        let (dir, scheme, generated) = (&self.plan, self.shape.scheme()?, self.shape.generated(self.seed));
+        let (dir, scheme, generated) = (&self.plan, self.shape.scheme(Servers::Full)?, self.shape.generated(self.seed));
         let assignments = self.assignments(&scheme)?;
         require_empty(dir)?;
         let addresses: Vec<_> =
             assignments.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
         let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", scheme, &addresses));
-        (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms);
+        (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms(scheme));
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated, &[])?)?;
