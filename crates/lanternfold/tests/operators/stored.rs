@@ -1,4 +1,4 @@
-//! What the last program of format 4 really stored must open whole. `format-4/make` says what that is.
+//! What earlier programs of format 4 really stored must open whole. `format-4/make` says what that is.
 
 use std::net::UdpSocket;
 use std::ops::Range;
@@ -11,21 +11,28 @@ use lanternfold_testbed::local::claim_ports;
 use crate::guide::Shell;
 use crate::migrating::{lines, unpack_from, up};
 
-/// Those that the stored rosters have. They lie below those that the system hands to connections.
-const PORTS: Range<u16> = 31400..31412;
+/// What one program stored.
+struct Sample {
+    archive: &'static str,
+    /// Those that its rosters have. They lie below those that the system hands to connections.
+    ports: Range<u16>,
+}
 
-fn shell() -> Shell {
+const OF_28DB192E: Sample = Sample { archive: "format-4/stored", ports: 31400..31412 };
+const OF_FF512F66: Sample = Sample { archive: "format-4/ff512f66", ports: 31440..31452 };
+
+fn shell(sample: &Sample) -> Shell {
     let mut shell = Shell::new();
-    unpack_from("format-4/stored", &shell.path(""));
+    unpack_from(sample.archive, &shell.path(""));
     shell.run(r#"as() { lanternfold --profile "$1.toml" --state "devices/$1" "${@:2}"; }"#);
     shell
 }
 
 /// Runs the stored library, once no other test has claimed its ports.
-fn running() -> (Vec<UdpSocket>, Shell) {
-    let mut shell = shell();
+fn running(sample: &Sample) -> (Vec<UdpSocket>, Shell) {
+    let mut shell = shell(sample);
     let turn = loop {
-        match claim_ports(PORTS) {
+        match claim_ports(sample.ports.clone()) {
             Ok(turn) => break turn,
             Err(_) => std::thread::sleep(lanternfold_protocol::timing::RETRY_PAUSE),
         }
@@ -60,7 +67,16 @@ fn roster_in(shell: &mut Shell, tenant: &str) -> Roster {
 
 #[test]
 fn a_library_its_tenants_folder_and_its_devices_go_on_as_they_were() {
-    let (_turn, mut shell) = running();
+    goes_on_as_it_was(&OF_28DB192E);
+}
+
+#[test]
+fn so_do_those_that_ff512f66_stored() {
+    goes_on_as_it_was(&OF_FF512F66);
+}
+
+fn goes_on_as_it_was(sample: &Sample) {
+    let (_turn, mut shell) = running(sample);
     shell.prints("as ada get advice.txt --collection Housing", "Settle for the deposit.");
     shell.prints("as ada search 566 U.S. 156", "lafler.txt");
     shell.prints("as ada search --text ineffective", "lafler.txt");
@@ -78,25 +94,39 @@ fn a_library_its_tenants_folder_and_its_devices_go_on_as_they_were() {
 
 #[test]
 fn a_library_that_up_made_is_resumed_and_an_export_founds_another() {
-    let mut shell = shell();
-    up(&mut shell, "library", "--port $PORT");
-    shell.prints("as ada get last.txt", "The last write.");
-    assert_whole(&mut shell);
-
-    shell.run("kill $UP; wait $UP; rm -r up.out after");
+    let mut shell = resumed(&OF_28DB192E);
     // As if it had run for 40 days more. Such an export does not say that versions were kept for a year.
     shell.run(r#"cd backup/history; sed -i -E 's/"age_ms":[0-9]+/"age_ms":3456000000/' cover.jsonl"#);
     shell.run("sha256sum cover.jsonl >cover.jsonl.sha256; cd ../..");
-    up(&mut shell, "new", "--port $PORT --from backup --slot-bytes 4096 --long-documents --settling-ms 0");
-    assert_whole(&mut shell);
+    found_another(&mut shell);
 
     shell.run("as clerk put 2026-05-01/documents --details 2026-05-01/index.jsonl");
     shell.prints("as ada get earlier.txt", "The last write.");
 }
 
 #[test]
+fn so_are_the_library_and_the_export_that_ff512f66_made() {
+    found_another(&mut resumed(&OF_FF512F66));
+}
+
+fn resumed(sample: &Sample) -> Shell {
+    let mut shell = shell(sample);
+    up(&mut shell, "library", "--port $PORT");
+    shell.prints("as ada get last.txt", "The last write.");
+    assert_whole(&mut shell);
+
+    shell.run("kill $UP; wait $UP; rm -r up.out after");
+    shell
+}
+
+fn found_another(shell: &mut Shell) {
+    up(shell, "new", "--port $PORT --from backup --slot-bytes 4096 --long-documents --settling-ms 0");
+    assert_whole(shell);
+}
+
+#[test]
 fn no_part_of_an_export_is_uploaded_for_those_who_may_not_see_it() {
-    let mut shell = shell();
+    let mut shell = shell(&OF_28DB192E);
     up(&mut shell, "library", "--port $PORT --collections Family");
     shell.run("as registrar export marked; rm -r {backup,marked}/documents/orders");
     for export in ["backup", "marked"] {
@@ -128,7 +158,7 @@ fn no_part_of_an_export_is_uploaded_for_those_who_may_not_see_it() {
 
 #[test]
 fn a_restore_keeps_the_revocations_and_the_time_for_versions_and_takes_no_changed_list() {
-    let (_turn, mut shell) = running();
+    let (_turn, mut shell) = running(&OF_28DB192E);
     assert_eq!(shell.run("umask 022; mkdir after; as registrar export after >/dev/null; find after/* -perm /077"), "");
     shell.run("(cd after; sha256sum --check --quiet index.jsonl.sha256)");
     shell.run(
@@ -158,7 +188,7 @@ fn a_restore_keeps_the_revocations_and_the_time_for_versions_and_takes_no_change
 #[test]
 #[should_panic(expected = "she can sign in")]
 fn known_bug_1062_a_restore_keeps_the_revocations_if_the_provider_has_moved() {
-    let (_turn, mut shell) = running();
+    let (_turn, mut shell) = running(&OF_28DB192E);
     shell.run(
         r#"as registrar export after; lanternfold tenant --dir again init Again
         cp -r tenant/{cards,sign-in.toml,library.toml} again; sed -i 's|^issuer = "https://|&moved.|' again/sign-in.toml
