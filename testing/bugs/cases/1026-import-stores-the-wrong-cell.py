@@ -2,7 +2,7 @@
 lacks a cell, one that is cut off before its last cells, and two tables that were joined. A refusal of those rows
 passes. With `control` the tables are sound."""
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
 
 FIRST = "name,title,text,court\na,Ash v. Elm,Affirmed.,Supreme Court\n"
@@ -12,7 +12,7 @@ TABLES = {
     "cut": FIRST + "b,Oak v. Fir,Reversed",
     "joined": FIRST + "name,text,title,court\nb,Reversed in part.,Oak v. Fir,Supreme Court\n",
 }
-library, wrong = Up(), {}
+library, wrong = Up(*PILOT), {}
 for kind, table in TABLES.items():
     done = library.writer("import", write(f"{kind}.csv", SOUND if CONTROL else table), "--prefix", f"{kind}/")
     held = library.reader("get", f"{kind}/b")

@@ -3,13 +3,13 @@ text "is stored as it is". With `control` every cell is quoted."""
 
 import csv
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict
 
 TEXTS = {"order": "        IT IS SO ORDERED.", "columns": "\t\t1200\t3450\t", "blank": "Signed:          "}
 
 
-library = Up()
+library = Up(*PILOT)
 with open("texts.csv", "w", newline="") as file:
     csv.writer(file, quoting=csv.QUOTE_ALL if CONTROL else csv.QUOTE_MINIMAL).writerows(
         [("name", "text"), *TEXTS.items()]

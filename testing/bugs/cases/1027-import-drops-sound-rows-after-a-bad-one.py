@@ -1,10 +1,10 @@
 """A CSV of 500 short notes, quoted only where it must be, has one row with a stray quote. docs/importing.md: "Bad
 rows are reported with their lines, the rest are stored". With `control` every cell is quoted."""
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict, write
 
-library = Up()
+library = Up(*PILOT)
 row = '"note-{0}","Called the client about matter {0}"' if CONTROL else "note-{0},Called the client about matter {0}"
 rows = [row.format(number) for number in range(500)]
 rows[10] = 'note-10,"Not guilty" was the plea'

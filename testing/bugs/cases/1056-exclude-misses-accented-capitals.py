@@ -4,7 +4,7 @@ names have no accents."""
 
 import unicodedata
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict, write
 
 
@@ -12,7 +12,7 @@ def spelt(text):
     return unicodedata.normalize("NFD", text).encode("ascii", "ignore").decode() if CONTROL else text
 
 
-library = Up()
+library = Up(*PILOT)
 for number in range(5):
     write(f"office/ruling-{number}.txt", f"ruling {number}")
 library.writer.must("sync", "office")

@@ -5,12 +5,12 @@ import os
 import shutil
 import subprocess
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.programs import must
 from harness.scene import CONTROL, NEW, WORK, need, verdict, write
 
 OWNER, STAFF, PARTNERS, TRAINEE = 61001, 61010, 61011, 61002
-library = Up()
+library = Up(*PILOT)
 must(library.writer("put", write("advice.txt", "Privileged advice.")))
 os.chmod(WORK, 0o755)
 write("desk/advice.txt", "An earlier draft.")

@@ -1,10 +1,10 @@
 """A folder from outside has a file whose name holds a terminal's escape codes and a line break. `put`, `sync` and
 `import` rightly refuse it, and must not print those codes as they are. With `control`, the name is plain."""
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
 
-library = Up()
+library = Up(*PILOT)
 write(
     "folder/" + ("brief.txt" if CONTROL else "brief\x1b[2K\rStored 1 document.\n\x1b[8m.txt"),
     "The judgment is reversed.",

@@ -3,7 +3,7 @@
 import re
 
 from harness.browser import Web
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, conclude
 
 
@@ -14,7 +14,7 @@ def box(is_ticked):
     return field % is_ticked
 
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store(
     "order.rtf", (rf"{{\rtf1\ansi\pard The motion is {box(False)} granted {box(True)} denied.\par}}").encode()
 )

@@ -5,7 +5,7 @@ import re
 
 from harness.browser import Web
 from harness.documents import docx, text_run
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, conclude
 
 
@@ -22,7 +22,7 @@ body = [
     sign("Wingdings 2", "F052", "☑"),
     text_run(" no"),
 ]
-library = Up()
+library = Up(*PILOT)
 library.writer.store("form.docx", docx(f"<w:p>{''.join(body)}</w:p>"))
 text, notice = Web().sheet(library, "form.docx")
 is_right = re.search(r"≥ 900: [☐□] yes [☒☑] no", text) or notice

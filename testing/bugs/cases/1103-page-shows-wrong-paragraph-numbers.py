@@ -6,7 +6,7 @@ import re
 
 from harness.browser import Web
 from harness.documents import docx, text_run
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, conclude
 
 
@@ -32,7 +32,7 @@ body = "".join(
     f'<w:p><w:pPr><w:numPr><w:ilvl w:val="{at}"/><w:numId w:val="{own}"/></w:numPr></w:pPr>{text_run(text)}</w:p>'
     for own, at, text in paragraphs
 )
-library = Up()
+library = Up(*PILOT)
 library.writer.store("complaint.docx", docx(body, numbering))
 text, notice = Web().sheet(library, "complaint.docx")
 is_right = (

@@ -3,10 +3,10 @@ control uploads it whole."""
 
 from harness.clients import finds
 from harness.documents import pdf, typed
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict
 
-library, lines = Up(), ["The witness was sworn and then gave her evidence to the court."] * 12
+library, lines = Up(*PILOT), ["The witness was sworn and then gave her evidence to the court."] * 12
 whole = pdf([typed(*lines)] * 11 + [typed(*lines, "The marmalade is forfeit.")])
 library.writer.store("opinion.pdf", whole if CONTROL else whole[: whole.index(b"\n16 0 obj")])
 library.admin.must("index")

@@ -5,7 +5,7 @@ an upload names "a long PDF that is stored without its text". `put` does. `impor
 import subprocess
 
 from harness.documents import long_pdf
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, PYTHON, need, verdict, write
 
 PUT = """
@@ -15,7 +15,7 @@ with Client("library/writer.toml", "state-python") as library:
 """
 
 
-library = Up()
+library = Up(*PILOT)
 for name in ("lease", "deed"):
     write(f"notes/{name}.pdf.txt", "a clerk's note")
 library.writer.must("put", "notes")

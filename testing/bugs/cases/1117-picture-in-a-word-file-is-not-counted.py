@@ -7,7 +7,7 @@ import zlib
 
 from harness.clients import finds
 from harness.documents import SCHEMAS, docx, text_run
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict
 
 
@@ -25,7 +25,7 @@ picture = f"""<w:p xmlns:r="{SCHEMAS}/officeDocument/2006/relationships" xmlns:w
   <wp:extent cx="5943600" cy="7691718"/><wp:docPr id="1" name="Page"/><a:graphic><a:graphicData uri="{DRAWING}/picture">
   <pic:pic><pic:blipFill><a:blip r:embed="image"/></pic:blipFill></pic:pic>
 </a:graphicData></a:graphic></wp:inline></w:drawing></w:r></w:p>"""
-library = Up()
+library = Up(*PILOT)
 done = library.writer.store("exhibit.docx", docx(line + picture, png=png))
 library.admin.must("index")
 is_right = finds(library.reader, "is:scan", "exhibit.docx") or re.search("picture|scan|searched", done.err)

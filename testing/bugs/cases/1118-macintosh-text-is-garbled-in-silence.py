@@ -4,10 +4,10 @@
 import re
 
 from harness.clients import finds
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict
 
-library = Up()
+library = Up(*PILOT)
 done = library.writer.put("ruling.txt", "Martín v. Ash\r".encode("cp1252" if CONTROL else "mac_roman"))
 if done.code == 2 or re.search("(?i)garbled|encoding|UTF-8|code page", done.err):
     verdict(True, "a refusal or a caution", done)

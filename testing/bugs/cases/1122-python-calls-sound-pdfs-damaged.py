@@ -7,7 +7,7 @@ import os
 import subprocess
 
 from harness.documents import long_pdf
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, PYTHON, WORK, verdict, write
 
 PROGRAM = """
@@ -20,7 +20,7 @@ with Client("library/writer.toml", state="state") as library:
     except Error as error:
         print(type(error).__name__)
 """
-python, library = PYTHON, Up()
+python, library = PYTHON, Up(*PILOT)
 os.chmod(
     write(
         "launcher",

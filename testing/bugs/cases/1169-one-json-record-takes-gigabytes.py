@@ -4,11 +4,11 @@ are one string."""
 
 import json
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.programs import must, run
 from harness.scene import CONTROL, NEW, verdict, write
 
-library = Up()
+library = Up(*PILOT)
 places = ",".join(['{"w":"the","x":412,"y":96}'] * 3_700_000)
 unused = json.dumps("x" * len(places)) if CONTROL else f"[{places}]"
 lines = [json.dumps({"name": f"ruling-{number}.txt", "text": "The judgment is reversed."}) for number in range(20)]

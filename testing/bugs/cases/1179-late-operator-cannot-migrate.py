@@ -4,16 +4,12 @@ it. With `unwritten` the library has taken no write. control: the tenant keeps `
 
 import shutil
 import sys
-import time
 
-from harness.programs import must, run
-from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, NEW, OLD, verdict
+from harness.earlier import Earlier
+from harness.programs import holder, must, run
+from harness.scene import CONTROL, verdict
 
-library = Rehearsal(40, program=OLD)
-library.put("ruling", "Judgment for the tenant.")
-time.sleep(1)
-library.stop(*library.all)
+library = Earlier()
 must(
     run(
         "migrate",
@@ -27,12 +23,11 @@ must(
 )
 for node in library.all[1:]:
     must(run("migrate", "node", node, "moved/tenant"))
-library.switch_to(NEW)
 library.start(*library.all[1:])
 library.wait(*library.all[1:])
 must(run("profile", "update", "clerk.toml", "moved/tenant/roster"))
 if "unwritten" not in sys.argv:
-    library.put("note", "A note.")
+    holder("clerk").store("note", "A note.")
 if not CONTROL:
     shutil.rmtree("moved/tenant/shards")
 

@@ -4,10 +4,10 @@ pass over it, and delete what has left. With `control` the unreadable folder is 
 import os
 import subprocess
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, need, verdict, write
 
-library = Up()
+library = Up(*PILOT)
 for number in range(5):
     write(f"office/{number}.txt", f"brief {number}")
 library.writer.must("sync", "office")

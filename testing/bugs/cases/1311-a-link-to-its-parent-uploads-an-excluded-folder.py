@@ -2,10 +2,10 @@
 
 import os
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
 
-library = Up()
+library = Up(*PILOT)
 write("drive/2027/sealed/intake.txt", "The child's name.")
 write("drive/2027/ruling.txt", "Affirmed.")
 if not CONTROL:

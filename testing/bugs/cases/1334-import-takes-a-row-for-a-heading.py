@@ -4,7 +4,7 @@ they are within the row's quoted text. control: other words."""
 
 import csv
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, sys, verdict
 
 word = "colour" if CONTROL else "name"
@@ -18,7 +18,7 @@ else:
     rows[0][1:3], rows[2][0] = ["type", "format"], "Lease" if CONTROL else "Court"
 with open("table.csv", "w", newline="") as file:
     csv.writer(file).writerows(rows)
-library = Up()
+library = Up(*PILOT)
 done = library.writer("import", "table.csv")
 names = library.names()
 verdict(len(names) == 100, "100 documents", f"{len(names)}; exit {done.code}: {done.err[-200:]}")

@@ -2,7 +2,7 @@
 a nested one shows them again, or if a `min-` query in an unknown unit shows them. The control has no style sheets."""
 
 from harness.clients import names, search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict
 
 SHEETS = {
@@ -17,7 +17,7 @@ SHEETS = {
 }
 BODY = '<h4>Soto v. Marsh</h4><div class="a hidden md:block">The landlord withheld the deposit.</div>'
 
-library = Up()
+library = Up(*PILOT)
 for name, sheet in SHEETS.items():
     library.writer.store(
         name, f"<!doctype html><html><style>{'' if CONTROL else sheet}</style><body>{BODY}</body></html>"

@@ -2,7 +2,7 @@
 elsewhere, or shows them again by a rule that the reader skips. The control has no style sheets."""
 
 from harness.clients import names, search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict
 
 SHEETS = {
@@ -17,7 +17,7 @@ SHEETS = {
 }
 BODY = '<h4>Soto v. Marsh</h4><div class="a hidden md:block">The landlord withheld the deposit.</div>'
 
-library = Up()
+library = Up(*PILOT)
 for name, sheet in SHEETS.items():
     library.writer.store(
         name, f"<!doctype html><html><head>{'' if CONTROL else sheet}</head><body>{BODY}</body></html>"

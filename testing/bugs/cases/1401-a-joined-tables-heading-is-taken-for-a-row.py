@@ -1,7 +1,7 @@
 """Two sound CSV files are joined with `cat`, and imported. The second has a column `Published?` where the first has its text.
 With `moved` it has two columns of its own in front instead. control: that column is called `Published`."""
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, sys, verdict, write
 
 if "moved" in sys.argv and not CONTROL:
@@ -10,7 +10,7 @@ if "moved" in sys.argv and not CONTROL:
 else:
     first = "name,title,text\nash,Ash v. Elm,Affirmed.\n"
     second = f"name,text,Published{'' if CONTROL else '?'}\nelm,Reversed.,yes\noak,Vacated.,no\n"
-library = Up()
+library = Up(*PILOT)
 done = library.writer("import", write("joined.csv", first + second))
 held = {name: library.get(name) for name in library.names()}
 wanted = {"ash": b"Affirmed.", "elm": b"Reversed.", "oak": b"Vacated."}

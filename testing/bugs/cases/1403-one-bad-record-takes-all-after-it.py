@@ -4,7 +4,7 @@ have no space."""
 
 import json
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, sys, verdict, write
 
 if "csv" in sys.argv:
@@ -16,7 +16,7 @@ else:
         {"name": f"r{at}", "text": "Affirmed.", "docket": float("nan") if at == 2 else "24-1"} for at in range(100)
     ]
     table = json.dumps(records, indent=1 if CONTROL else None)
-library = Up()
+library = Up(*PILOT)
 done = library.writer("import", write("records", table))
 names = library.names()
 verdict(len(names) >= 99, "the 99 sound records", f"{len(names)}; {done}")

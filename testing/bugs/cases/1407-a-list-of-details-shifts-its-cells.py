@@ -2,7 +2,7 @@
 unquoted comma, and its row's last cell is empty. The details must be right, or nothing be uploaded. control: a sound list."""
 
 from harness.clients import search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, sys, verdict, write
 
 if CONTROL:
@@ -11,7 +11,7 @@ elif "comma" in sys.argv:
     rest = "birch.txt,Birch v. Oak, Inc.,Utah,\n"
 else:
     rest = 'name,court,title,docket\nbirch.txt,Utah,"Birch v. Oak, Inc.",\n'
-library = Up()
+library = Up(*PILOT)
 write("rulings/ash.txt", "Affirmed.")
 write("rulings/birch.txt", "Reversed.")
 write("list.csv", "name,title,court,docket\nash.txt,Ash v. Elm,Ohio,24-1\n" + rest)

@@ -2,10 +2,10 @@
 mark has run into a section's number, and the same figure in a sentence. control: the cents are not raised, and the mark follows a stop."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, REPO, text_of, verdict
 
-library = Up()
+library = Up(*PILOT)
 cents, claim = ("75", "§ 3604 fails.3 The") if CONTROL else ("<sup>75</sup>", "§ 36043 fails. The")
 library.writer.store("fee.html", f"<html><body><p>Here the fee is $12.{cents} a month in rent.</p>")
 text = f"Here the claim under {claim} court gave the tenant 3 of the 12 months of rent.\n——————\n  3 See the lease.\n"

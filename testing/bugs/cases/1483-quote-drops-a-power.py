@@ -1,7 +1,7 @@
 """A word processor's file has three footnotes, 85 m² and 10³. control: it has one footnote."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, text_of, verdict
 
 NOTE = r"{\super\chftn}{\footnote{\super\chftn} See the report.}"
@@ -11,7 +11,7 @@ FILE = (
     r"{\rtf1\ansi " + CALLS + r"\par The flat has 85 m{\super 2} and its air held 10{\super 3} spores per litre.\par}"
 )
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store(NAME, FILE)
 quoted = in_page(
     text_of("library/page.url"),

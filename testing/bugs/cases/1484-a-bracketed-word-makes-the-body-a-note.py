@@ -1,7 +1,7 @@
 """A page has two altered quotations with “[a]”, and a line begins with the second. control: that line breaks a word later."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, text_of, verdict
 
 BREAK = " [a]\n" if CONTROL else "\n[a] "
@@ -11,7 +11,7 @@ FILE = (
     f"“whenever{BREAK}tenant gives notice,” and it is not\n\fwaived by the lease.\n"
 )
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store(NAME, FILE)
 quoted = in_page(
     text_of("library/page.url"),

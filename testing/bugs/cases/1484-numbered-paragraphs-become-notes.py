@@ -1,7 +1,7 @@
 """A ruling numbers its paragraphs in brackets, and its heading has a footnote's mark, [1]. control: it does not."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, text_of, verdict
 
 NAME = "ruling.html"
@@ -10,7 +10,7 @@ FILE = (
     "<p>[3] We hold that the eviction was void.<p>[4] Costs follow.<hr><p>[1] Names have been changed."
 )
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store(NAME, FILE)
 quoted = in_page(
     text_of("library/page.url"),

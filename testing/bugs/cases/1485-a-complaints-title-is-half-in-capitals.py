@@ -1,7 +1,7 @@
 """A complaint writes its parties in capitals throughout, as many do. control: only in its caption."""
 
 from harness.clients import search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict
 
 TENANT, OWNER = (name if CONTROL else name.upper() for name in ("Maria Hernandez", "John Smith"))
@@ -22,7 +22,7 @@ Plaintiff {TENANT} is a tenant who lives in the county and alleges as follows.
 Defendant {OWNER} is the owner of the building in which she lives.
 """
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store("complaint.txt", COMPLAINT)
 title = search(library.reader, "complaint")["documents"][0].get("title")
 verdict(title == "Maria Hernandez v. John Smith", "Maria Hernandez v. John Smith", title)

@@ -1,14 +1,14 @@
 """A web page has the raised marks 8-10, and a raised fraction. control: one mark, and no fraction."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, text_of, verdict
 
 MARKS, PART = ("8", "") if CONTROL else ("8-10", "<sup>3/4</sup>")
 NAME = "ruling.html"
 FILE = f"<!DOCTYPE html><p>The rent rose by $40.<sup>{MARKS}</sup> Interest is 7{PART} percent."
 
-library = Up()
+library = Up(*PILOT)
 library.writer.store(NAME, FILE)
 quoted = in_page(
     text_of("library/page.url"),

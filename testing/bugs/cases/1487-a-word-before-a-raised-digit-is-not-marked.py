@@ -1,11 +1,11 @@
 """A web page has "section 1988" twice, once before a raised mark, and is opened from a search. control: it has no mark."""
 
 from harness.browser import in_page
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, text_of, verdict
 
 MARK = "" if CONTROL else "<sup>2</sup>"
-library = Up()
+library = Up(*PILOT)
 library.writer.store(
     "fees.html", f"<!DOCTYPE html><p>Fees are due under section 1988{MARK} here. See section 1988 too."
 )

@@ -1,16 +1,12 @@
 """`migrate library` is killed as soon as its folder has a file, and is repeated. With `control` it is not killed."""
 
 import os
-import time
 
+from harness.earlier import Earlier
 from harness.programs import run, spawn
-from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, NEW, OLD, verdict
+from harness.scene import CONTROL, NEW, missed_the_moment, verdict
 
-library = Rehearsal(40, program=OLD)
-library.put("ruling", "Judgment for the tenant.")
-time.sleep(1)
-library.stop(*library.all)
+library = Earlier()
 disks = [f"{node}/data" for node in library.servers]
 words = ["migrate", "library", *disks, "--register", "librarian/data/register", "-o", "moved"]
 os.mkdir("moved")
@@ -22,6 +18,6 @@ if not CONTROL:
     first.wait()
     print("it left:", left := sorted(os.listdir("moved")))
     if left == ["export", "tenant"]:
-        raise SystemExit(3)
+        missed_the_moment("it had ended")
 again = run(*words)
 verdict(again.code == 0, "the command can be repeated", again)

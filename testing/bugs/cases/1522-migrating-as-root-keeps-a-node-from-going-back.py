@@ -2,18 +2,14 @@
 must still be that user's. With `control` the folder is root's."""
 
 import os
-import time
 from glob import glob
 
+from harness.earlier import Earlier
 from harness.programs import must, run
-from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, OLD, verdict
+from harness.scene import CONTROL, verdict
 
 USER = 0 if CONTROL else 4242
-library = Rehearsal(40, program=OLD)
-library.put("ruling", "Judgment for the tenant.")
-time.sleep(1)
-library.stop(*library.all)
+library = Earlier()
 disks = [f"{node}/data" for node in library.servers]
 must(run("migrate", "library", *disks, "--register", "librarian/data/register", "-o", "moved"))
 must(run("-R", USER, "server-0", program="chown"))

@@ -2,7 +2,7 @@
 be stored as it was meant, or be refused. With `control` each is plain."""
 
 from harness.clients import search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
 
 PLAIN = "name,text,date\na,Won.,2012-04-05\n"
@@ -12,7 +12,7 @@ TABLES = {
     "id": ("_id,id,text,date\n65ab,a,Won.,2012-04-05\n", b"Won."),
     "dates": ("name,text,date\nb,Lost.,21/3/2012\nname,text,date\na,Won.,4/5/2012\n", b"Won."),
 }
-library, wrong = Up(), {}
+library, wrong = Up(*PILOT), {}
 
 
 def check(name, text, done):

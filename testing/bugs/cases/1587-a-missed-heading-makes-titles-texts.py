@@ -4,7 +4,7 @@ No title may be stored as a text. control: the line break is there, and both say
 
 import sys
 
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
 
 OTHER_HEADING = "heading" in sys.argv and not CONTROL
@@ -12,7 +12,7 @@ first = "name,title,text\r\nash,Ash v. Elm,Affirmed.\r\noak,Oak v. Fir,Reversed.
 second = (
     f"name,{'opinion' if OTHER_HEADING else 'text'},title\r\nyew,Dismissed.,Yew v. Box\r\nbay,Vacated.,Bay v. Fig\r\n"
 )
-library = Up()
+library = Up(*PILOT)
 said = library.writer("import", write("all.csv", first + second))
 got = library.get("yew")
 verdict(got in (b"Dismissed.", None), "yew has its text, or is refused", f"{got}, names {library.names()}, {said}")

@@ -6,7 +6,7 @@ import io
 import zipfile
 
 from harness.clients import names, search
-from harness.local import Up
+from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict
 
 
@@ -31,7 +31,7 @@ FILES = {
     "word": (word(SIGN), word("<t>\U00020bb7</t>"), "Agreed \U00020bb7"),
 }
 
-library = Up()
+library = Up(*PILOT)
 for name, files in FILES.items():
     library.writer.store(name, files[bool(CONTROL)])
 library.writer.store("mail", MAIL + ("<p>Open." if CONTROL else "<p hidden>Sealed.</p>") + "\n--b--\n")

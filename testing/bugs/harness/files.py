@@ -23,7 +23,7 @@ from pathlib import Path
 
 from .browser import Web
 from .clients import search
-from .local import Up
+from .local import PILOT, Up
 from .scene import CONTROL, verdict
 
 FILES = Path(__file__).parent.parent / "files"
@@ -96,7 +96,7 @@ class Judge:
 
 def try_files(kind):
     rows = csv.DictReader((FILES / "cases.tsv").read_text("utf-8").split("\n"), delimiter="\t", quoting=csv.QUOTE_NONE)
-    library, stored = Up(), []
+    library, stored = Up(*PILOT), []
     for case in (row for row in rows if row["kind"] == kind):
         words = shlex.split(case["command"])
         words += ["--prefix", case["id"] + "/"] * (words[0] == "import")

@@ -7,6 +7,9 @@ from .nodes import Nodes
 from .programs import Person, end, spawn
 from .scene import NEW, PORT, need, read, text_of, wait_for, write
 
+# Options for a case in which the number of servers plays no part.
+PILOT = ("--servers", 10)
+
 
 class Up:
     """One that `up` also runs. It has no indexer."""
