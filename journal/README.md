@@ -181,6 +181,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [a-long-search](measurements/a-long-search.md) | What did a hundred thousand further seeds find? |
 | [privacy-evidence](measurements/privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](measurements/checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
+| [two-tiers-of-tests](decisions/two-tiers-of-tests.md) | Which tests gate a change, and how are they packed into 25 minutes? |
 | [cores-for-tests](decisions/cores-for-tests.md) | Why does each test library have cores of its own, and what keeps a run from 20 minutes? |
 | [test-times](measurements/test-times.md) | Where do the tests' minutes go, and why did some fail now and then? |
 | [audit](measurements/audit.md) † | What did seven rounds of checking the promises from outside find? |

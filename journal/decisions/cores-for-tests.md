@@ -20,7 +20,7 @@ Builds and the simulation may use any core, but only at the lowest priorities. T
 ## What it gained
 
 **`.ci/run` took 24.9 minutes from a clean clone, so the 20 are missed.** That is one run of `9483c8a1` on 32 cores of an AMD EPYC, with every crate compiled afresh, and with about 35 minutes of
-processor time taken by other work. Of its 393 jobs, one failed: the first fault below. [The record](../../bench/results/test-times.tsv) has each job's times.
+processor time taken by other work. Of its 393 jobs, one failed: the first fault below. [A later entry](two-tiers-of-tests.md) has today's arrangement.
 
 | Part | Minutes | Minutes of processor time |
 | --- | --- | --- |

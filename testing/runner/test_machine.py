@@ -5,7 +5,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from machine import Job, Machine
+from jobs import Job, Times, read_record, write_record
+from machine import Machine
 
 CORES = len(os.sched_getaffinity(0))
 
@@ -16,26 +17,41 @@ class Scheduling(unittest.TestCase):
         self.enterContext(contextlib.redirect_stdout(io.StringIO()))
 
     def test_the_longest_goes_first_and_a_failure_stops_no_other(self):
-        machine = Machine(self.folder, {"short": 1, "long": 500})
-        jobs = [Job("short", ["true"], CORES), Job("new", ["true"], CORES), Job("long", ["false"], CORES)]
-        self.assertFalse(machine.run(*jobs))
+        machine = Machine(self.folder, {"short": Times(1, 1), "long": Times(500, 1)})
+        jobs = [
+            Job(name, [program], CORES, is_quiet=True)
+            for name, program in [("short", "true"), ("new", "true"), ("long", "false")]
+        ]
+        self.assertFalse(machine.run("tests", *jobs))
         outcomes = sorted(machine.outcomes, key=lambda outcome: outcome.start)
         self.assertEqual([(o.job.name, o.passed) for o in outcomes], [("long", False), ("new", True), ("short", True)])
 
-    def test_no_two_jobs_hold_one_core(self):
+    def test_no_two_quiet_jobs_hold_one_core(self):
         holds = f'core=$(taskset -pc $$ | cut -d: -f2); mkdir "{self.folder}/$core"; sleep 0.05; rmdir "{self.folder}/$core"'
-        jobs = [Job(str(number), ["sh", "-ec", holds], cores=1) for number in range(3 * CORES)]
-        self.assertTrue(Machine(self.folder, {}).run(*jobs))
+        jobs = [Job(str(number), ["sh", "-ec", holds], cores=1, is_quiet=True) for number in range(3 * CORES)]
+        self.assertTrue(Machine(self.folder, {}).run("tests", *jobs))
 
     def test_a_job_that_asks_for_more_cores_than_there_are_gets_all(self):
         machine = Machine(self.folder, {})
-        self.assertTrue(machine.run(Job("greedy", ["nproc"], cores=CORES + 1)))
+        self.assertTrue(machine.run("tests", Job("greedy", ["nproc"], cores=CORES + 1)))
         self.assertEqual(int(machine.outcomes[0].log.read_text()), CORES)
+
+    def test_a_filler_gets_only_idle_time_on_half_of_the_cores(self):
+        machine = Machine(self.folder, {})
+        self.assertTrue(machine.run("tests", Job("filler", ["sh", "-c", "nproc; chrt -p $$"], is_filler=True)))
+        self.assertRegex(machine.outcomes[0].log.read_text(), rf"^{CORES - CORES // 2}\n.*SCHED_IDLE")
+
+    def test_a_run_leaves_a_record_that_the_next_can_read(self):
+        machine = Machine(self.folder, {})
+        machine.run("tests", Job("a job", ["true"], cores=2, is_quiet=True))
+        write_record(self.folder / "record", machine.outcomes)
+        [entry] = read_record(self.folder / "record")
+        self.assertEqual((entry.job, entry.phase), (Job("a job", [], cores=2, is_quiet=True), "tests"))
 
     def test_a_job_that_is_killed_or_has_no_program_has_failed(self):
         machine = Machine(self.folder, {})
-        self.assertFalse(machine.run(Job("killed", ["sh", "-c", "kill -9 $$"])))
-        self.assertFalse(machine.run(Job("absent", [self.folder / "no such program"], cores=1)))
+        self.assertFalse(machine.run("tests", Job("killed", ["sh", "-c", "kill -9 $$"])))
+        self.assertFalse(machine.run("tests", Job("absent", [self.folder / "no such program"], cores=1)))
 
 
 if __name__ == "__main__":

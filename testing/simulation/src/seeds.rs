@@ -198,7 +198,7 @@ fn a_long_search() {
 #[test]
 fn a_seed_replays_exactly() {
     let fingerprints = |family: &Family| {
-        let seeds = chosen_seeds().unwrap_or(0..(family.seeds / 25).max(4));
+        let seeds = chosen_seeds().unwrap_or(0..(family.seeds / 25).max(4).div_ceil(one_seed_in()).max(2));
         run_each(seeds, |seed| (family.run)(seed).fingerprint())
     };
     for family in &FAMILIES {
@@ -268,13 +268,13 @@ fn planted_bugs_in_undoing_are_caught() {
     }
 }
 
-/// How often each thing happened in a family's usual seeds. `None` if `SEEDS` chose others.
+/// How often each thing happened in a family's usual seeds. `None` if `SEEDS` chose others, or `ONE_SEED_IN` fewer.
 struct Counts(Option<BTreeMap<&'static str, u64>>);
 
 impl Family {
     /// Fails unless every seed keeps the promises.
     fn search(&self) -> Counts {
-        let reports = run_each(chosen_seeds().unwrap_or(0..self.seeds), self.run);
+        let reports = run_each(chosen_seeds().unwrap_or(0..self.seeds.div_ceil(one_seed_in())), self.run);
         let mut counts = BTreeMap::<_, u64>::new();
         for (what, count) in reports.values().flat_map(|report| &report.counts) {
             *counts.entry(*what).or_default() += count;
@@ -292,7 +292,7 @@ impl Family {
                 std::thread::current().name().unwrap_or("TEST")
             );
         }
-        Counts(chosen_seeds().is_none().then_some(counts))
+        Counts((chosen_seeds().is_none() && one_seed_in() == 1).then_some(counts))
     }
 }
 
@@ -304,6 +304,11 @@ impl Counts {
             assert!(counts.get(what) >= Some(&times), "the runs hardly reach {what:?} any more");
         }
     }
+}
+
+/// With `ONE_SEED_IN=5` a family's test tries the first fifth of its seeds, as the tests that gate a change do.
+fn one_seed_in() -> u64 {
+    std::env::var("ONE_SEED_IN").map_or(1, |text| text.parse().expect("ONE_SEED_IN is a number"))
 }
 
 fn chosen_seeds() -> Option<Range<u64>> {

@@ -1,0 +1,47 @@
+# Two tiers of tests, packed by what they use
+
+## The problem
+
+`.ci/run` took over an hour on 32 cores, and should take 25 minutes. A recorded run of `ff512f66` had 926 jobs and 979 minutes of processor time: 340 for eight builds and 226 for the simulation.
+Perfectly packed, that is 31 minutes, so packing alone could not do it. [Each test held cores of its own](cores-for-tests.md): the bugs' cases held 470 minutes of them and used 119.
+Lint ran before the build, which itself kept 17 cores busy on average.
+
+Some checks could not fail. The 34 cases whose outcome depends on timing accepted any outcome, 17 jobs passed if they missed their moment, and no case's control was ever run.
+
+## What was considered
+
+The minutes are **predictions**, from playing that record through the packing with `testing/runner/predict.py`. They assume that jobs do not slow each other, and that lint fits into the time that the build leaves idle.
+
+| Step, each on top of the last | Builds | Tests | Wiretap | All |
+| --- | --- | --- | --- | --- |
+| Jobs share cores. A long tier takes planted bugs, the other builds, four fifths of the seeds, open bugs, and most of Firefox | 6.3 | 17.9 | 7.1 | 31.4 |
+| The simulation fills idle time instead of holding 12 cores. The long tier also takes the variants, and 12 slow cases whose bug has another test | 6.3 | 12.5 | 7.1 | 25.9 |
+| The largest job goes first, by cores times seconds, and not the longest | 6.3 | 12.6 | 6.0 | 24.9 |
+| Four cases of migration return to the gate, on a stored sample | 6.3 | 12.8 | 6.0 | 25.1 |
+
+| Not chosen | Why |
+| --- | --- |
+| The wiretap beside other tests | It holds 6 minutes of the machine and uses under half. But on a busy machine it has missed a planted leak, and it would pass all the same. |
+| Tests beside the end of the build | The simulation's own program compiles for about 100 s after all else. Compilers beside real processes have made tests fail by chance. |
+| Libraries in memory | Less strict, as before. Instead the pool holds at most 5 jobs for 4 cores, which bounds the syncs that wait for the disk. |
+| A process that reaps each job's orphans, to count their time | Tests of what ends with a killed parent depend on who adopts its children. |
+
+## What was chosen
+
+- **A job is charged 1.6 times the processor time that it was recorded to use,** and may run on as many cores as before, so its nodes have as many threads. That factor is a guess that a first run must confirm.
+- **Tests under load, comparisons of traffic and cases that read a clock keep cores of their own.** The machine is divided between the two kinds by the work that waits.
+- **Python loads the library that the usual build makes.** The wheel compiled the client a second time.
+- **A case that misses its moment sets its scene again,** and fails if it gets no verdict in 8 tries. A verdict is never repeated. On busy cores, 13 such cases missed once in 27 tries.
+- **The open bugs that depend on timing run three times in the long tier,** which prints their outcomes.
+- **Stored data is opened from kept samples.** Those of `4d0bcc67` and `28db192e` were there, and `ff512f66` has one too.
+
+## Wrong guesses
+
+- A review had estimated 19 minutes for this plan. It gave the tests of real processes 8 minutes, in which 32 cores could do their 14,000 s of work only if 90% busy.
+- We took the record's processor time for the truth. It lacks nodes that nobody waits for: 143 tests of the commands showed 4 s each, and many only 1, where starting 40 servers takes 3. So no job is charged for less than a library costs.
+- Ten servers were to save 5 minutes. The cases that plainly do not depend on their number are the cheap ones. The others' bugs were shown with 40 servers and with writes that settle, which a pilot's do not, so they keep both.
+
+## What it costs
+
+A change can land that breaks the package, the card's build, Firefox alone, or a seed beyond the first fifth, until somebody runs the long tier.
+Bugs 1178, 1180 and 1306 have their own scenes only there, since those need the earlier program. The gate has another case or test of each one's fix, or of a part of it.

@@ -1,0 +1,48 @@
+"""The cases of testing/bugs as jobs, and the tier of each."""
+
+import re
+import tomllib
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from cores import with_processes
+from jobs import Job
+
+BUGS = Path("testing/bugs")
+LISTS = tomllib.loads((BUGS / "open.toml").read_text())
+# A case that reads a clock or races with the product gets quiet cores.
+TIMED = re.compile(
+    r"missed_the_moment|\bcompare\(|\.seconds\b|monotonic|time\.time\(|perf_counter|(performance|Date)\.now"
+)
+# So often the long tier runs a case whose outcome depends on the machine's speed.
+TIMES = 3
+
+
+def in_the_gate() -> list[Job]:
+    return [_job(case) for case in _cases() if not _is_long(case)]
+
+
+def in_the_long_tier() -> Iterator[Job]:
+    for case in _cases():
+        if case.stem in LISTS["by_timing"]:
+            yield _job(case, f"--times={TIMES}")
+        elif _is_long(case):
+            yield _job(case)
+        yield from (_job(case, word) for word in LISTS["variants"].get(case.stem, []))
+        if re.search(r"\bCONTROL\b|[\"']control[\"']|try_files", case.read_text()):
+            yield _job(case, "control")
+
+
+def _cases() -> list[Path]:
+    return [case for case in sorted((BUGS / "cases").iterdir()) if case.is_file() and case.stem not in LISTS["by_hand"]]
+
+
+def _is_long(case: Path) -> bool:
+    needs_the_earlier_program = re.search(r"import .*\bOLD\b", case.read_text())
+    return bool(needs_the_earlier_program) or any(case.stem in LISTS[kind] for kind in ("always", "by_timing", "long"))
+
+
+def _job(case: Path, *words: str) -> Job:
+    job = with_processes(" ".join(["bug", case.stem, *words]), [f"{BUGS}/run", f"^{case.name}$", *words], {})
+    return replace(job, is_quiet=bool(TIMED.search(case.read_text())))
