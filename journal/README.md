@@ -119,6 +119,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [tracing](decisions/tracing.md) | How is one slow read followed across a relay and its servers, with nothing private in the trace? |
 | [scan-on-a-card](decisions/scan-on-a-card.md) | How does a graphics card scan a changing shard in Rust, and how are its sums checked? |
 | [scan-slabs](decisions/scan-slabs.md) | What did preparing coefficients once for a wide band gain, and a kernel for AVX-512 without GFNI? |
+| [packed-kernel](decisions/packed-kernel.md) | How near to memory and the multiplier does a product come over rows that are kept in planes? |
 | [workers](decisions/workers.md) | How does an operator add machines by itself, and how does that compare with cells? |
 | [copies-or-parities](decisions/copies-or-parities.md) | What should a spare worker hold? |
 | [one-server-for-each-share](decisions/one-server-for-each-share.md) | What went with cells, and what was lost? |

@@ -1,5 +1,7 @@
 # The scan in slabs, and without GFNI
 
+> **Partly superseded.** The scan now runs [over packed rows](packed-kernel.md), with other slabs, and the example `scan` takes other arguments.
+
 At the edge of capacity, a tenth of processor time saved takes about a quarter off the wait. At large batches the
 [plane kernel](scan-planes.md) spent 66% of its time multiplying, 11% cutting rows and 10% preparing coefficients, which it
 did again for every band. A band was as wide as had room for its sums in L2: at 256 queries, 7 tiles with GFNI and 2 with AVX2.

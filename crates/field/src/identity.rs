@@ -23,6 +23,16 @@ pub const UNSTORED: [u8; 8] = {
     sums
 };
 
+/// The byte that has only this one of the stored planes set.
+pub const fn alone(plane: usize) -> u8 {
+    let (mut byte, mut bit) = (0, 0);
+    while bit < 8 {
+        byte |= (UNSTORED[bit] >> plane & 1) << bit;
+        bit += 1;
+    }
+    byte
+}
+
 /// The planes, in an order in which each takes few additions to make.
 pub const TOUR: [Plane; PLANES] = weigh(tour(masks(), STORED));
 

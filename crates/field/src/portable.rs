@@ -1,12 +1,10 @@
 //! The matrix product as it is defined. It uses no tables, so that no secret becomes an address.
 
-use crate::{coefficients::Coefficients, kernel::Mode, mul};
+use crate::mul;
 
-pub fn multiply(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]], mode: Mode) {
-    mode.make_ready(outputs);
-    for (o, output) in outputs.iter_mut().enumerate() {
-        for (i, input) in inputs.iter().enumerate() {
-            let coefficient = coefficients.get(o, i);
+pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    for (output, coefficients) in outputs.iter_mut().zip(coefficients.chunks(inputs.len())) {
+        for (input, &coefficient) in inputs.iter().zip(coefficients) {
             let length = output.len().min(input.len());
             let ((sums, last_sums), (words, last_bytes)) =
                 (output[..length].as_chunks_mut(), input[..length].as_chunks());

@@ -1,6 +1,6 @@
 //! Every kernel this processor can run, against the portable one.
 
-use lanternfold_field::{Coefficients, Kernel, KernelError, inv, mul, multiply_add};
+use lanternfold_field::{Kernel, KernelError, inv, mul, multiply_add};
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
 /// Bytes before and after each row, so that rows are unaligned and a stray read or write changes the result.
@@ -62,37 +62,6 @@ fn every_kernel_knows_all_65536_products_in_planes() {
         let mut table = [[0; 256]; 256];
         kernel.multiply_add(coefficients.as_flattened(), &inputs, &mut table.each_mut().map(|row| &mut row[..]));
         assert!((0..=255).all(|a| (0..=255).all(|b| table[a as usize][b as usize] == mul(a, b))), "{kernel}");
-    }
-}
-
-#[test]
-fn picked_coefficients_replace_the_outputs_with_what_a_copy_of_them_gives() {
-    let mut rng = StdRng::seed_from_u64(2);
-    for round in 0..120 {
-        let (density, outputs) = ([1.0, 0.98, 0.5, 0.02][round % 4], rng.random_range(1..40));
-        let length = (rng.random_range(1.0..400.0) / density) as u32;
-        let mut picks: Vec<u32> = (0..length).filter(|_| rng.random_bool(density)).collect();
-        if round % 5 == 0 {
-            picks.iter_mut().step_by(7).for_each(|pick| *pick = rng.random_range(0..length));
-        }
-        let mut random = |len: usize| (0..len).map(|_| rng.random()).collect::<Vec<u8>>();
-        let remaining = [0, 1, 7, 130][round / 4 % 4];
-        let matrix = random(outputs * remaining);
-        let (lists, rows) = (random(outputs * length as usize), random((picks.len() + remaining) * 300));
-        let (lists, inputs): (Vec<_>, Vec<_>) = (lists.chunks(length as usize).collect(), rows.chunks(300).collect());
-        let mut copy = Vec::new();
-        for (output, list) in lists.iter().enumerate() {
-            copy.extend(picks.iter().map(|&pick| list[pick as usize]));
-            copy.extend(&matrix[output * remaining..][..remaining]);
-        }
-        let coefficients = Coefficients { lists: &lists, picks: &picks, matrix: &matrix, remaining };
-        let mut expected = vec![0; outputs * 300];
-        Kernel::Portable.multiply_add(&copy, &inputs, &mut expected.chunks_mut(300).collect::<Vec<_>>());
-        for kernel in Kernel::available() {
-            let mut sums = vec![0xA5; outputs * 300];
-            kernel.multiply_into(&coefficients, &inputs, &mut sums.chunks_mut(300).collect::<Vec<_>>());
-            assert!(sums == expected, "{kernel}, round {round}");
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Packed rows with every kernel this processor can run, against the plain product.
 
-use lanternfold_field::packed::{COLUMNS, ROWS, SKIPPED, block_bytes};
-use lanternfold_field::{Coefficients, Kernel};
+use lanternfold_field::Kernel;
+use lanternfold_field::packed::{COLUMNS, Coefficients, ROWS, SKIPPED, block_bytes};
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 /// A block's memory, which starts on a cache line and is full of rubbish at first.
@@ -88,7 +88,7 @@ fn check(rng: &mut StdRng, widths: &[usize], picks: &[u32], outputs: usize, widt
         let blocks: Vec<_> = widths.iter().zip(&rows).map(|(&width, rows)| Block::new(kernel, width, rows)).collect();
         let blocks: Vec<_> = blocks.iter().map(Block::bytes).collect();
         let mut sums = vec![vec![0x5A; width]; outputs];
-        let coefficients = Coefficients { lists: &slices(&lists), picks, ..Coefficients::default() };
+        let coefficients = Coefficients { lists: &slices(&lists), picks };
         kernel.multiply_packed_into(&coefficients, &blocks, &mut slices_mut(&mut sums));
         assert!(sums == expected, "{kernel}: blocks of {widths:?}, {outputs} outputs of {width} bytes");
     }
@@ -158,14 +158,29 @@ fn the_packed_product_is_the_plain_one_when_sums_outgrow_the_cache() {
 }
 
 #[test]
+fn lists_may_be_far_shorter_than_a_block() {
+    let mut rng = StdRng::seed_from_u64(7);
+    for length in 1..40 {
+        let picks: Vec<u32> = (0..ROWS).map(|_| rng.random_range(0..length)).collect();
+        check(&mut rng, &[128], &picks, length as usize, 128);
+    }
+}
+
+#[test]
 fn skipped_rows_need_no_coefficients() {
     check(&mut StdRng::seed_from_u64(6), &[128; 2], &[SKIPPED; 2 * ROWS], 9, 100);
+}
+
+#[test]
+fn a_skipped_row_does_not_start_a_run() {
+    let picks: Vec<u32> = [SKIPPED].into_iter().chain(0..ROWS as u32 - 1).collect();
+    check(&mut StdRng::seed_from_u64(8), &[128], &picks, 9, 100);
 }
 
 #[test]
 #[should_panic(expected = "each output has a list with every pick")]
 fn a_pick_beyond_a_list_is_refused() {
     let block = Block::new(Kernel::chosen(), 1, &[]);
-    let coefficients = Coefficients { lists: &[&[0; 7]], picks: &[7; ROWS], ..Coefficients::default() };
+    let coefficients = Coefficients { lists: &[&[0; 7]], picks: &[7; ROWS] };
     lanternfold_field::packed::multiply_into(&coefficients, &[block.bytes()], &mut [&mut [0]]);
 }

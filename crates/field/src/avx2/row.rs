@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::kernel::Mode;
+use crate::planes::Mode;
 
 /// The `N` registers of `row` that start at `at`, padded with zeros.
 #[inline]

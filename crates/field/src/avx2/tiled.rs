@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::row::{add, load};
-use crate::{coefficients::Coefficients, mul, planes::upcoming};
+use crate::{mul, upcoming::upcoming};
 
 /// Registers side by side in a tile: one output's sums fill half of the sixteen.
 const VECTORS: usize = 8;
@@ -14,25 +14,25 @@ const BLOCK: usize = 16;
 type Row = [__m256i; VECTORS];
 
 #[target_feature(enable = "avx2")]
-pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
     let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
     let (width, share) = (outputs[0].len(), BLOCK.div_ceil(outputs.len()));
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
-        for (output, tables) in tables.chunks_exact_mut(block.len()).take(outputs.len()).enumerate() {
-            for (input, tables) in (first..).zip(tables) {
-                *tables = nibble_tables(coefficients.get(output, input));
+        for (tables, list) in tables.chunks_exact_mut(block.len()).zip(coefficients.chunks(inputs.len())) {
+            for (tables, &coefficient) in tables.iter_mut().zip(&list[first..]) {
+                *tables = nibble_tables(coefficient);
             }
         }
         for at in (0..width).step_by(TILE) {
             for (nibbles, input) in nibbles.iter_mut().zip(block) {
                 *nibbles = split(load(input, at));
             }
-            let later = upcoming(inputs, first..first + BLOCK, 0..width.next_multiple_of(TILE), at + 2 * TILE);
-            let mut shares = later.rows.chunks(share);
+            let (rows, later) = upcoming(inputs, first..first + BLOCK, 0..width.next_multiple_of(TILE), at + 2 * TILE);
+            let mut shares = rows.chunks(share);
             for (output, tables) in outputs.iter_mut().zip(tables.chunks_exact(block.len())) {
                 let ahead = shares.next().unwrap_or_default();
-                add(output, at, look_up(tables, &nibbles, ahead, later.at));
+                add(output, at, look_up(tables, &nibbles, ahead, later));
             }
         }
     }

@@ -2,7 +2,13 @@
 
 use std::arch::x86_64::*;
 
-use crate::kernel::Mode;
+use crate::planes::{Line, Mode};
+
+#[inline(always)]
+pub fn register(line: Line) -> __m512i {
+    // SAFETY: both are 64 plain bytes.
+    unsafe { std::mem::transmute(line) }
+}
 
 /// The `N` registers of `row` that start at `at`, padded with zeros.
 #[inline]

@@ -4,7 +4,7 @@
 use std::arch::x86_64::*;
 
 use super::row::{add, load, prefetch, xor3};
-use crate::{coefficients::Coefficients, planes::upcoming};
+use crate::upcoming::upcoming;
 
 /// Registers side by side in a tile.
 const VECTORS: usize = 4;
@@ -22,22 +22,21 @@ type Factors = [i32; BLOCK];
 type Tile<'a> = (&'a [&'a [u8]], usize);
 
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
-pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let columns = 0..outputs[0].len().next_multiple_of(TILE);
     let share = BLOCK.div_ceil(outputs.len().div_ceil(GROUP));
     let mut factors = vec![[0; BLOCK]; outputs.len()];
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
-        for (i, input) in (first..first + block.len()).enumerate() {
-            let index = coefficients.index(input);
-            for (output, factors) in factors.iter_mut().enumerate() {
-                factors[i] = i32::from_ne_bytes([coefficients.list(output, input)[index]; 4]);
+        for (factors, list) in factors.iter_mut().zip(coefficients.chunks(inputs.len())) {
+            for (factor, &coefficient) in factors.iter_mut().zip(&list[first..]) {
+                *factor = i32::from_ne_bytes([coefficient; 4]);
             }
         }
         for at in columns.clone().step_by(TILE) {
-            let later = upcoming(inputs, first..first + BLOCK, columns.clone(), at + PREFETCH_BYTES);
-            let mut shares = later.rows.chunks(share);
+            let (rows, later) = upcoming(inputs, first..first + BLOCK, columns.clone(), at + PREFETCH_BYTES);
+            let mut shares = rows.chunks(share);
             for (outputs, factors) in outputs.chunks_mut(GROUP).zip(factors.chunks(GROUP)) {
-                let ahead = (shares.next().unwrap_or_default(), later.at);
+                let ahead = (shares.next().unwrap_or_default(), later);
                 match outputs.len() {
                     1 => add_tile::<1>(factors, (block, at), outputs, ahead),
                     2 => add_tile::<2>(factors, (block, at), outputs, ahead),

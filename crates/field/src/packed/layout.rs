@@ -9,15 +9,17 @@ use crate::unroll::{add_some, each};
 
 /// A tile's width of bytes.
 type Line = [u8; COLUMNS];
-const EIGHTS: usize = ROWS / 8;
+/// Sets of eight rows in a block.
+pub const EIGHTS: usize = ROWS / 8;
 const WORDS: usize = COLUMNS / 8;
 /// The lowest bit of each byte.
 const LOW: u64 = u64::from_ne_bytes([1; 8]);
 
+/// The block starts at column `first` of the rows.
 #[inline(always)]
-pub fn write_block(block: &mut [u8], rows: &[&[u8]]) {
-    for (at, tile) in (0..).step_by(COLUMNS).zip(block.as_chunks_mut().0.as_chunks_mut::<ROWS>().0) {
-        for eight in 0..EIGHTS {
+pub fn write_block(block: &mut [u8], rows: &[&[u8]], first: usize) {
+    for eight in 0..EIGHTS {
+        for (at, tile) in (first..).step_by(COLUMNS).zip(block.as_chunks_mut().0.as_chunks_mut::<ROWS>().0) {
             let mut lines = [[0; COLUMNS]; 8];
             each!(R < 8 { lines[R] = padded(rows.get(8 * eight + R).copied().unwrap_or_default(), at) });
             for w in 0..WORDS {

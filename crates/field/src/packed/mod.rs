@@ -1,5 +1,5 @@
 //! Rows kept in the order in which the product reads them, so that a pass goes straight through memory and does little
-//! but multiply.
+//! but multiply (journal/decisions/packed-kernel.md).
 //!
 //! A *block* holds [`ROWS`] rows in as many bytes as they would take anyway. It is tile after tile, each of [`COLUMNS`]
 //! columns, so a prefix of whole tiles is a narrower block. A block of zeros has empty rows. The caller owns a block's
@@ -8,10 +8,11 @@
 //!
 //! The work depends on lengths and picks alone, never on the values of rows or coefficients.
 
-mod layout;
+pub(crate) mod layout;
 
-use crate::kernel::Mode;
-use crate::{Coefficients, Kernel};
+use crate::Kernel;
+#[cfg(target_arch = "x86_64")]
+use crate::avx2::{self, Narrow, Wide};
 
 /// Rows in a block.
 pub const ROWS: usize = 96;
@@ -19,6 +20,16 @@ pub const ROWS: usize = 96;
 pub const COLUMNS: usize = 128;
 /// The pick of a row that counts for nothing, whatever bytes it has.
 pub const SKIPPED: u32 = u32::MAX;
+
+/// One coefficient for each output and row, left in the lists where the caller has them.
+#[derive(Clone, Copy, Debug)]
+pub struct Coefficients<'a> {
+    /// One for each output.
+    pub lists: &'a [&'a [u8]],
+    /// [`ROWS`] for each block: row `r` of output `o` takes `lists[o][picks[r]]`, unless the pick is [`SKIPPED`]. A block
+    /// whose picks are consecutive is quickest.
+    pub picks: &'a [u32],
+}
 
 /// The size of a block whose rows have up to `width` bytes.
 pub const fn block_bytes(width: usize) -> usize {
@@ -46,10 +57,8 @@ pub fn read_block(block: &[u8], rows: &mut [&mut [u8]]) {
     Kernel::chosen().read_block(block, rows);
 }
 
-/// As [`crate::multiply_into`], where the inputs are all the rows of `blocks`.
-///
-/// There are [`ROWS`] picks for each block, of which any may be [`SKIPPED`], and no matrix. A block may be narrower or
-/// wider than the outputs.
+/// As [`multiply_add`](crate::multiply_add) with all the rows of `blocks` as its inputs, but replaces what the outputs
+/// held. A block may be narrower or wider than they are.
 pub fn multiply_into(coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
     Kernel::chosen().multiply_packed_into(coefficients, blocks, outputs);
 }
@@ -59,53 +68,69 @@ impl Kernel {
     /// See [`write_block`].
     pub fn write_block(self, block: &mut [u8], rows: &[&[u8]]) {
         assert!(rows.len() <= ROWS && rows.iter().all(|row| row.len() <= width(block)), "the rows fit the block");
-        layout::write_block(block, rows);
+        self.vectorized(
+            #[inline(always)]
+            || layout::write_block(block, rows, 0),
+        );
     }
 
     /// See [`write_row`].
     pub fn write_row(self, block: &mut [u8], nth: usize, row: &[u8]) {
         assert!(nth < ROWS && row.len() <= width(block), "the row fits the block");
-        layout::write_row(block, nth, row);
+        self.vectorized(
+            #[inline(always)]
+            || layout::write_row(block, nth, row),
+        );
     }
 
     /// See [`read_row`].
     pub fn read_row(self, block: &[u8], nth: usize, row: &mut [u8]) {
         assert!(nth < ROWS, "the block has this row");
         row.iter_mut().skip(width(block)).for_each(|byte| *byte = 0);
-        layout::read_row(block, nth, row);
+        self.vectorized(
+            #[inline(always)]
+            || layout::read_row(block, nth, row),
+        );
     }
 
     /// See [`read_block`].
     pub fn read_block(self, block: &[u8], rows: &mut [&mut [u8]]) {
         assert!(rows.len() <= ROWS, "the block has these rows");
         rows.iter_mut().flat_map(|row| row.iter_mut().skip(width(block))).for_each(|byte| *byte = 0);
-        layout::read_block(block, rows);
+        self.vectorized(
+            #[inline(always)]
+            || layout::read_block(block, rows),
+        );
     }
 
     /// See [`multiply_into`].
     pub fn multiply_packed_into(self, coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        let Coefficients { lists, picks, .. } = *coefficients;
-        assert_eq!((picks.len(), coefficients.remaining), (blocks.len() * ROWS, 0), "one pick for each row");
+        let Coefficients { lists, picks } = *coefficients;
+        assert_eq!(picks.len(), blocks.len() * ROWS, "one pick for each row");
         assert!(blocks.iter().all(|block| width(block) == 0 || block.as_ptr().addr() % 64 == 0), "blocks are aligned");
         let Some(width) = outputs.first().map(|output| output.len()).filter(|&width| width > 0) else { return };
         assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
         // `SKIPPED` wraps to zero.
         let reach = picks.iter().map(|pick| pick.wrapping_add(1)).max().unwrap_or(0) as usize;
         if reach == 0 {
-            return Mode::Replace.make_ready(outputs);
+            return outputs.iter_mut().for_each(|output| output.fill(0));
         }
         let whole = lists.len() == outputs.len() && lists.iter().all(|list| list.len() >= reach);
         assert!(whole, "each output has a list with every pick");
         match self {
             #[cfg(target_arch = "x86_64")]
-            Self::Gfni => crate::gfni::packed::multiply_into(coefficients, blocks, outputs),
+            Self::Gfni => crate::gfni::multiply_packed(coefficients, blocks, outputs),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512 => avx2::multiply_packed::<Wide>(coefficients, blocks, outputs),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => avx2::multiply_packed::<Narrow>(coefficients, blocks, outputs),
             _ => self.multiply_unpacked(coefficients, blocks, outputs),
         }
     }
 
     /// Reads each block back, for a kernel that has only the plain product.
     fn multiply_unpacked(self, coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        Mode::Replace.make_ready(outputs);
+        outputs.iter_mut().for_each(|output| output.fill(0));
         let mut bytes = vec![0; ROWS * outputs[0].len()];
         let mut rows: Vec<&mut [u8]> = bytes.chunks_mut(outputs[0].len()).collect();
         for (block, picks) in blocks.iter().zip(coefficients.picks.chunks(ROWS)) {

@@ -1,58 +1,105 @@
-//! The order in which a plane product goes through its inputs (journal/decisions/scan-slabs.md).
+//! The order in which a plane product goes through its rows (journal/decisions/packed-kernel.md).
 //!
-//! A *band* of columns is walked down in *slabs* of inputs, a slab across in *strips*, a strip down in *blocks*, and a
-//! block across in *tiles*. So coefficients are prepared once for a band, whose sums may outgrow the L2 cache: they
-//! are fetched only once for each slab.
+//! A *band* of columns is walked down in *slabs* of blocks, a slab across one column of tiles at a time, and that down
+//! block by block. A slab's matrices stay in the L2 cache, and the band's sums are fetched only once for each slab.
 
-use std::ops::Range;
+use std::{cell::RefCell, ops::Range};
 
-use super::TILE;
+use super::picks::Picked;
+use super::rows::Rows;
+use super::{Line, Steps, prefetch};
+use crate::packed::{COLUMNS, Coefficients};
 
 /// The most that a band's sums may take: about a thread's share of the L3 cache.
 const BAND_BYTES: usize = 2200 << 10;
-/// Deeper slabs read from too many pages at once.
-const SLAB_INPUTS: usize = 288;
-/// Up to here one slab is still quicker, because no sums wait for another.
-const ONLY_SLAB_INPUTS: usize = 1152;
-const STRIP_TILES: usize = 4;
+/// How much can be counted on to stay in the L2 cache, which two threads may share while their rows stream through it.
+const L2_BYTES: usize = 300 << 10;
+/// So few blocks are quicker as one slab, because then no sums wait for another.
+const ONLY_SLAB_BLOCKS: usize = 12;
 
-#[derive(Clone, Copy)]
-pub struct Order {
-    inputs: usize,
-    /// This and the next two are in columns, and whole tiles.
-    width: usize,
-    pub band: usize,
-    pub strip: usize,
-    /// In inputs, and whole blocks.
-    pub slab: usize,
-    block: usize,
+#[derive(Default)]
+struct Room {
+    lines: Vec<Line>,
+    gathered: Vec<u8>,
 }
 
-impl Order {
-    pub fn new(inputs: usize, width: usize, block: usize, sums_a_tile: usize) -> Self {
-        let tiles = width.div_ceil(TILE);
-        let (blocks, band) = match inputs {
-            ..=ONLY_SLAB_INPUTS => (inputs.div_ceil(block), tiles),
-            _ => (SLAB_INPUTS / block, even_part(tiles, (BAND_BYTES / sums_a_tile).max(STRIP_TILES))),
-        };
-        let strip = even_part(band, STRIP_TILES);
-        Self { inputs, width: tiles * TILE, band: band * TILE, strip: strip * TILE, slab: blocks * block, block }
-    }
+/// Adds the product to outputs that are not empty, or replaces them, as `R` has it.
+///
+/// # Safety
+///
+/// The processor must have AVX2 and the instructions of `S`.
+pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, outputs: &mut [&mut [u8]]) {
+    // Kept so that a call costs no page faults.
+    thread_local!(static ROOM: RefCell<Room> = RefCell::default());
 
-    /// The inputs and columns of each block of each strip.
-    pub fn runs(self) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
-        parts(0..self.width, self.band)
-            .flat_map(move |band| parts(0..self.inputs, self.slab).map(move |slab| (slab, band.clone())))
-            .flat_map(move |(slab, band)| parts(band, self.strip).map(move |strip| (slab.clone(), strip)))
-            .flat_map(move |(slab, strip)| parts(slab, self.block).map(move |block| (block, strip.clone())))
-    }
+    let (batch, blocks, tiles) = (outputs.len(), rows.blocks(), outputs[0].len().div_ceil(COLUMNS));
+    let (matrix_lines, sum_lines) = (S::matrix_lines(batch), S::sum_lines(batch));
+    let fitting = |bytes: usize, lines: usize| (bytes / size_of::<Line>() / lines).max(1);
+    let band = tiles.div_ceil(tiles.div_ceil(fitting(BAND_BYTES, sum_lines)));
+    let depth = match blocks {
+        // The sums need no slabs, so the rows can be read straight through, which memory likes best.
+        _ if band <= fitting(L2_BYTES, sum_lines) => 1,
+        ..=ONLY_SLAB_BLOCKS => blocks,
+        _ => fitting(L2_BYTES, matrix_lines).min(R::DEEPEST),
+    };
+    let unfinished = if depth == blocks { 1 } else { band };
+    let slabs = parts(0..tiles, band).flat_map(|band| parts(0..blocks, depth).map(move |slab| (band.clone(), slab)));
+    let order = slabs.clone().flat_map(|(band, slab)| band.flat_map(move |tile| slab.clone().map(move |b| (b, tile))));
+    let mut ahead = order.filter(|&(block, tile)| rows.has(block, tile)).skip(1);
+
+    ROOM.with_borrow_mut(|Room { lines, gathered }| {
+        // SAFETY: the caller vouches for the instructions.
+        let picked = unsafe { Picked::new(coefficients, gathered) };
+        lines.resize(lines.len().max(depth * matrix_lines + unfinished * sum_lines), Line([0; 64]));
+        let (matrices, sums) = lines.split_at_mut(depth * matrix_lines);
+        let mut lists = Vec::with_capacity(batch);
+        for (band, slab) in slabs {
+            for (block, matrices) in slab.clone().zip(matrices.chunks_exact_mut(matrix_lines)) {
+                lists.clear();
+                lists.extend((0..batch).map(|output| picked.of(block, output)));
+                // SAFETY: as above.
+                unsafe { S::prepare(&lists, matrices) };
+            }
+            for (across, tile) in band.clone().enumerate() {
+                let sums = &mut sums[across % unfinished * sum_lines..][..sum_lines];
+                if slab.start == 0 {
+                    sums.fill(Line([0; 64]));
+                }
+                for (down, block) in slab.clone().enumerate() {
+                    // The next slab's coefficients are prefetched in shares, and so are the outputs.
+                    if block + depth < blocks {
+                        for list in share(batch, across, band.len()).map(|output| picked.of(block + depth, output)) {
+                            [0, 64].into_iter().for_each(|at| prefetch(&list[at]));
+                        }
+                    }
+                    if slab.end == blocks {
+                        for output in &outputs[share(batch, down, slab.len())] {
+                            let start = output.as_ptr().wrapping_add(tile * COLUMNS);
+                            [0, 64, COLUMNS - 1].into_iter().for_each(|at| prefetch(start.wrapping_add(at)));
+                        }
+                    }
+                    if rows.has(block, tile) {
+                        let matrices = &matrices[down * matrix_lines..][..matrix_lines];
+                        let (later_block, later_tile) = ahead.next().unwrap_or((block, tile));
+                        let ahead = rows.ahead(later_block, later_tile);
+                        // SAFETY: as above.
+                        rows.with_tile(block, tile, |tile| unsafe { S::add_tile(tile, ahead, matrices, sums) });
+                    }
+                }
+                if slab.end == blocks {
+                    // SAFETY: as above.
+                    unsafe { S::drain(sums, outputs, tile * COLUMNS, R::MODE) };
+                }
+            }
+        }
+    });
 }
 
-/// The size of the fewest equal parts of `whole` that are no larger than `most`.
-fn even_part(whole: usize, most: usize) -> usize {
-    whole.div_ceil(whole.div_ceil(most))
-}
-
-fn parts(whole: Range<usize>, size: usize) -> impl Iterator<Item = Range<usize>> {
+fn parts(whole: Range<usize>, size: usize) -> impl Iterator<Item = Range<usize>> + Clone {
     whole.clone().step_by(size).map(move |start| start..whole.end.min(start + size))
+}
+
+/// The `nth` of so many even `shares` of `0..whole`.
+fn share(whole: usize, nth: usize, shares: usize) -> Range<usize> {
+    whole * nth / shares..whole * (nth + 1) / shares
 }

@@ -1,8 +1,7 @@
 //! The memory of the packs, cut up by unit so that changing one piece holds up hardly any scanning.
 
 use bytes::Bytes;
-use lanternfold_field::Coefficients;
-use lanternfold_field::packed::{self, ROWS};
+use lanternfold_field::packed::{self, Coefficients, ROWS};
 use parking_lot::RwLock;
 
 use crate::scan::memory::Stretch;
@@ -96,7 +95,7 @@ impl Packs {
             picks.extend((pack * ROWS) as u32..((pack + 1) * ROWS) as u32);
             blocks.push(&block[..]);
         }
-        packed::multiply_into(&Coefficients { lists, picks: &picks, ..Coefficients::default() }, &blocks, sums);
+        packed::multiply_into(&Coefficients { lists, picks: &picks }, &blocks, sums);
         blocks.iter().map(|block| block.len()).sum()
     }
 }
