@@ -12,13 +12,14 @@ After the ten entries to begin with come the other [decisions](#decisions), the 
 
 ## Ten entries that explain today's design
 
-Read them in this order. The first seven follow a retrieval, and the last three a write and what keeps it from being lost.
+Read them in this order. The first eight follow a retrieval, and the last three a write and what keeps it from being lost.
 
 | Entry | The question that it answers |
 | --- | --- |
 | [scheme-and-layout](decisions/scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
 | [sums](decisions/sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
 | [scan-planes](decisions/scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
+| [packed-shard](decisions/packed-shard.md) | How is the shard held once, in the kernel's order, while writes land and queries name old snapshots? |
 | [catalog](decisions/catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
 | [one-round-trip](decisions/one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
 | [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |

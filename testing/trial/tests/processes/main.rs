@@ -2,6 +2,7 @@
 
 mod cluster;
 mod outages;
+mod packs;
 mod planted;
 mod sharing;
 mod workers;

@@ -113,18 +113,22 @@ impl<P: Scannable> Packer<P> {
     }
 
     fn reach_goal(&self) {
-        let mut work = self.work.lock();
+        let (mut work, mut made) = (self.work.lock(), 0);
         loop {
-            let Some(view) = self.goal.lock().view.clone() else { return };
+            let view = self.goal.lock().view.clone().expect("only this takes the goal away");
             let slots_before = work.layout.slots();
             match work.layout.next_round(&view) {
                 Some(round) => {
                     drop(view);
+                    made += round.made.len();
                     self.carry_out(&mut work, slots_before, round);
                 }
-                None if self.goal.lock().view.take_if(|goal| Arc::ptr_eq(goal, &view)).is_some() => return,
+                None if self.goal.lock().view.take_if(|goal| Arc::ptr_eq(goal, &view)).is_some() => break,
                 None => {}
             }
+        }
+        if made > 0 {
+            tracing::info!(packs = made, "packed more of the shard");
         }
     }
 

@@ -31,7 +31,10 @@ impl Packs {
     }
 
     pub fn bytes(&self) -> usize {
-        self.units.iter().map(|unit| unit.read().iter().flatten().map(|block| block.len()).sum::<usize>()).sum()
+        self.units
+            .iter()
+            .map(|unit| unit.read_recursive().iter().flatten().map(|block| block.len()).sum::<usize>())
+            .sum()
     }
 
     /// Fills `piece`, which must be as long as the one in `slot`.
@@ -97,5 +100,35 @@ impl Packs {
         }
         packed::multiply_into(&Coefficients { lists, picks: &picks }, &blocks, sums);
         blocks.iter().map(|block| block.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The scrub compares what it reads back with the disk, and nothing else watches the memory.
+    #[test]
+    fn a_flipped_bit_shows_in_the_one_piece_whose_answers_it_spoils() {
+        let (shape, length) = (Shape::new(2, 256, 1), 2 * 256);
+        let pieces = Vec::from_iter((0..ROWS).map(|nth| Bytes::from(vec![nth as u8; length])));
+        for place in [0, 777, ROWS * 256 - 1] {
+            let packs = Packs::new(shape);
+            packs.change(&[(0, Change::Make(256, pieces.clone()))]);
+            packs.units[1].write()[0].as_mut().unwrap()[place] ^= 16;
+            let reads_wrongly = |slot: &Slot| {
+                let mut piece = vec![0; length];
+                packs.read(*slot, &mut piece);
+                piece != pieces[*slot]
+            };
+            let sums_wrongly = |slot: &Slot| {
+                let (mut list, mut sum) = ([0; ROWS], [0; 256]);
+                list[*slot] = 1;
+                packs.multiply(1, &[&list], &mut [&mut sum]);
+                sum != pieces[*slot][256..]
+            };
+            let damaged = Vec::from_iter((0..ROWS).filter(reads_wrongly));
+            assert_eq!((damaged.len(), &damaged), (1, &Vec::from_iter((0..ROWS).filter(sums_wrongly))));
+        }
     }
 }

@@ -1,0 +1,59 @@
+# Holding the shard once, in the kernel's order
+
+## The problem
+
+At the peak the servers [were busy](../measurements/where-the-time-goes.md), and a pass took about as long as reading the shard *and* multiplying it, one after the other. The kernel cut every row into
+bit planes on every pass. A prototype that kept a second, packed copy took the wait with 6 paused from 553 / 1,606 ms to 386 / 626. But it held the shard twice, never gave memory back, and repacked
+whatever one query's old snapshot differed in.
+
+Three things make it hard to hold the packed copy alone. A row is one bit of each byte in its lines, so reading or writing it touches eight times its size. Queries on the scan name several snapshots at once.
+And stripes differ in width, while a pack is as wide as its widest row.
+
+## Options
+
+Only the first and the last were built. The figures of the others are estimates, for 16,667 full stripes, 600 queries and 10 writes a second.
+
+| | How | Why not |
+| --- | --- | --- |
+| Each unit follows its batch (the prototype) | The thread that is about to scan a unit makes it hold what the batch's snapshots have in common | A single query for an old snapshot rewrites rows in every unit, twice. With one copy, each would first have to be read back |
+| Correct at scan time | Multiply the packs for everybody, and add the difference for a query whose snapshot differs | The difference needs the packed row, read back in every unit. A query 600 rows behind adds about 30% to everybody's pass |
+| Packs that never change | A write copies its pack, and a query holds the packs that it began with | No locks, but 25 MB and about 5 ms for each write, or else some percent of dead rows |
+| Slots that follow stripes, with the kernel picking coefficients | As the plain scan did | With mixed widths a pack's stripes are scattered, and picking is then done 19 times for each lane, once in each band |
+| **Slots in any order, changed in rounds** | A query puts its coefficients into slot order once, as it joins, with zeros for pieces that its snapshot lacks. It adds its other pieces plainly | Chosen |
+
+The zeros are what make it simple. A slot whose coefficient is zero in every query may hold anything, so it can be rewritten while the scan goes on. A round therefore gives out a table without the slots
+that are to change, waits until the queries with earlier tables have ended, writes, and gives out the next table. That is read-copy-update, with a channel that closes in place of a count of epochs.
+An old snapshot costs its batch one plain row for each stripe that differs, and moves nothing.
+
+**Widths.** Loose pieces are sorted by width, and 96 in a row become a pack if they fill 90% of it. An empty slot takes the widest loose piece that fills 85% of it. A pack that falls below 85% is taken apart.
+So packs take at most 1.18 times what they hold. What cannot fill a pack stays loose, and so a library of under 87 stripes is never packed, and takes no more memory than before.
+
+**Memory.** A server loads its pieces in the order of their hashes, and packs them in the order of their widths. We had meant to keep one arena of huge pages. But a huge page goes back only when all 8 or 9 pieces
+in it have gone, which by calculation peaks at 1.7 times the shard. So loose pieces have an arena of small pages, and a round moves a 24th of the shard.
+
+| 16,667 stripes, after loading | Packed | Memory over the shard's size | At most |
+| --- | --- | --- | --- |
+| Full | 16,608 | 1.01 | 1.05 |
+| Of random widths | 16,416 | 1.02 | 1.18 |
+
+**Damage.** The scrub reads each piece back out of its pack and compares it with the file, as it did with the plain copy. A flipped bit belongs to exactly one row, so it is found within the same hour.
+A slot that a piece leaves is zeroed, so nothing of a purged document stays there.
+
+**One scanner.** The blocks of the text's index had a second set of threads, look-ups ran on the runtime's blocking threads, and each of a worker's holdings had threads for every core. Now each is a *circle* on one set
+of threads, which share their time by fair queueing. What other circles take counts in a circle's expected turn, and so in the server's load. Long reads, repair and staging do not run there yet.
+
+## What it gained
+
+The [table of the peak](../measurements/where-the-time-goes.md) has what caseworkers gained, and the kernel has an entry of its own.
+
+## What it costs
+
+- After a start the shard is scanned loose for 2 to 5 s, in small pages, until one thread has packed it.
+- A piece that a peer asks for, or that a patch is applied to, is read back in about 0.3 ms, where a copy took 0.02. That no longer happens under the inventory's lock.
+- A shard that lacks pieces is not packed until it is whole, since it answers nothing until then.
+- The processor's scan beside a graphics card stays loose, because the card reads the pieces as they are.
+
+## Wrong guesses
+
+- We expected the hard part to be keeping old snapshots right. It was the memory during the first packing.
+- The first test on real processes saw no packing at all. Its nodes were run by the trial's own program, which keeps no log.
