@@ -17,7 +17,7 @@ The minutes are **predictions**, from playing that record through the packing wi
 | Jobs share cores. A long tier takes planted bugs, the other builds, four fifths of the seeds, open bugs, and most of Firefox | 6.3 | 17.9 | 7.1 | 31.4 |
 | The simulation fills idle time instead of holding 12 cores. The long tier also takes the variants, and 12 slow cases whose bug has another test | 6.3 | 12.5 | 7.1 | 25.9 |
 | The largest job goes first, by cores times seconds, and not the longest | 6.3 | 12.6 | 6.0 | 24.9 |
-| Four cases of migration return to the gate, on a stored sample | 6.3 | 12.8 | 6.0 | 25.1 |
+| Six cases of migration return to the gate, on stored samples | 6.3 | 12.8 | 6.0 | 25.1 |
 
 | Not chosen | Why |
 | --- | --- |
@@ -44,4 +44,4 @@ The minutes are **predictions**, from playing that record through the packing wi
 ## What it costs
 
 A change can land that breaks the package, the card's build, Firefox alone, or a seed beyond the first fifth, until somebody runs the long tier.
-Bugs 1178, 1180 and 1306 have their own scenes only there, since those need the earlier program. The gate has another case or test of each one's fix, or of a part of it.
+Five cases of migration still run the earlier program, and so are only there. The gate has another case or test of each one's fix.

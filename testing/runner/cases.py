@@ -23,8 +23,8 @@ def in_the_gate() -> list[Job]:
     return [_job(case) for case in _cases() if not _is_long(case)]
 
 
-def in_the_long_tier() -> Iterator[Job]:
-    for case in _cases():
+def in_the_long_tier(with_the_earlier_program: bool) -> Iterator[Job]:
+    for case in (case for case in _cases() if _needs_the_earlier_program(case) == with_the_earlier_program):
         if case.stem in LISTS["by_timing"]:
             yield _job(case, f"--times={TIMES}")
         elif _is_long(case):
@@ -38,9 +38,12 @@ def _cases() -> list[Path]:
     return [case for case in sorted((BUGS / "cases").iterdir()) if case.is_file() and case.stem not in LISTS["by_hand"]]
 
 
+def _needs_the_earlier_program(case: Path) -> bool:
+    return bool(re.search(r"import .*\bOLD\b", case.read_text()))
+
+
 def _is_long(case: Path) -> bool:
-    needs_the_earlier_program = re.search(r"import .*\bOLD\b", case.read_text())
-    return bool(needs_the_earlier_program) or any(case.stem in LISTS[kind] for kind in ("always", "by_timing", "long"))
+    return _needs_the_earlier_program(case) or any(case.stem in LISTS[kind] for kind in ("always", "by_timing", "long"))
 
 
 def _job(case: Path, *words: str) -> Job:

@@ -137,6 +137,8 @@ class Long(Tier):
     def _prepare(self, has_page: bool) -> None:
         if has_page:
             self._tests += self._in_browser("firefox", lambda name: name not in FIREFOX_IN_THE_GATE)
+        self._tests += cases.in_the_long_tier(with_the_earlier_program=False)
+        of_migration = cases.in_the_long_tier(with_the_earlier_program=True)
         release = {"LANTERNFOLD": f"{self._target}/release/lanternfold", **self._page}
         # The compiler can add branches, so the instructions of decoding are also counted in the code that ships.
         release_build = """
@@ -157,7 +159,7 @@ class Long(Tier):
             lambda: self._after("build for a card", "testing/gpu/run --no-run", card),
             lambda: self._after("build of the wheel", "python/tests/run --no-run", wheel),
             lambda: self._after("release build", release_build, package),
-            lambda: self._after("build of the earlier program", "testing/bugs/prepare", *cases.in_the_long_tier()),
+            lambda: self._after("build of the earlier program", "testing/bugs/prepare", *of_migration),
         )
 
     def _after(self, build: str, script: str, *tests: Job) -> None:

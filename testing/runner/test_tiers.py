@@ -8,7 +8,7 @@ import cases
 
 class Tiers(unittest.TestCase):
     def test_every_case_runs_in_one_tier_or_by_hand(self):
-        jobs = [*cases.in_the_gate(), *cases.in_the_long_tier()]
+        jobs = [*cases.in_the_gate(), *cases.in_the_long_tier(False), *cases.in_the_long_tier(True)]
         plain = [job.name.split()[1] for job in jobs if len(job.name.split()) == 2 or "--times" in job.name]
         files = [file.stem for file in (cases.BUGS / "cases").iterdir() if file.is_file()]
         self.assertCountEqual(plain + cases.LISTS["by_hand"], files)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+from .earlier import put_back_the_earlier_files
 from .nodes import Nodes
 from .programs import Person, end, must, run, spawn, tenant, until
 from .scene import NEW, OLD, PORT, WORK, edit, need, text_of, wait_for, write
@@ -137,14 +138,7 @@ class Rehearsal(Nodes):
         self.writer = self.writer.on("clerk-after-the-loss")
 
     def go_back_from_a_migration(self):
-        self.stop(*self.all)
-        for node in self.all:
-            data, before = f"{node}/data", f"{node}/before"
-            os.rename(f"{data}/before-migration", before)
-            shutil.rmtree(data)
-            shutil.copy(f"{before}/roster", f"{node}/roster.given")
-            os.rename(f"{before}/roster", f"{node}/roster")
-            os.rename(before, data)
+        put_back_the_earlier_files(self)
         self.switch_to(OLD)
         self.start(*self.all)
         self.wait(*self.all)
