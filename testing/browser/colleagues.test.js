@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertAccessible, click, fill, open, sees, texts } from "./support/browser.js";
+import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
 import { choose, clerk, colleague, find, holdFiles } from "./support/clerk.js";
 import { suite } from "./support/suite.js";
 
@@ -140,6 +140,41 @@ test("that holds after a reload, and in another tab for a saved copy, though the
   await find(page, "annex");
   await replace(page, "annex.txt", file("mine.txt", "Clara's"));
   await sees(page, "#batch-count", "2 of 2 changes acknowledged");
+});
+
+test("a deletion asks the same of the library whichever document was opened, in this visit and after a reload", async () => {
+  for (const name of ["lien.txt", "deed.txt"]) await dan.put(name, `The ${name}`);
+  const [pages, asked] = [[], []];
+  for (const name of ["lien.txt", "deed.txt"]) {
+    pages.push(await claraFinds(name));
+    await read(pages.at(-1), name, `The ${name}`);
+  }
+  await dan.put("lien-2.txt", "later");
+  for (const isReloaded of [false, true]) {
+    for (const page of pages) {
+      await page.bringToFront();
+      if (isReloaded) await page.removeAllListeners("dialog").on("dialog", (dialog) => dialog.accept().catch(() => {})).reload();
+      await click(page, "Status");
+      await click(page, "Add or delete");
+      await find(page, "lien");
+      await sees(page, "#changeable", "lien-2.txt");
+      await find(page, "lien.txt");
+      // The call is kept from the worker that sends, so that the library stays as it is for the next.
+      await page.evaluate(() => {
+        const { postMessage } = MessagePort.prototype;
+        MessagePort.prototype.postMessage = function (message, ...rest) {
+          const call = /"lien\.txt".*"seen":\d+/.exec(JSON.stringify(message));
+          call ? (window.asked = call[0]) : postMessage.call(this, message, ...rest);
+        };
+      });
+      await click(page, "Delete lien.txt");
+      await click(page, "Delete", "#confirm button");
+      await until(() => page.evaluate(() => window.asked));
+      asked.push(await page.evaluate(() => window.asked));
+    }
+  }
+  assert.deepEqual([asked[0], asked[2]], [asked[1], asked[3]]);
+  assert.notEqual(asked[0], asked[2]);
 });
 
 test("Back to the form does not make a colleague's file one that she has seen", async () => {

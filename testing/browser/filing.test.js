@@ -88,7 +88,10 @@ test("answering where a file goes does not make a colleague's version one that s
   const page = await filingIn();
   await find(page, "roster");
   await sees(page, "#changeable", "roster.txt");
-  await dan.put("roster.txt", "Dan's own");
+  await dan.put("roster.txt", "Dan's own", { title: "His" });
+  await click(page, "Status");
+  await click(page, "Add or delete");
+  await sees(page, "#changeable", "His (roster.txt)");
   await choose(page, "Choose files", [file("roster-2.txt", "Another.")]);
   await sees(page, "#placing");
   await page.select("#placing-collection", "");
