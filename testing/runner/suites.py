@@ -112,6 +112,7 @@ class Gate(Tier):
             "the outside checker": "python3 testing/audit/test_check.py",
             "the recorder's checker": "python3 testing/audit/promises/test_checker.py",
             "the scripts": "testing/test_borrowing.py; python3 -m unittest discover testing/runner",
+            "the bench": "python3 bench/test_caseworkers.py",
             "a pilot, its pods and its dashboard": "testing/deployment/run",
             "python": "python/tests/run --installed",
         }
