@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_client::Options;
-use lanternfold_protocol::catalog::{Certificate, Manifest};
-use lanternfold_protocol::messages::{Call, Certify, GetManifests, GetVote, Request};
+use lanternfold_client::{Options, Profile};
+use lanternfold_protocol::catalog::{Certificate, Head, Manifest};
+use lanternfold_protocol::messages::{Call, Certify, GetManifests, GetVote, Publish, Request};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
@@ -21,6 +21,7 @@ use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{status, tell};
 use crate::shape::Shape;
 use crate::stolen_librarian::{next_commit, plant, revoke, steal};
+use crate::tenant;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -53,6 +54,44 @@ fn a_revocation_drops_only_a_thiefs_head_that_no_device_could_list_or_read() {
             sleep(10 * SECOND).await;
             let read = device.get(&load.name(0)).await.expect("the device has nothing to forget");
             assert_eq!(read.snapshot, before + u64::from(is_kept));
+        });
+    }
+}
+
+/// Every server has a head that the tenant's second roster gives up. A device reads with that roster, just before the servers
+/// have it or just after, when they have yet to drop the head.
+#[test]
+fn a_read_while_the_servers_drop_a_head_that_the_tenant_gave_up_is_no_failed_verification() {
+    for (direct, is_ahead) in [(true, false), (false, false), (true, true), (false, true)] {
+        tell(2, Shape { librarians: 2, relays: 1, ..Shape::small() }, async |load| {
+            let (library, servers) = (&load.library, &load.library.servers());
+            steal(load);
+            inject(library, &library.machine("librarian-1"), MachineFault::Kill);
+            let kept = status(&servers[0]).head.unwrap().number();
+            let head =
+                Head::sign(&library.key(), &Manifest::new(next_commit(load)), &library.machine("librarian-0").key);
+            let services = servers.iter().map(|server| server.state.lock().service.clone().expect("it runs"));
+            join_all(services.map(|it| it.handle(Publish { head, is_settled: false }.into()))).await;
+            assert!(servers.iter().all(|server| status(server).head == Some(head)));
+
+            let (drafted, roster) = tokio::sync::oneshot::channel();
+            let pause = async {
+                _ = drafted.send(tenant::next_roster(library));
+                sleep(SECOND / 5).await
+            };
+            let read = async {
+                let (roster, (profile, network)) = (roster.await.unwrap(), library.network_of(Role::Reader));
+                let version = roster.open(&library.key()).unwrap().version;
+                while !is_ahead && servers.iter().any(|server| status(server).roster < version) {
+                    sleep(SECOND / 1000).await;
+                }
+                let device =
+                    library.open(&Profile { roster, ..profile }, Options { direct, ..Options::default() }, network);
+                device.get(&load.name(0)).await.map(|read| read.snapshot)
+            };
+            let revoke = tenant::revoke_around(library, library.roster().librarians[0].key, pause);
+            let ((), read) = tokio::join!(biased; revoke, read);
+            assert!(matches!(read, Ok(snapshot) if snapshot == kept), "{direct} {is_ahead}: {read:?}");
         });
     }
 }

@@ -77,6 +77,12 @@ pub async fn revoke_around(library: &Arc<Library>, key: PublicKey, pause: impl F
     .await
 }
 
+/// The roster that the tenant is about to publish, if that does not turn the keys.
+pub fn next_roster(library: &Library) -> Signed<Roster> {
+    let (_, draft) = read_roster(&folder(library).join("roster"), &library.key()).unwrap();
+    Signed::new(&Roster { is_draft: false, ..draft }, &library.root())
+}
+
 /// `tenant declare-loss`.
 pub async fn declare_loss(library: &Arc<Library>) {
     sign_and_publish(library, Tenant::declare_loss).await
