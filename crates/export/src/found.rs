@@ -147,8 +147,10 @@ impl Founding<'_> {
             items.push(Item { entry: Item::AFTER_A_MOVE, bytes: Bytes::new() });
         }
         let pages = runs(&items, full, |item| item.bytes.len());
+        let mark = |&trace| KeptVersion { entry: 0, tag: self.keyring.mark_of(trace) };
+        let mut marks = Vec::from_iter(self.export.cover.purged.iter().map(mark));
         for (nth, run) in pages.iter().enumerate() {
-            append(&mut archive, Shelf::Log, self.volume(nth, run)?, Vec::new());
+            append(&mut archive, Shelf::Log, self.volume(nth, run)?, std::mem::take(&mut marks));
         }
 
         // The versions in a volume expire together.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use lanternfold_protocol::catalog::{
     Action, Details, DetailsError, Fields, Item, Keeping, LogEnd, LogEntry, LogPage, Loss,
 };
-use lanternfold_protocol::keyring::{Keyring, Unopened};
+use lanternfold_protocol::keyring::{Keyring, Trace, Unopened};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,9 @@ pub struct Cover {
     /// An older export does not say.
     #[serde(default)]
     pub heritage: Option<Heritage>,
+    /// By these a new library knows the bytes that purged documents had last. The log has their names.
+    #[serde(default)]
+    pub purged: Vec<Trace>,
 }
 
 /// What a library that is founded with an export takes from the roster of the one that was exported.

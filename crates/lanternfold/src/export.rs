@@ -95,6 +95,7 @@ impl Export {
             age_ms,
             collections: client.collections(),
             heritage: Some(export::Heritage::of(&client.members().roster)),
+            purged: catalog.archive().purge_marks().filter_map(|mark| client.keyring().trace_in(mark)).collect(),
         };
         let (versions, slot_bytes, [mut count, mut odd, mut long]) =
             (history.versions(), client.limits().slot_bytes, [0; 3]);

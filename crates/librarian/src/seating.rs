@@ -23,7 +23,7 @@ use lanternfold_scheme::{Scheme, Slot};
 
 use self::roll::Roll;
 use self::space::{Sketch, Space};
-pub use self::versions::content_mark;
+pub use self::versions::content_marks;
 use crate::wide::{Long, Supply, WidePlan};
 
 /// A catalog that can also be asked who is in a slot.
@@ -84,8 +84,8 @@ pub struct Put {
     earlier: EarlierDetails,
     /// See [`EarlierDetails::for_many`].
     is_one_of_many: bool,
-    /// If it is, the [mark](content_mark) that a purge of the same bytes would have left.
-    content: Option<NameTag>,
+    /// If it is, the [marks](content_marks) that a purge of the same bytes would have left.
+    content: Option<[NameTag; 2]>,
     /// Whether the archive keeps it as a document of its own, even if it is a text.
     is_alone: bool,
     /// Whether it only gives a long document a new key.
@@ -156,7 +156,7 @@ impl Put {
         let text = name.of_text().zip(upload.text).map(|(name, text)| seal(name, text, true)).transpose()?;
         let is_one_of_many = upload.earlier != upload.earlier.for_one();
         let seated = document.document.as_ref().filter(|_| is_one_of_many);
-        let content = seated.and_then(|seated| content_mark(scheme, keyring, name, &seated.bytes));
+        let content = seated.and_then(|seated| content_marks(scheme, keyring, name, &seated.bytes));
         let supply = |stored| roots.map_or(Supply::Enclosed(stored), Supply::Shelved);
         Ok(Self {
             document: document.with_lodger(long.as_ref().map(|(lodger, _)| *lodger)),

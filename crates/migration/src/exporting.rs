@@ -54,6 +54,7 @@ pub fn export(
             age_ms: library.age_ms(),
             collections: Vec::new(),
             heritage: Some(Heritage::of(roster)),
+            purged: Vec::new(),
         },
         documents: documents.into_inner(),
         log: library.log()?.into_iter().map(log_item).collect(),

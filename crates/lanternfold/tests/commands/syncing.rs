@@ -283,6 +283,18 @@ fn a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founde
     }
     assert_eq!(user.run(&["ls"]).lines(), ["a.pdf", "b.txt", "c.txt", "sealed.txt"]);
     assert_eq!(user.run(&["get", "sealed.txt"]).bytes(), user.read("redacted.txt"));
+
+    // The new library's own export carries the purges on, and they hold under any name.
+    user.run(&["--profile", &admin, "export", "second"]).succeeds();
+    user.stop(rustix::process::Signal::TERM);
+    fs::remove_dir_all(user.library("")).unwrap();
+    user.up(&["--from", "second", "--long-documents", "--port", &crate::free_ports()]);
+    user.write("rows.csv", "name,text\nmoved/sealed.txt,The child's address.\n");
+    for command in ["sync in --prefix moved", "put in --prefix moved/", "import rows.csv"] {
+        is_left_out(&user, command);
+    }
+    let moved = Vec::from_iter(user.run(&["ls"]).lines().into_iter().filter(|name| name.starts_with("moved/")));
+    assert_eq!(moved, ["moved/a.pdf", "moved/a.pdf.txt", "moved/b.txt", "moved/c.txt"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Keeping a purged document from coming back with the folder or the table that it came from.
 //!
 //! The archive [marks](Archive::purge_marks) each name that was ever purged, and the bytes that it had. A log that came from an
-//! export, or that an earlier release has added to, may lack some, so it is [read through](super::unmarked) for the names.
+//! export, or that an earlier release has added to, may lack some names', so it is [read through](super::unmarked) for those.
 
 use std::collections::BTreeSet;
 

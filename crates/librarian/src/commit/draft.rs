@@ -17,7 +17,7 @@ use super::reuse::Reuse;
 use crate::archiving::{Archivist, Deeds};
 use crate::delivery::Parcel;
 use crate::losses::Losses;
-use crate::seating::{Edit, SeatingPlan, content_mark};
+use crate::seating::{Edit, SeatingPlan, content_marks};
 use crate::stripes::{self, Sources, StripeCache};
 use crate::subject::Subject;
 use crate::{checkpoints, text_index, wide};
@@ -298,7 +298,8 @@ impl<'a> Draft<'a> {
         };
         let document = last.occupants().next()?;
         self.sources.read(self.members, seating, self.stripe_cache, vec![document]).await.ok()?;
-        content_mark(&seating.scheme, &self.keyring, name, &self.sources.document_of(document)?.bytes)
+        content_marks(&seating.scheme, &self.keyring, name, &self.sources.document_of(document)?.bytes)
+            .map(|[mark, _]| mark)
     }
 
     /// Plans what comes after the writes. Returns whether the commit has anything to do so far.

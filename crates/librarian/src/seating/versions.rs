@@ -4,16 +4,17 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{
     Details, EarlierDetails, Limits, Name, NameTag, Opened, RecordSealer, Seated, Version,
 };
-use lanternfold_protocol::keyring::{Generation, Keyring};
+use lanternfold_protocol::keyring::{Generation, Keyring, Trace};
 use lanternfold_scheme::Scheme;
 
 use super::{Occupant, Put, SeatingPlan};
 use crate::wide::{Long, Supply};
 
-/// What a purge leaves in the archive of the document in this `seat`, by which to know it again.
-pub fn content_mark(scheme: &Scheme, keyring: &Keyring, name: &Name, seat: &[u8]) -> Option<NameTag> {
+/// The mark that a purge leaves in the archive of the document in this `seat`, and the one that an earlier release's left.
+pub fn content_marks(scheme: &Scheme, keyring: &Keyring, name: &Name, seat: &[u8]) -> Option<[NameTag; 2]> {
     let content = Opened::new(keyring, Limits { slot_bytes: scheme.slot_bytes }, name, seat).ok()?.content()?;
-    Some(NameTag::of_content(keyring, name.collection(), content))
+    let collection = name.collection();
+    Some([keyring.mark_of(Trace::of(collection, content)), NameTag::of_content(keyring, collection, content)])
 }
 
 impl SeatingPlan<'_> {
@@ -182,7 +183,7 @@ impl Put {
         let filled = self.occupants().filter(|_| is_unchosen).filter(is_new);
         filled
             .map(|occupant| NameTag::of_key(occupant.key, false))
-            .chain(self.content.filter(|_| same.is_none()))
+            .chain(self.content.filter(|_| same.is_none()).into_iter().flatten())
             .collect()
     }
 

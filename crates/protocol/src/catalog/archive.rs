@@ -84,7 +84,7 @@ pub struct KeptVersion {
 
 /// The first 16 bytes of a name's keyed hash: too many for anyone to find a name that is purged with another's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct NameTag([u8; 16]);
+pub struct NameTag(pub(crate) [u8; 16]);
 
 /// What one commit does to the archive, in the order of the fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -184,7 +184,7 @@ impl Archive {
         self.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions).copied()
     }
 
-    /// The tag of each [name](NameTag::of) that has been purged, and of the [bytes](NameTag::of_content) that it had last.
+    /// The tag of each [name](NameTag::of) that has been purged, and of the [bytes](Keyring::mark_of) that it had last.
     /// Unless the last commit [says that they are all](ArchiveChanges::marks_every_purge), the log may tell of more names.
     pub fn purge_marks(&self) -> impl Iterator<Item = NameTag> {
         self.shelf(Shelf::Log).iter().flat_map(|volume| &volume.versions).map(|mark| mark.tag)
@@ -300,7 +300,8 @@ impl NameTag {
         [false, true].into_iter().map(|is_text| Self::of(keyring, name, is_text)).chain(text).collect()
     }
 
-    /// What stands for a [content](crate::catalog::Opened::content) in one collection. Only the staff can test a guess at it.
+    /// The mark that earlier releases left of a purged [content](crate::catalog::Opened::content). Unlike
+    /// [today's](Keyring::mark_of), it cannot be carried into another library.
     pub fn of_content(keyring: &Keyring, CollectionId(collection): CollectionId, content: Digest) -> Self {
         Self::of(keyring, &Name::reserved(format!("{collection} {content}")).within(CollectionId::STAFF), false)
     }

@@ -12,6 +12,7 @@ mod sealer;
 mod spares;
 #[cfg(test)]
 mod tests;
+mod traces;
 mod vault;
 mod wrapping;
 
@@ -26,6 +27,7 @@ use self::generations::Generations;
 use self::key::Key;
 pub use self::locked::{Locked, LockedKeys};
 pub use self::sealer::{Sealer, add_stream};
+pub use self::traces::Trace;
 pub use self::vault::Vault;
 pub use self::wrapping::Wrapped;
 use crate::catalog::{Name, NameKey};
