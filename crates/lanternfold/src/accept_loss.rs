@@ -1,4 +1,4 @@
-//! `lanternfold accept-loss`: going on without what the tenant has declared lost.
+//! `lanternfold accept-loss`: going on without what the tenant has declared lost, but not without this device's purges.
 
 use anyhow::Result;
 
@@ -13,11 +13,15 @@ pub struct AcceptLoss {
 
 impl AcceptLoss {
     pub fn run(self, session: &Session) -> Result<()> {
+        // A profile may come from a pipe, so it is read once.
+        let profile = session.profile()?;
+        let role = profile.credential.open(&profile.library)?.role;
+        let session = &Session::with(profile, &session.state()?);
         let client = session.reader(self.direct)?;
         match online(client.accept_loss())?? {
             Some(loss) => println!("Accepted: {loss}. This device reads the library again."),
             None => println!("The library holds all that this device has seen, so there is nothing to accept."),
         }
-        Ok(())
+        online(crate::purge::repeat_those_lost(session, &client, role))?
     }
 }

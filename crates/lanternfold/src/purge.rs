@@ -1,25 +1,31 @@
 //! An admin's `purge`. It succeeds only once the library has let go of the document's bytes, its words and its details.
 //! docs/undoing.md is its guide.
 
+mod orders;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::StreamExt;
 use lanternfold_client::{Catalog, Client, Error, Logged, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Item, NameTag};
 use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::timing::RETENTION;
+use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
+use self::orders::{Orders, Repeated};
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::shown;
 
 /// How long it waits for the librarian's next step, and then for the servers.
 const ERASING_PATIENCE: Duration = Duration::from_secs(30);
+const WORDS_ARE_LEFT: &str = "its words may still be in the index of the text; purge again when this is mended";
 
 #[derive(clap::Args)]
 pub struct Purge {
@@ -48,27 +54,64 @@ impl Purge {
             let why =
                 "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
             anyhow::ensure!(!matches!(was_there, Ok(false)), Failure(Code::NotFound, why.into()));
+            let (orders, roster) = (Orders::of(session, &client)?, client.members().roster.version);
+            let marks = BTreeSet::from_iter(catalog.archive().purge_marks());
             let receipt = client.admin().purge(name.clone()).await?;
             eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
-            let why = "its words may still be in the index of the text; purge again when this is mended";
-            // An indexer may be building from a catalog that had the document.
-            let overtaken = client.admin().overtake_indexers().await.context(why)?;
-            let catalog = client.admin().catalog(Some(catalog)).await?;
-            if catalog.text_index().exists() {
-                crate::index::bring_to(Goal::Exact, Some(overtaken), session).await.context(why)?;
-                eprintln!("Its words are out of the index of the text.");
-            }
-            let erased = until_erased(&client, catalog, receipt.snapshot).await?;
-            let copies = report_on_servers(&client, erased).await?;
-            report_on_relays(&client, erased).await?;
+            let keep = |marks| {
+                let why =
+                    "this device cannot record the purge, to repeat it after a loss; purge again when that is mended";
+                orders.keep(&name, marks, receipt.snapshot, roster).context(why)
+            };
+            // At once, in case the library is about to stop.
+            keep(Vec::new())?;
+            let catalog = client.admin().catalog(Some(catalog)).await.context(WORDS_ARE_LEFT)?;
+            keep(orders::new_marks(&marks, &catalog))?;
+            let copies = erase(session, &client, Some(catalog), receipt.snapshot).await?;
             if !receipt.existed {
                 was_there
                     .context("no document had that name just now, and the log cannot tell whether one ever had")?;
                 eprintln!("The document had been deleted or purged before.");
             }
-            report_on_copies(&client, &name, copies).await
+            report_on_copies(&client, &[name], copies).await
         })?
     }
+}
+
+/// Repeats the purges of this device's that a declared loss has undone.
+pub async fn repeat_those_lost(session: &Session, client: &Client, role: Role) -> Result<()> {
+    let why = "purges that this device made may be undone; repeat this command once the library takes writes";
+    let Repeated { names, snapshot, rewritten } = match Orders::of(session, client)?.repeat_those_lost(role).await {
+        Err(error) if !error.is::<Failure>() => return Err(error.context(why)),
+        outcome => outcome?,
+    };
+    for name in &rewritten {
+        eprintln!(
+            "The loss undid the purge of {}, which is NOT repeated.",
+            crate::undo::shown(name, &client.keyring())
+        );
+    }
+    if !names.is_empty() {
+        report_on_copies(client, &names, erase(session, client, None, snapshot).await?).await?;
+    }
+    let why = "other bytes have been stored under such a name since the loss, and a purge would erase those too. Save them, \
+               `purge` the name, and `put` them again";
+    anyhow::ensure!(rewritten.is_empty(), Failure(Code::Blocked, why.into()));
+    Ok(())
+}
+
+/// Sees to all that follows the purges up to snapshot `purged`. Returns what the servers cannot erase.
+async fn erase(session: &Session, client: &Client, catalog: Option<Catalog>, purged: u64) -> Result<Remnants> {
+    // An indexer may be building from a catalog that had the document.
+    let overtaken = client.admin().overtake_indexers().await.context(WORDS_ARE_LEFT)?;
+    let catalog = client.admin().catalog(catalog).await?;
+    if catalog.text_index().exists() {
+        crate::index::bring_to(Goal::Exact, Some(overtaken), session).await.context(WORDS_ARE_LEFT)?;
+        eprintln!("Its words are out of the index of the text.");
+    }
+    let erased = until_erased(client, catalog, purged).await?;
+    let copies = report_on_servers(client, erased).await?;
+    report_on_relays(client, erased).await.map(|()| copies)
 }
 
 fn has_any_version(catalog: &Catalog, name: &Name) -> bool {
@@ -187,9 +230,10 @@ async fn report_on_servers(client: &Client, erased: u64) -> Result<Remnants> {
     Ok(remnants)
 }
 
-async fn report_on_copies(client: &Client, name: &Name, mut copies: Remnants) -> Result<()> {
+async fn report_on_copies(client: &Client, names: &[Name], mut copies: Remnants) -> Result<()> {
     let is_old = |one: &Remnant| matches!(one, Remnant::BeforeMigration(_));
-    if copies.values().flatten().any(is_old) && came_after_the_move(client, name).await {
+    let are_all_new = futures::stream::iter(names).all(|name| came_after_the_move(client, name));
+    if copies.values().flatten().any(is_old) && are_all_new.await {
         copies.values_mut().for_each(|all| all.retain(|one| !is_old(one)));
     }
     name_each(&copies);

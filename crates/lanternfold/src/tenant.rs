@@ -284,6 +284,10 @@ impl TenantArgs {
             Action::DeclareLoss => {
                 let tenant = tenant()?;
                 tenant.declare_loss()?;
+                eprintln!(
+                    "warning: what was purged in the lost snapshots can be read again, until the admin who purged it has run \
+                     `lanternfold accept-loss` on the same device. Have admins do so right after `recover-register`"
+                );
                 publish_before_recovery(&tenant)
             }
             Action::Issue(issue) => issue.run(&tenant()?),

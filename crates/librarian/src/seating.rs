@@ -68,7 +68,8 @@ pub enum Edit {
     Put(Put),
     Describe(Details),
     Restore(Option<u64>),
-    Purge,
+    /// With the marks that it left before, if it is repeated.
+    Purge(Vec<NameTag>),
     Reseal,
 }
 

@@ -43,7 +43,8 @@ impl Subject {
             Change::Delete => Edit::Delete,
             Change::Describe(details) => Edit::Describe(details),
             Change::Restore(entry) => Edit::Restore(entry),
-            Change::Purge => Edit::Purge,
+            Change::Purge => Edit::Purge(Vec::new()),
+            Change::PurgeAgain(marks) => Edit::Purge(marks),
             Change::GiveUp(roots) => return Ok(Self::GiveUp { by, roots }),
             Change::Put(mut upload) => {
                 if let Some(heading) = upload.heading.take() {

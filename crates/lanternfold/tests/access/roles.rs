@@ -87,6 +87,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::Describe(Default::default())), &[Writer]),
         (write(Change::Restore(None)), &[Admin]),
         (write(Change::Purge), &[Admin]),
+        (write(Change::PurgeAgain(Vec::new())), &[Admin]),
         (write(Change::GiveUp(Vec::new())), &[Admin]),
         (ReadRegister.into(), &[Server]),
         (Remind(head).into(), &[Relay, Librarian]),

@@ -94,7 +94,7 @@ impl Deeds {
             Edit::Restore(Some(entry)) => (Some(self.version(plan, name, *entry)?), Action::Restore(Some(*entry))),
             // The document stays what it was, so the archive has nothing to take in.
             Edit::Reseal => return Ok(plan.has(name)),
-            Edit::Purge => (None, Action::Purge),
+            Edit::Purge(_) => (None, Action::Purge),
         };
         if new.as_ref().is_some_and(|put| plan.clashes(put)) {
             return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));

@@ -241,7 +241,12 @@ impl<'a> Draft<'a> {
             .check(barred_by, logged)
             .await
             .map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
-        let content = if matches!(edit, Edit::Purge) { self.last_content_of(name).await } else { None };
+        let (content, earlier) = match edit {
+            Edit::Purge(earlier) => (self.last_content_of(name).await, &earlier[..]),
+            _ => (None, &[][..]),
+        };
+        // To have stored the purged bytes again is no change that could stand in the way.
+        let seen = seen.filter(|_| content.is_none_or(|mark| !earlier.contains(&mark)));
         if matches!(edit, Edit::Put(put) if put.is_reseal)
             && let Some(old) = self.plan.standing(name).filter(|old| self.deeds.is_short_of_room_for(old))
             && self.has_its_row_to_itself(old.tag(), name).await
@@ -249,7 +254,7 @@ impl<'a> Draft<'a> {
             self.deeds.unshared.insert(name.clone());
         }
         let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
-        content.into_iter().for_each(|mark| self.deeds.purges.note(mark));
+        content.iter().chain(earlier).for_each(|&mark| self.deeds.purges.note(mark));
         if !barred_by.is_empty() {
             self.deeds.purges.keep_what_was_read();
         }

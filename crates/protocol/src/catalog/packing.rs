@@ -54,14 +54,22 @@ pub enum Change {
     /// Seals whatever the name holds afresh, under this generation or a later one. A long document needs a new key, and
     /// so must be uploaded again. That is refused unless it is the same document.
     Reseal(Generation, Option<Box<Upload>>),
+    /// Repeats a purge that the library has lost, and leaves the [marks](super::Archive::purge_marks) that that one left. If
+    /// the name holds the marked bytes, it does so whatever snapshot the write has seen.
+    PurgeAgain(#[serde(deserialize_with = "crate::trust::encoding::at_most::<MOST_MARKS, _, _>")] Vec<super::NameTag>),
 }
 
+const MOST_MARKS: usize = Change::MOST_MARKS;
+
 impl Change {
+    /// So many can come with a purge that is repeated.
+    pub const MOST_MARKS: usize = 64;
+
     /// Who may make it. Nothing that a writer may do erases the way back.
     pub fn role(&self) -> Role {
         match self {
             Self::Delete | Self::Put(_) | Self::Describe(_) => Role::Writer,
-            Self::Restore(_) | Self::Purge | Self::GiveUp(_) | Self::Reseal(..) => Role::Admin,
+            Self::Restore(_) | Self::Purge | Self::PurgeAgain(_) | Self::GiveUp(_) | Self::Reseal(..) => Role::Admin,
         }
     }
 }
