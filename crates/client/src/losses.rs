@@ -56,6 +56,15 @@ impl Admin<'_> {
     /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Those
     /// that were found [`spoiled`](Self::spoiled) count too.
     pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
+        self.losses_up_to(usize::MAX, catalog, spoiled).await
+    }
+
+    /// The same, but it looks no further once it has found as many as can be [given up](Self::give_up) at a time.
+    pub async fn next_losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
+        self.losses_up_to(Lacking::MOST, catalog, spoiled).await
+    }
+
+    async fn losses_up_to(self, most: usize, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.root);
         let wide = catalog.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
@@ -63,7 +72,7 @@ impl Admin<'_> {
         // In the order in which they must be given up.
         let all = Vec::from_iter(shelf(Shelf::Log).chain(stripes).chain(wide).chain(shelf(Shelf::Versions)));
         let (asked, versions) = (all.clone(), BTreeSet::from_iter(shelf(Shelf::Versions)));
-        let (mut roots, doubts) = self.0.ask(|network| lost_among(network.members(), asked)).await?;
+        let (mut roots, doubts) = self.0.ask(move |network| lost_among(network.members(), asked, most)).await?;
         roots.extend(spoiled);
         if doubts.keys().any(|root| !versions.contains(root)) {
             roots.retain(|root| !versions.contains(root));
@@ -88,10 +97,7 @@ impl Admin<'_> {
         let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| roots.contains(&volume.coded.root));
         losses.has_log = volumes(Shelf::Log).next().is_some();
         losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum::<usize>() + kept.len();
-        Ok(Losses {
-            roots: all.into_iter().filter(|root| roots.contains(root)).take(Lacking::MOST).collect(),
-            ..losses
-        })
+        Ok(Losses { roots: all.into_iter().filter(|root| roots.contains(root)).collect(), ..losses })
     }
 
     /// Reads every stripe and volume, and returns the roots of those that were coded wrongly, and how many could not be read.
@@ -157,22 +163,35 @@ impl Admin<'_> {
     /// Has a librarian go on without these [roots](Losses::roots), or without the first few if they are many. It saves what
     /// it can of them, and refuses unless the servers tell it too that they are lost. The receipt's `existed` says whether
     /// the library still had any of them.
-    pub async fn give_up(self, roots: Vec<Digest>) -> Result<Receipt, Error> {
+    pub async fn give_up(self, mut roots: Vec<Digest>) -> Result<Receipt, Error> {
+        roots.truncate(Lacking::MOST);
         self.0.change(Name::new("-").expect("that is a name"), Change::GiveUp(roots)).await
     }
 }
 
-/// The roots of those of `all` that are lost, and why others may be.
-async fn lost_among(members: Arc<Members>, mut all: Vec<Digest>) -> (BTreeSet<Digest>, BTreeMap<Digest, Refusal>) {
-    let scarce = scarce_roots(&members).await;
+/// The roots of the first of `all` that are lost, up to `most` of them, and why others may be.
+async fn lost_among(
+    members: Arc<Members>,
+    mut all: Vec<Digest>,
+    most: usize,
+) -> (BTreeSet<Digest>, BTreeMap<Digest, Refusal>) {
+    let scarce = scarce_roots(&members, all.len()).await;
     all.retain(|root| scarce.contains(root));
     let check = |root: Digest| {
         let members = members.clone();
         async move { (root, is_lost(&members, root).await) }
     };
-    let verdicts: Vec<_> = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE).collect().await;
-    let lost = verdicts.iter().filter(|(_, verdict)| *verdict == Ok(true)).map(|&(root, _)| root).collect();
-    (lost, verdicts.into_iter().filter_map(|(root, verdict)| Some((root, verdict.err()?))).collect())
+    let mut verdicts = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE);
+    let (mut lost, mut doubts) = (BTreeSet::new(), BTreeMap::new());
+    while lost.len() < most
+        && let Some((root, verdict)) = verdicts.next().await
+    {
+        match verdict {
+            Ok(is_lost) => lost.extend(is_lost.then_some(root)),
+            Err(doubt) => _ = doubts.insert(root, doubt),
+        }
+    }
+    (lost, doubts)
 }
 
 async fn spoiled_among(

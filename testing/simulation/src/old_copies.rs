@@ -78,9 +78,10 @@ fn servers_that_wait_say_what_their_disks_lack() {
         servers.iter().for_each(|server| restore(library, server));
         sleep(10 * SECOND).await;
         let network = library.network_of(Role::Admin).1;
-        for (server, expected) in [(&servers[0], vec![stripe, volume]), (&servers[9], vec![])] {
+        for (server, expected) in [(&servers[0], vec![stripe.min(volume), stripe.max(volume)]), (&servers[9], vec![])] {
             assert_eq!(status(server).state, State::Starting);
-            let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
+            let Lacking(roots) =
+                Peer::new(server.node(), network.clone()).call(GetLacking { after: None }).await.unwrap();
             assert_eq!(roots, expected);
         }
     });

@@ -93,7 +93,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Remind(head).into(), &[Relay, Librarian]),
         (Rebuild(GetPiece { root: digest, share: 0 }).into(), &[Server]),
         (GetSigners.into(), &[Relay]),
-        (GetLacking.into(), &[Admin]),
+        (GetLacking { after: None }.into(), &[Admin]),
         (GetUnheld { snapshot: 0, keys: ShortKeys(Vec::new()) }.into(), &[Writer, Admin]),
         (Settle(1).into(), &[Writer, Admin]),
         (GetProof { snapshot: 1, is_settled: false, with_manifests: false }.into(), &[Writer, Admin]),
