@@ -180,7 +180,7 @@ impl Server {
         if self.whole_since(&self.members().servers, self.scheme.write_quorum(), snapshot, 0).await != Some(0) {
             return false;
         }
-        // Something may have been given up meanwhile.
+        // Something may have been given up meanwhile, or they may have told of that.
         outdated.retain(|(copy, _)| self.may_clear(copy));
         let copies = copies.clone();
         let remove = move |(copy, past): (Copy, Vec<File>)| {

@@ -1,6 +1,6 @@
 """After an upgrade the pieces of a stripe vanish from `data`, and the admin gives it up so that the library goes on. It keeps no versions.
 `salvage` must still get it from `data.before`, which has no heads (bug 2141). control: restore_days = 30. purge: another name is then purged, which must name the copies
-and spare them, after a restart too. Once they have made way for newer ones, it must succeed."""
+and spare them, after a restart too. Once they have made way for newer ones, it must succeed. down: the last server misses the give-up and the first purge."""
 
 import os
 import shutil
@@ -26,13 +26,13 @@ def make_copies():
         [os.remove(file) for file in glob(f"{node}/data.before/head-*")]
 
 
-def purge():
+def purge(running=library.servers):
     """Until the servers have done all that they will, and it succeeds or leaves the rest to the operators."""
     last = []
 
     def has_ended():
         last[:] = [library.admin("purge", "other")]
-        return "10 servers have erased" in last[0].err and (last[0].code == 0 or "not from those copies" in last[0].err)
+        return f"{len(running)} servers have erased" in last[0].err and (last[0].code == 0 or "not from those copies" in last[0].err)
 
     need(wait_for(has_ended, 120, 1), last)
     return last[0]
@@ -43,15 +43,17 @@ for node in library.servers[:7]:
     [os.remove(file) for file in glob(f"{node}/data/piece-*")]
 library.start(*library.all)
 need(library.fates().get("ruling") == "lost", "it is not lost")
+present = library.servers[: 9 if "down" in sys.argv else 10]
+library.stop(*library.servers[len(present) :])
 must(until(lambda: library.admin("give-up", "--yes")))
-library.wait(*library.all)
+library.wait(*present, "relay", "librarian")
 if "purge" in sys.argv:
     library.put("other", "Sealed.")
-    purges = [purge()]
-    library.stop(*library.all)
+    purges = [(purge(present), present)]
+    library.stop(*library.running)
     library.start(*library.all)
     library.wait(*library.all)
-    purges.append(purge())
+    purges.append((purge(), library.servers))
 else:
     time.sleep(30)
 library.stop(*library.all)
@@ -59,8 +61,8 @@ pieces = len(glob("server-*/data.before/piece-*"))
 done = run("salvage", *glob("server-*/data.before"), "--recovery", *RECOVERY, "-o", "salvaged")
 found = [read(file) for file in glob("salvaged/**", recursive=True) if os.path.isfile(file)]
 if RULING in found and "purge" in sys.argv:
-    for one in purges:
-        if one.code != 4 or not all(f"{node}/data.before" in one.err for node in library.servers):
+    for one, running in purges:
+        if one.code != 4 or not all(f"{node}/data.before" in one.err for node in running):
             verdict(False, "a purge that fails, and names each copy that was spared", one)
     [shutil.rmtree(copy) for copy in glob("server-*/data.before")]
     make_copies()

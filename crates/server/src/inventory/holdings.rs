@@ -12,7 +12,7 @@ impl Inventory {
         self.applied()?;
         let snapshot = self.snapshots.iter().find(|snapshot| snapshot.id == id && !snapshot.lacks_a_volume);
         let whole_since = snapshot.map(|snapshot| self.newest_lacking(snapshot).map_or(0, |number| number + 1));
-        Some(Holdings { whole_since, staged: self.staged_after(id) })
+        Some(Holdings { whole_since, staged: self.staged_after(id), given_up_at: self.given_up_at })
     }
 
     /// The commits that could follow `id`, and that are on disk here with all of their pieces.

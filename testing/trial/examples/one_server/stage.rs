@@ -228,7 +228,9 @@ impl Service for Peer {
                 ..Status::default()
             })),
             // A server is not ready until it knows that nothing is staged, and removes only what others have replaced.
-            Request::GetHoldings(_) => GetHoldings::reply(Ok(Holdings { whole_since: Some(0), staged: Vec::new() })),
+            Request::GetHoldings(_) => {
+                GetHoldings::reply(Ok(Holdings { whole_since: Some(0), staged: Vec::new(), given_up_at: 0 }))
+            }
             _ => Err(Refusal::Missing),
         }
     }
