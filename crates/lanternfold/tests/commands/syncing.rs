@@ -294,7 +294,7 @@ fn a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founde
         is_left_out(&user, command);
     }
     let moved = Vec::from_iter(user.run(&["ls"]).lines().into_iter().filter(|name| name.starts_with("moved/")));
-    assert_eq!(moved, ["moved/a.pdf", "moved/a.pdf.txt", "moved/b.txt", "moved/c.txt"]);
+    assert_eq!(moved, ["moved/a.pdf", "moved/b.txt", "moved/c.txt"]);
 }
 
 #[test]

@@ -189,9 +189,16 @@ impl<'a> Draft<'a> {
                 let same = repeat.as_ref().and_then(|_| plan.standing(name));
                 // Other bytes may be a redacted copy, which a purge of the text alone must not keep out.
                 let mut bare = None;
-                if let (Edit::Put(put), None) = (edit, &repeat) {
+                if let Edit::Put(put) = edit
+                    && same.as_ref().is_none_or(|same| same.occupants().count() == 1)
+                {
                     let logged = self.archivist.purges_in_the_log(members, &self.keyring, seating.catalog.archive());
-                    if deeds.purges.check(put.mark_of_text().as_slice(), logged).await == Err(Refusal::Purged) {
+                    if deeds.purges.check(&put.marks_of_text(&seating.scheme, &self.keyring), logged).await
+                        == Err(Refusal::Purged)
+                    {
+                        if same.is_some() {
+                            return Ok(Some(Refusal::Purged));
+                        }
                         bare = Some(Edit::Put(put.without_text()));
                     }
                 }
@@ -234,13 +241,7 @@ impl<'a> Draft<'a> {
         edit: &Edit,
         seen: Option<Seen>,
     ) -> Result<bool, Refusal> {
-        let logged =
-            self.archivist.purges_in_the_log(self.members, &self.keyring, self.parent.seating.catalog.archive());
-        self.deeds
-            .purges
-            .check(barred_by, logged)
-            .await
-            .map_err(|why| self.stranding(barred_by, name).unwrap_or(why))?;
+        self.check_purges(barred_by, name).await?;
         let (content, earlier) = match edit {
             Edit::Purge(earlier) => (self.last_content_of(name).await, &earlier[..]),
             _ => (None, &[][..]),
@@ -279,14 +280,21 @@ impl<'a> Draft<'a> {
         true
     }
 
-    /// To leave out purged bytes is no failure, unless a document stays that they were to replace, and that nobody has purged.
-    fn stranding(&self, barred_by: &[NameTag], name: &Name) -> Option<Refusal> {
+    /// Fails if a purge has left any of these `marks`. To leave out purged bytes is no failure of the writer's, unless a document
+    /// stays that they were to replace, and that nobody has purged.
+    async fn check_purges(&mut self, marks: &[NameTag], name: &Name) -> Result<(), Refusal> {
         let names = Vec::from_iter(name.of_text().iter().chain([name]).map(|it| NameTag::of(&self.keyring, it, false)));
-        let marks = Vec::from_iter(barred_by.iter().filter(|&&mark| self.deeds.purges.has(mark)));
-        let is_for_its_bytes = !marks.is_empty() && marks.iter().all(|mark| !names.contains(mark));
+        let (of_names, of_bytes): (Vec<_>, Vec<_>) = marks.iter().partition(|mark| names.contains(mark));
+        let logged =
+            self.archivist.purges_in_the_log(self.members, &self.keyring, self.parent.seating.catalog.archive());
+        self.deeds.purges.check(&of_names, logged).await?;
         let why = "these bytes were purged under another name, so this document is NOT replaced; to replace it, `put` that one \
                    file by itself";
-        (is_for_its_bytes && self.plan.has(name)).then(|| Refusal::Invalid(why.into()))
+        match of_bytes.into_iter().any(|mark| self.deeds.purges.has(mark)) {
+            true if self.plan.has(name) => Err(Refusal::Invalid(why.into())),
+            true => Err(Refusal::Purged),
+            false => Ok(()),
+        }
     }
 
     /// The mark of the document that a name has, or else of its newest version. A purge goes on if that cannot be read.

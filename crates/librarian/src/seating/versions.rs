@@ -166,9 +166,11 @@ impl Put {
         }
     }
 
-    /// For one of many that has a text, the mark that a purge of that text alone would have left.
-    pub fn mark_of_text(&self) -> Option<NameTag> {
-        self.text.as_ref().filter(|_| self.is_one_of_many).map(|text| NameTag::of_key(text.key, false))
+    /// For one of many that has a text, the marks that a purge of that text alone would have left.
+    pub fn marks_of_text(&self, scheme: &Scheme, keyring: &Keyring) -> Vec<NameTag> {
+        let Some(text) = self.text.as_ref().filter(|_| self.is_one_of_many) else { return Vec::new() };
+        let of_bytes = text.document.as_ref().and_then(|it| content_marks(scheme, keyring, &text.name, &it.bytes));
+        of_bytes.into_iter().flatten().chain([NameTag::of_key(text.key, false)]).collect()
     }
 
     pub fn without_text(&self) -> Self {
