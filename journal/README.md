@@ -304,12 +304,11 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2103 | [With a dead IPv6 route and no relay, `status` reports an outage that is none](bugs/bug-2103-a-dead-ipv6-route-makes-status-cry-outage.md) | Open |
 | 2122 | [A fork stalled Python's `put` of a PDF for as long as the child lived](bugs/bug-2122-a-fork-stalled-a-put.md) | Partly fixed |
 | 2140 | [`put` or `sync` of an export made after a loss published deleted documents](bugs/bug-2140-an-exports-older-was-published.md) | Partly fixed |
-| 2145 | [`give-up` names only the first 4,096 lost stripes](bugs/bug-2145-give-up-names-only-a-part-of-a-large-loss.md) | Open |
 | 2181 | [A long read without a relay pauses for up to a minute](bugs/bug-2181-a-direct-long-read-pauses-for-a-minute.md) | Open |
 | 2182 | [An open reader does not wait for its second name server](bugs/bug-2182-an-open-reader-does-not-wait-for-names.md) | Open |
 | 2233 | [A folder that was away for one run stopped every later sync](bugs/bug-2233-a-folder-that-was-away-once-stopped-every-sync.md) | Partly fixed |
 | 2241 | [Repeated look-ups swamped a slow name server](bugs/bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Partly fixed |
-| 2250 | [A declared loss revives a purged document](bugs/bug-2250-a-declared-loss-revives-a-purged-document.md) | Open |
+| 2250 | [A declared loss revives a purged document](bugs/bug-2250-a-declared-loss-revives-a-purged-document.md) | Partly fixed |
 | 2251 | [`sync --delete` leaves a long PDF without its text](bugs/bug-2251-sync-leaves-a-long-pdf-without-its-text.md) | Open |
 | 2252 | [A `give-up` puts off other versions' expiry](bugs/bug-2252-a-give-up-puts-off-other-versions-expiry.md) | Open |
 | 2253 | [A long read that begins again leaves its relay](bugs/bug-2253-a-long-read-that-begins-again-leaves-its-relay.md) | Open |
@@ -861,6 +860,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2142 | [After a declared loss, a purge left the document's words on an admin's device](bugs/bug-2142-a-purge-after-a-loss-left-words-on-an-admins-device.md) | Fixed |
 | 2143 | [After a declared loss, a following indexer reported a fork at every round](bugs/bug-2143-a-following-indexer-never-recovered-from-a-loss.md) | Fixed |
 | 2144 | [An admin whose keys lacked a collection was told that the list of names cannot be opened](bugs/bug-2144-a-stale-admins-export-blamed-the-list.md) | Fixed |
+| 2145 | [`give-up` names only the first 4,096 lost stripes](bugs/bug-2145-give-up-names-only-a-part-of-a-large-loss.md) | Fixed |
 | 2146 | [An upload of an export took another collection for the chosen one](bugs/bug-2146-an-export-mixed-up-collections-of-like-titles.md) | Fixed |
 | 2180 | [A name server that came back refused a read](bugs/bug-2180-a-name-server-came-back-during-a-read.md) | Fixed |
 | 2190 | [Signing out could leave a link on the clipboard](bugs/bug-2190-signing-out-could-leave-the-clipboard-full.md) | Fixed |
@@ -871,6 +871,8 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2230 | [A sync that was written as the guide says was refused](bugs/bug-2230-a-documented-exclude-was-refused.md) | Fixed |
 | 2231 | [`put backup/*` published an export's `older/`](bugs/bug-2231-a-shells-star-published-older.md) | Fixed |
 | 2232 | [An `--exclude` that lapsed deleted the documents that it had spared](bugs/bug-2232-a-lapsed-exclude-deleted-what-it-spared.md) | Fixed |
+| 2254 | [A read failed verification while servers dropped a head](bugs/bug-2254-a-dropped-head-passed-for-a-forgery.md) | Fixed |
+| 2255 | [A library founded from an export let purged bytes back in](bugs/bug-2255-an-export-forgot-purged-bytes.md) | Fixed |
 
 ## Words that the entries use
 

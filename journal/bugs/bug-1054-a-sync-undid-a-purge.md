@@ -20,4 +20,4 @@ The marks outlast that, since what is stored deliberately is often a redacted co
 **Cost.** 34 bytes of the catalog for each purge, and one more hash of each document of a folder. Whoever has the staff's key can test a guess at a purged document's whole bytes.
 Each run sends the file again before it is refused. One of over 4 MiB then lies on the servers for the ten minutes that any abandoned upload does, under a key that they never get.
 
-**What is left.** An export carries the log and no marks, so a library that is founded from one knows the purged names and not their bytes. The same goes for the earlier release's purges.
+**What is left.** Of the earlier release's purges only the names are known. Exports [carry the bytes' marks](bug-2255-an-export-forgot-purged-bytes.md) since.

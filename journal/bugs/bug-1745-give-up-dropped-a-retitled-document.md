@@ -14,6 +14,9 @@
 | And check the sync's deletions against the log | A librarian reads 32,768 entries back. Beyond that it gives the same refusal as for a write, so a large sync could not tell the two apart |
 | Compare digests at `give-up` | The catalog has one for each stripe, and none for a document |
 | Say in the manifest that the bytes stayed | Old disks lack the manifests since, and the others keep only those after their checkpoint |
+| Keep no version for such a put, and take the lack of one for proof | Versions also expire and are given up, so replaced bytes could pass for current ones. That is worse than a false `older` |
+| Keep that version under a tag that says "the same" | One of another put in between may have been given up. It also does nothing where no versions are kept, which is where it matters |
+| A second number in each row of the listing, which only other bytes change | It would work. It changes the stored catalog and costs every device bytes for each name, and was not built |
 
 **Tests.** The case `1745-…-title-was-corrected`, also with `none` and `pdf`. `1745-…-put-again-as-it-was` shows what is left.
 

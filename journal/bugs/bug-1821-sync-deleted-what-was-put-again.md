@@ -7,7 +7,8 @@
 **What was tried.** The librarian checked each deletion against the log back to the sync's first listing. That changed nothing, since the log has no entry either, and it was undone.
 Writing one would make every nightly `put` of a folder a write for each file.
 
-Nor can librarians remember who found a file unchanged. From her second run on, her device's note keeps the file from being sent at all.
+From her second run on, her device's note keeps the file from being sent at all. It does ask one librarian whether the servers hold it (`GetUnheld`), and that one could remember the question.
+But librarians keep nothing on disk, the sync may use another, and two that sign a commit must decide alike. So that would make the bug rarer, and make a deletion's outcome depend on which librarian was asked.
 A fix would need her put to leave a mark that the sync's librarian sees, which is a write by another name.
 
 **Tests.** `what_comes_back_or_is_corrected_while_it_runs_is_not_deleted` now has the single file, and `known_bug_1821_…` the folder.

@@ -1,4 +1,5 @@
-"""After a give-up, a purge of another name erases the given-up document from every `data.before`. control: nothing is purged."""
+"""After a give-up, a purge of another name erases the given-up document from every `data.before`.
+down: so does that of a server which missed the give-up. control: nothing is purged."""
 
 from harness.scene import CONTROL, retell
 
