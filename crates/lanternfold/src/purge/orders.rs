@@ -122,13 +122,16 @@ impl<'a> Orders<'a> {
         }
         let now = self.client.refresh().await?;
         let note = |one: Logged| doubted.get_mut(&one.write.name).into_iter().for_each(|it| it.note(&one));
-        let (_, archive, _) = self.client.admin().pass_over_log(note).await?;
+        let (log, archive, _) = self.client.admin().pass_over_log(note).await?;
         let marked = BTreeSet::from_iter(archive.purge_marks());
-        for (name, Doubted { marks, first_write, is_purged, .. }) in doubted {
+        for (name, Doubted { marks, before, first_write, is_purged, .. }) in doubted {
             if is_purged && marks.iter().all(|mark| marked.contains(mark)) {
                 continue;
             }
-            let seen = Seen { snapshot: first_write.map_or(now, |it| it - 1), history: self.client.history() };
+            // Pages that were given up may have had a write to the name.
+            let unwritten_to = if log.gap.is_some() { before } else { now };
+            let snapshot = first_write.map_or(unwritten_to, |it| unwritten_to.min(it - 1));
+            let seen = Seen { snapshot, history: self.client.history() };
             match self.client.having_seen_exactly(seen).admin().purge_again(name.clone(), marks).await {
                 Ok(receipt) => {
                     self.keep(&name, Vec::new(), receipt.snapshot, members.roster.version)?;
