@@ -32,7 +32,9 @@ def purge(running=library.servers):
 
     def has_ended():
         last[:] = [library.admin("purge", "other")]
-        return f"{len(running)} servers have erased" in last[0].err and (last[0].code == 0 or "not from those copies" in last[0].err)
+        return f"{len(running)} servers have erased" in last[0].err and (
+            last[0].code == 0 or "not from those copies" in last[0].err
+        )
 
     need(wait_for(has_ended, 120, 1), last)
     return last[0]

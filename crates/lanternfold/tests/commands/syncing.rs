@@ -290,7 +290,9 @@ fn a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founde
     fs::remove_dir_all(user.library("")).unwrap();
     user.up(&["--from", "second", "--long-documents", "--port", &crate::free_ports()]);
     user.write("rows.csv", "name,text\nmoved/sealed.txt,The child's address.\n");
-    for command in ["sync in --prefix moved", "put in --prefix moved/", "import rows.csv"] {
+    fs::create_dir(user.path("drive")).unwrap();
+    fs::rename(user.path("in"), user.path("drive/moved")).unwrap();
+    for command in ["put drive", "sync drive", "import rows.csv"] {
         is_left_out(&user, command);
     }
     let moved = Vec::from_iter(user.run(&["ls"]).lines().into_iter().filter(|name| name.starts_with("moved/")));
