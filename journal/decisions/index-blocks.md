@@ -65,6 +65,7 @@ Nothing was run with 400,000 documents. What follows sets these figures beside t
 - **A different block in each lane of one query.** Two blocks' seats can put their poles at one point, and the answer then does not decode.
 - **Numbering the blocks' stripes apart from the documents'.** Blocks have names in the catalog instead, so seating, repair, scrubbing, replicas and verification needed no change.
   The price is that a query for a document also scans the index, 1.5% more, and that rebuilding a full index sends each open reader about 2 MB of manifests (calculated).
+  The index later grew to twice the documents' size, and got [a region of its own](regions.md).
 
 A stripe's width is what marks it as one of blocks. Servers and readers know widths already, so neither the pieces nor the stripes gained a field. The scan on a graphics card
 is untouched, since blocks get a second scan on the processor. A search therefore never waits for a turn over the documents.

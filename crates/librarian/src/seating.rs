@@ -444,10 +444,6 @@ impl SeatingPlan<'_> {
         self.sketch.stripe_count()
     }
 
-    pub fn block_stripe_count(&self) -> usize {
-        self.sketch.block_stripe_count()
-    }
-
     /// As the plan so far leaves it.
     pub fn width(&self, stripe: usize) -> usize {
         self.sketch.width(stripe)

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Head, Manifest, SnapshotId};
+use crate::catalog::{Head, Manifest, Region, SnapshotId};
 use crate::fresh;
 use crate::messages::Ask;
 use crate::ranges::Range;
@@ -15,11 +15,11 @@ use crate::{Members, Refusal};
 /// The stripes that a set of queries covers. Every peer sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Span {
-    /// All of the snapshot's.
+    /// Those of [`Region::Documents`].
     #[default]
     Documents,
-    /// Only those that hold blocks of the index of the text, numbered from 0 in their order. They are narrow, so each
-    /// share's query is a bundle of several, whose answers lie side by side.
+    /// Those of [`Region::Blocks`]. They are narrow, so each share's query is a bundle of several, whose answers lie side
+    /// by side.
     Blocks,
     /// The wide rows, for one range of a long retrieval.
     Range(Range),
@@ -97,6 +97,15 @@ impl LookUp {
 }
 
 impl Span {
+    /// The region that it covers, if it is one.
+    pub fn region(self) -> Option<Region> {
+        match self {
+            Self::Documents => Some(Region::Documents),
+            Self::Blocks => Some(Region::Blocks),
+            Self::Range(_) | Self::Directory(_) => None,
+        }
+    }
+
     /// The slots that one set of queries fetches.
     pub fn slots(self) -> usize {
         match self {
@@ -168,9 +177,18 @@ impl Span {
     /// How many stripes it has at the snapshot that a manifest makes.
     pub fn stripes(self, manifest: &Manifest) -> usize {
         match self {
-            Self::Documents | Self::Range(_) => manifest.stripe_count as usize,
-            Self::Blocks => manifest.block_stripe_count as usize,
+            Self::Documents | Self::Range(_) => manifest.size_of(Region::Documents),
+            Self::Blocks => manifest.size_of(Region::Blocks),
             Self::Directory(_) => manifest.directory.stripes as usize,
+        }
+    }
+}
+
+impl From<Region> for Span {
+    fn from(region: Region) -> Self {
+        match region {
+            Region::Documents => Self::Documents,
+            Region::Blocks => Self::Blocks,
         }
     }
 }

@@ -23,10 +23,10 @@ use crate::shape::Shape;
 use crate::{dice, ending, run};
 
 /// Longer than the librarian needs to erase what is unused.
-const ERASING: Duration = Duration::from_secs(5);
+pub const ERASING: Duration = Duration::from_secs(5);
 
 /// With slots that are large enough for blocks, and still give documents only two widths.
-fn with_room(shape: Shape) -> Shape {
+pub fn with_room(shape: Shape) -> Shape {
     let slot_bytes = 440 * shape.scheme.lanes;
     Shape { scheme: Settings { slot_bytes, ..*shape.scheme }.try_into().expect("the settings are valid"), ..shape }
 }
@@ -52,7 +52,7 @@ async fn store(indexer: &Client, mark: u8, blocks: u32) -> Result<Generation, Er
 }
 
 /// Switches to an index of one new generation, after the first of the old ones if that is kept.
-async fn publish(indexer: &Client, blocks: u32, keeps_first: bool) -> Result<TextIndex, Error> {
+pub async fn publish(indexer: &Client, blocks: u32, keeps_first: bool) -> Result<TextIndex, Error> {
     let (old, mark) = (indexer.steps().text_index().await?, dice::array::<1>()[0]);
     let kept = old.generations.len().min(usize::from(keeps_first));
     let generations = [&old.generations[..kept], &[store(indexer, mark, blocks).await?]].concat();
@@ -63,7 +63,7 @@ async fn publish(indexer: &Client, blocks: u32, keeps_first: bool) -> Result<Tex
 }
 
 /// Fetches some blocks, of which a few are repeated or out of range, and checks them. Returns the index's number.
-async fn search(reader: &Client) -> Result<u64, Error> {
+pub async fn search(reader: &Client) -> Result<u64, Error> {
     let index = reader.steps().text_index().await?;
     let draw = |_| BlockNumber { generation: dice::below(3), block: dice::below(dice::pick(&[4, 70])) as u32 };
     let numbers: Vec<_> = (0..dice::pick(&[0, 5, TextIndex::BLOCKS_IN_A_SEARCH])).map(draw).collect();

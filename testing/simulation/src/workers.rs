@@ -71,7 +71,7 @@ async fn operate(library: &Arc<Library>, server: Arc<Machine>, end: Instant) {
 }
 
 /// Starts workers that the server has yet to be told of.
-fn hire(library: &Arc<Library>, server: &Machine, count: usize) -> Vec<Arc<Machine>> {
+pub fn hire(library: &Arc<Library>, server: &Machine, count: usize) -> Vec<Arc<Machine>> {
     let hire = |number| {
         let worker = library.add_machine(format!("worker-{number}-of-{}", server.name), Role::Server);
         worker.state.lock().works_for = Some(server.key.public());
@@ -82,7 +82,7 @@ fn hire(library: &Arc<Library>, server: &Machine, count: usize) -> Vec<Arc<Machi
 }
 
 /// Changes a server's list. With 0 slices it chooses.
-fn list(server: &Machine, workers: &[Arc<Machine>], slices: usize) {
+pub fn list(server: &Machine, workers: &[Arc<Machine>], slices: usize) {
     let workers = workers.iter().map(|worker| worker.node()).collect();
     let state = &mut *server.state.lock();
     state.crew = Crew { workers, slices: NonZero::new(slices as u8), copies: false };
@@ -90,7 +90,7 @@ fn list(server: &Machine, workers: &[Arc<Machine>], slices: usize) {
 }
 
 /// Waits until all of a server's workers serve.
-async fn settled(server: &Machine) -> Scanning {
+pub async fn settled(server: &Machine) -> Scanning {
     loop {
         sleep(Duration::from_millis(50)).await;
         let scan = server.state.lock().pool.as_ref().and_then(|pool| pool.scanning());

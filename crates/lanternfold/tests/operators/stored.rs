@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::ops::Range;
 
-use lanternfold_client::Profile;
+use lanternfold_client::{Options, Profile};
 use lanternfold_node::settings::read_roster;
 use lanternfold_protocol::trust::Roster;
 use lanternfold_testbed::local::claim_ports;
@@ -122,6 +122,38 @@ fn resumed(sample: &Sample) -> Shell {
 fn found_another(shell: &mut Shell) {
     up(shell, "new", "--port $PORT --from backup --slot-bytes 4096 --long-documents --settling-ms 0");
     assert_whole(shell);
+}
+
+#[test]
+fn documents_that_were_stored_after_an_index_get_places_of_their_own_and_are_read_and_searched_throughout() {
+    let (mut shell, runtime) = (Shell::new(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    unpack_from("format-4/indexed", &shell.path("indexed"));
+    shell.run(r#"as() { lanternfold --profile "$1.toml" --state "devices/$1" "${@:2}"; }"#);
+    shell.run(r#"cd indexed; old() { lanternfold --profile ada.toml --state device "$@"; }"#);
+    // The first pass is likely to see the librarian place the stripes. In the second, the servers apply all of it anew.
+    for _ in 0..2 {
+        up(&mut shell, "library", "--port $PORT");
+        let admin = shell.client("indexed/registrar.toml", Options::forgetful());
+        let catalog = loop {
+            let catalog = runtime.block_on(admin.admin().catalog(None)).unwrap();
+            shell.run("for n in 1 20 21 35 50; do old get $n.txt | cmp - documents/$n.txt; done");
+            shell.prints("old search --text marker7x", "7.txt");
+            if !catalog.has_stripes_to_place() {
+                break catalog;
+            }
+        };
+        let narrow = admin.members().roster.scheme.for_blocks().unwrap().answer_bytes() as u32;
+        let has_documents = |&at: &usize| catalog.stripes()[at].as_ref().is_some_and(|stripe| stripe.width != narrow);
+        assert_eq!(Vec::from_iter((0..catalog.stripes().len()).filter(has_documents)), [0, 5]);
+        let (_, (_, index)) = catalog.public().clone().into_parts();
+        assert_eq!(index.stripes_at(catalog.id()).unwrap(), Some(2));
+        shell.run("kill $UP; wait $UP; rm up.out");
+    }
+    up(&mut shell, "library", "--port $PORT");
+    shell.run("as registrar export after; diff -r after/documents documents; as registrar index");
+    shell.prints("old search --text marker35x", "35.txt");
+    shell.run("as ada get 50.txt | cmp - documents/50.txt");
 }
 
 #[test]

@@ -43,7 +43,7 @@ pub(super) struct Draft<'a> {
     /// Those of the applied writes, even if they changed nothing.
     names: BTreeSet<Name>,
 
-    /// Whether it moves documents out of sparse stripes, or erases unused blocks.
+    /// Whether it moves documents out of sparse stripes, erases unused blocks, or closes up a region.
     tidied: bool,
 }
 
@@ -317,7 +317,8 @@ impl<'a> Draft<'a> {
 
     /// Plans what comes after the writes. Returns whether the commit has anything to do so far.
     pub fn tidy(&mut self, choices: &Choices) -> bool {
-        self.tidied = self.tidied || choices.housekeeping && self.plan.tidy();
+        self.tidied =
+            self.tidied || choices.housekeeping && (self.plan.tidy() || self.plan.catalog().has_stripes_to_place());
         self.tidied || !(self.applied.is_empty() && self.turned_down.is_empty())
     }
 
@@ -351,7 +352,6 @@ impl<'a> Draft<'a> {
             checkpoint,
             earlier_checkpoints,
             stripe_count,
-            block_stripe_count: plan.block_stripe_count() as u32,
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes: applied,
             text_index: plan.switched_to,

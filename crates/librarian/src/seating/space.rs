@@ -25,7 +25,6 @@ pub struct Space {
     lightest: BTreeSet<(usize, Reverse<usize>)>,
     /// Of documents, by how much narrower they might be.
     loosest: BTreeSet<(Reverse<usize>, usize)>,
-    pub block_stripes: usize,
     /// The room in all the seats of the stripes of documents.
     pub room_bytes: usize,
     /// How much of that is not used.
@@ -43,7 +42,7 @@ pub struct Sketch<'a> {
 impl Space {
     pub fn new(scheme: Scheme) -> Self {
         let (stripes, empty, open, lightest, loosest) = Default::default();
-        Self { scheme, stripes, empty, open, lightest, loosest, block_stripes: 0, room_bytes: 0, waste_bytes: 0 }
+        Self { scheme, stripes, empty, open, lightest, loosest, room_bytes: 0, waste_bytes: 0 }
     }
 
     /// Adds empty stripes at the end, or drops the last ones.
@@ -106,7 +105,7 @@ impl Space {
             mark(&mut self.open, (has_blocks, emptiest, stripe), is_in);
         }
         if has_blocks {
-            return count(&mut self.block_stripes, 1);
+            return;
         }
         mark(&mut self.lightest, (filling.bytes(), Reverse(stripe)), is_in);
         mark(&mut self.loosest, (Reverse(filling.width.saturating_sub(least_width)), stripe), is_in);
@@ -184,11 +183,5 @@ impl Sketch<'_> {
     pub fn stripe_count(&self) -> usize {
         let count = self.space.stripes.len().max(self.changed.last_key_value().map_or(0, |(last, _)| last + 1));
         (0..count).rfind(|&stripe| !self.is_empty(stripe)).map_or(0, |last| last + 1)
-    }
-
-    pub fn block_stripe_count(&self) -> usize {
-        let has_blocks = |filling: &&Filling| filling.has_blocks(&self.space.scheme);
-        let before = self.changed.keys().filter_map(|&stripe| Some(&self.space.stripes.get(stripe)?.0));
-        self.space.block_stripes - before.filter(has_blocks).count() + self.changed.values().filter(has_blocks).count()
     }
 }

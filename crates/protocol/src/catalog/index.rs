@@ -3,6 +3,8 @@
 //! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
 //! In a large library it has the hashes of blocks alone, and a [`Guide`] for looking the other names up.
 
+mod places;
+
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
@@ -15,8 +17,8 @@ use crate::catalog::keys::Keys;
 use crate::catalog::seat::empty_digest;
 use crate::catalog::select::Mask;
 use crate::catalog::{
-    Catalog, CheckpointId, Commit, Fork, GenerationId, Guide, Location, Manifest, Move, Name, NameKey, Part,
-    ReadersPart, Section, SnapshotId, Stripe, Tally, TextIndex, Updates, Whereabouts, WideIndex,
+    Catalog, CheckpointId, Commit, Fork, GenerationId, Guide, Location, Manifest, Move, Name, NameKey, Numbering, Part,
+    Placing, ReadersPart, Region, Section, SnapshotId, Stripe, Tally, TextIndex, Updates, Whereabouts, WideIndex,
 };
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, decode, encode_after};
@@ -32,6 +34,8 @@ pub struct Index {
     id: SnapshotId,
     keys: Keys,
     stripes: Vec<Bound>,
+    /// `None` until a commit has had a placing. It then follows from the stripes' widths.
+    numbering: Option<Arc<Numbering>>,
     text_index: Arc<TextIndex>,
     wide: WideIndex,
     guide: Guide,
@@ -57,6 +61,8 @@ struct Step {
     slots: Vec<(u32, u64, u64)>,
     /// The stripes that changed, as they were.
     stripes: Vec<(u32, Bound)>,
+    /// What undoes its placing, if there was a numbering before it.
+    placing: Option<Placing>,
     /// The directory's root before it, and how many buckets that had.
     directory: (Digest, usize),
     updates: Updates,
@@ -64,9 +70,9 @@ struct Step {
 
 /// The outcome of looking for a name.
 pub struct Found {
-    /// For a name that is absent, a slot of the empty stripe that follows the last.
+    /// Its slot goes by the stripe's place in the region. A name that is absent gets the empty place that follows the last.
     pub location: Location,
-    /// How many stripes the snapshot has.
+    /// How many places the region has.
     pub stripes: usize,
 }
 
@@ -112,9 +118,11 @@ impl Index {
         self.steps.get(step).map_or_else(|| self.guide.clone(), |step| self.guide.back_at(step.directory))
     }
 
-    /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
+    /// How many stripes a plain query covers at the snapshot `pinned`, if [`Self::find`] can search that.
     pub fn stripes_at(&self, pinned: SnapshotId) -> Result<Option<usize>, Fork> {
-        Ok(self.way_back(pinned)?.map(|(_, stripes)| stripes))
+        Ok(self.way_back(pinned)?.map(|(first, stripes)| {
+            self.numbering_before(first).map_or(stripes, |numbering| numbering.of(Region::Documents).len())
+        }))
     }
 
     /// The index of the documents' text at the newest snapshot, and at all since it was switched to.
@@ -168,7 +176,8 @@ impl Index {
         let (found, absent) = (whereabouts.slot, scheme.slot(stripes, 0).0);
         let slot = Slot(Mask::of(found < absent).word(found, absent));
 
-        let number = scheme.stripe_and_seat(slot).0 as u32;
+        let (number, seat) = scheme.stripe_and_seat(slot);
+        let number = number as u32;
         let then = self.steps.range(first..).rev().flat_map(|step| step.stripes.iter().rev().copied());
         let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
         let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
@@ -177,26 +186,28 @@ impl Index {
         // No seat verifies under zeros.
         let digest = Mask::of(whereabouts.is_forged).digest(Digest::default(), digest);
         let berth = (whereabouts.row, whereabouts.seat);
+        // A stripe that a rogue has given no place is not fetched, and so fails its verification.
+        let (place, stripes) = self.numbering_before(first).map_or((number, stripes), |numbering| {
+            (numbering.place_of(Region::Documents, number), numbering.of(Region::Documents).len())
+        });
+        let slot = scheme.slot(place as usize, seat);
         Ok(Some(Found { location: Location { slot, name: *name, digest, berth }, stripes }))
     }
 
     /// The index of the snapshot `pinned` alone, without that of the text. `None` as for [`Self::find`].
     pub fn at(&self, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
         let Some((first, count)) = self.way_back(pinned)? else { return Ok(None) };
-        let (mut keys, mut stripes) = (self.keys.clone(), self.stripes.clone());
-        stripes.resize(count, Bound::default());
+        let mut keys = self.keys.clone();
         for step in self.steps.range(first..).rev() {
             for &(slot, left, came) in step.slots.iter().rev() {
                 if left == NONE { keys.remove(slot, came) } else { keys.insert(slot, left) }
-            }
-            for &(number, before) in step.stripes.iter().rev().filter(|change| (change.0 as usize) < count) {
-                stripes[number as usize] = before;
             }
         }
         Ok(Some(Self {
             id: pinned,
             keys,
-            stripes,
+            stripes: self.stripes_before(first, count),
+            numbering: self.numbering_before(first),
             wide: self.wide.at(pinned.number),
             guide: self.guide_before(first),
             empty: self.empty.clone(),
@@ -204,16 +215,15 @@ impl Index {
         }))
     }
 
-    /// The same as if it had only the stripes that hold blocks, which is how a search's queries number them. Nothing here
-    /// is secret.
-    pub fn of_blocks(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
-        let Some(Self { keys, stripes, .. }) = self.at(pinned)? else { return Ok(None) };
-        let width = scheme.for_blocks().map(|narrow| narrow.answer_bytes() as u32);
-        let all = stripes.into_iter().enumerate();
-        let (numbers, stripes): (Vec<_>, _) = all.filter(|(_, stripe)| Some(stripe.width) == width).unzip();
-        let slots = numbers.into_iter().flat_map(|number| (0..scheme.seats).map(move |seat| scheme.slot(number, seat)));
-        let keys = (0..).zip(slots).flat_map(|(new, old)| keys.in_slot(old.0).iter().map(move |&key| (new, key)));
-        Ok(Some(Self { id: pinned, keys: keys.collect(), stripes, empty: self.empty.clone(), ..Self::default() }))
+    /// The `count` stripes that there were before a step.
+    fn stripes_before(&self, step: usize, count: usize) -> Vec<Bound> {
+        let mut stripes = self.stripes.clone();
+        stripes.resize(count, Bound::default());
+        let changes = self.steps.range(step..).rev().flat_map(|step| step.stripes.iter().rev());
+        for &(number, before) in changes.filter(|change| (change.0 as usize) < count) {
+            stripes[number as usize] = before;
+        }
+        stripes
     }
 
     fn keeps_keys_of(&self, slot: u32) -> bool {
@@ -239,10 +249,15 @@ impl Part for Index {
         let words = take(bytes, words)?;
         let ((text_index, wide, guide, runs), rest): ((_, _, Guide, KeyRuns), _) =
             postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+        // Either may be left out. A tally is two numbers, and a numbering at least three.
+        let (numbering, rest) = match rest.is_empty() || decode::<Tally>(rest).is_ok() {
+            true => (None, rest),
+            false => postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)).map_err(|_| Malformed)?,
+        };
         let tally = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
         let blocks = runs.iter().filter(|&(slot, _)| may_exist(slot, count));
         let keys = if guide.is_large() { blocks.collect() } else { Keys::from_words(words) };
-        Ok(Self { id, keys, stripes, text_index, wide, guide, tally, ..Self::default() })
+        Ok(Self { id, keys, stripes, numbering, text_index, wide, guide, tally, ..Self::default() })
     }
 
     fn start(newest: &Manifest) -> (CheckpointId, u64) {
@@ -259,7 +274,7 @@ impl Part for Index {
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         manifest.follows(self.id)?;
         let (from, count) = ((self.id, self.stripes.len()), manifest.stripe_count as usize);
-        let mut stripes = Vec::new();
+        let (placing, mut stripes) = (self.place(manifest), Vec::new());
         self.stripes.resize(count.max(from.1), Bound::default());
         for (number, version) in &manifest.stripes {
             if let Some(bound) = self.stripes.get_mut(*number as usize) {
@@ -297,7 +312,7 @@ impl Part for Index {
             self.text_index = new.clone().into();
         }
         let updates = manifest.brief.as_ref().map(|brief| brief.updates.clone()).unwrap_or_default();
-        self.steps.push_back(Arc::new(Step { from, slots, stripes, directory, updates }));
+        self.steps.push_back(Arc::new(Step { from, slots, stripes, placing, directory, updates }));
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
         Ok(())
     }
@@ -320,7 +335,8 @@ impl ReadersPart for Index {
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(words.into_flattened());
-        encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide, runs))
+        let bytes = encode_after(bytes, &(&self.text_index, self.wide.at(self.id.number), &self.guide, runs));
+        self.numbering.iter().fold(bytes, encode_after)
     }
 
     fn to_stored(&self) -> Vec<u8> {

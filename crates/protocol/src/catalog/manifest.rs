@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::history::manifest_hash;
 use crate::catalog::{
-    ArchiveChanges, Arrival, Brief, CheckpointId, DirectoryChanges, Fork, SnapshotId, Stripe, TextIndex, WideChanges,
+    ArchiveChanges, Arrival, Brief, CheckpointId, DirectoryChanges, Fork, Placing, Region, SnapshotId, Stripe,
+    TextIndex, WideChanges,
 };
 use crate::fresh;
-use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, decode_sharing, encode, shared};
+use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, decode_sharing, encode, shared, trailing};
 use crate::trust::{Digest, PublicKey, Roster, Signature, Statement};
 
 /// 25 million documents at 24 to a stripe.
@@ -56,7 +57,7 @@ pub struct Commit {
     pub earlier_checkpoints: [u64; 3],
     /// The number of stripes afterwards.
     pub stripe_count: u32,
-    /// How many of those hold blocks of the index of the text. A relay needs it for its probes.
+    /// Without a `placing`, how many of those hold blocks of the index of the text. See [`Self::size_of`].
     pub block_stripe_count: u32,
     /// The number of names afterwards, those of blocks too.
     pub documents: u64,
@@ -71,6 +72,9 @@ pub struct Commit {
     pub directory: DirectoryChanges,
     /// Only a large library's commits have one.
     pub brief: Option<Brief>,
+    /// The regions afterwards. Commits have one from the first block on, since until then every stripe's place is its number.
+    #[serde(with = "trailing", skip_serializing_if = "trailing::is_absent")]
+    pub placing: Option<Placing>,
 
     /// Which librarian's try at this number it is.
     #[serde(skip)]
@@ -138,6 +142,15 @@ impl Commit {
     /// What the librarians of this library sign.
     pub fn approval(&self, library: &PublicKey) -> Approval {
         self.approval_in(library, &encode(self), &self.back()).expect("the signatures come last")
+    }
+
+    /// How many places a region has afterwards. A relay needs that for its probes.
+    pub fn size_of(&self, region: Region) -> usize {
+        match (&self.placing, region) {
+            (Some(placing), _) => placing.size(region),
+            (None, Region::Documents) => self.stripe_count as usize,
+            (None, Region::Blocks) => self.block_stripe_count as usize,
+        }
     }
 
     fn approval_in(&self, library: &PublicKey, fields: &[u8], back: &[u8]) -> Option<Approval> {
@@ -274,7 +287,8 @@ impl Manifest {
         let commit: Commit = decode(&rest[..length])?;
         let is_sound = id.is_none_or(|id| id.number == commit.number)
             && commit.checkpoint.number < commit.number
-            && commit.stripe_count.max(commit.block_stripe_count).max(commit.directory.stripes) <= MAX_STRIPES
+            && commit.stripe_count.max(commit.directory.stripes) <= MAX_STRIPES
+            && Region::ALL.iter().all(|&region| commit.size_of(region) <= MAX_STRIPES as usize)
             && commit.earlier_checkpoints.iter().all(|&earlier| earlier <= commit.checkpoint.number);
         is_sound.then_some(Self { commit, front_bytes: front.len(), bytes: front, content, digest }).ok_or(Malformed)
     }

@@ -4,6 +4,7 @@
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 //! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`SealedListing`], from which it opens a [`Listing`] to search.
 //! In a large library the index has no names, and a reader looks them up in the [`Directory`].
+//! A query covers the stripes of one [`Region`].
 //! Long documents lie in [`WideRows`].
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
@@ -27,6 +28,7 @@ mod patch;
 mod piece;
 mod public;
 mod record;
+mod region;
 mod run;
 mod runs;
 mod sealed_listing;
@@ -59,6 +61,7 @@ pub use patch::{Difference, Patch};
 pub use piece::{Label, Piece, Stripe};
 pub use public::{PublicCatalog, SealedCatalog};
 pub use record::{Opened, RecordSealer, Sealed};
+pub use region::{Numbering, Placing, Region};
 pub use run::Spool;
 pub use runs::{ApprovalOfRuns, NewRun, Runs};
 pub use sealed_listing::SealedListing;

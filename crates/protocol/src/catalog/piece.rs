@@ -50,7 +50,7 @@ impl Label {
         (self.attempt, self.stripe)
     }
 
-    /// Whether it is of a stripe that plain queries cover, and not of a wide one or a volume.
+    /// Whether it is of a stripe of a [region](crate::catalog::Region), and not of a wide one or a volume.
     pub fn is_scanned(&self) -> bool {
         self.stripe <= crate::catalog::MAX_STRIPES
     }

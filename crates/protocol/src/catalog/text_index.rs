@@ -2,7 +2,8 @@
 //! fetch privately. What is in either is the indexer's business.
 //!
 //! A block is seated, coded, repaired and verified as a document is, under a name that no document can have. Its stripe
-//! has [a width](lanternfold_scheme::Scheme::for_blocks) that no document's has.
+//! has [a width](lanternfold_scheme::Scheme::for_blocks) that no document's has, and lies in [a region](super::Region) that plain
+//! queries do not cover.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

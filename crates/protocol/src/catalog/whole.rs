@@ -146,11 +146,17 @@ impl Catalog {
         }
     }
 
-    /// [Completes](Directory::complete) a commit that follows this snapshot, which `parent` made.
+    /// Places the stripes of, and [completes](Directory::complete), a commit that follows this snapshot, which `parent` made.
     pub fn complete(&self, parent: &Commit, commit: Commit) -> Commit {
         let last = parent.brief.as_ref().map(|brief| brief.outset).unwrap_or_default();
         let outset = if parent.makes_an_outset() { Checkpoint::of_index(&self.public.index).id() } else { last };
+        let commit = Commit { placing: self.public.index.placing_for(&commit), ..commit };
         self.directory().complete(commit, self.stripes(), outset).tallied(parent)
+    }
+
+    /// Whether a commit that writes nothing would give stripes better places in their regions.
+    pub fn has_stripes_to_place(&self) -> bool {
+        self.public.index.has_stripes_to_place()
     }
 
     /// That of its snapshot, if the library is large.

@@ -3,17 +3,17 @@
 use std::iter::repeat_n;
 use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
+use lanternfold_protocol::catalog::Region;
 use lanternfold_protocol::messages::{Ask, Sum};
-use lanternfold_protocol::queries::{Aimed, Span};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{CHORE_PAUSE, QUERY_LIFETIME, USUAL_CALL};
 use lanternfold_protocol::trust::Mask;
-use lanternfold_protocol::{Members, Peer, offload};
+use lanternfold_protocol::{Account, Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -41,9 +41,8 @@ impl Relay {
             })
         });
         let Some((case, answers)) = disagreement.await else {
-            // Only these touch every stripe.
-            if span == Span::Documents {
-                self.probes.are_failing.store(false, Relaxed);
+            if let Some(region) = span.region() {
+                self.probes.failing.lock().remove(&region);
             }
             return;
         };
@@ -57,7 +56,7 @@ impl Relay {
         }
     }
 
-    /// A server that has served its time must answer one query rightly. It knows that the query is a test, so this
+    /// A server that has served its time must answer one query of each region rightly. It knows that those are a test, so this
     /// keeps out only the damaged. It is never sent an ordinary probe, which it could point out to its friends.
     pub(super) async fn review_exclusions(&self) {
         loop {
@@ -89,9 +88,16 @@ impl Relay {
 
     async fn answers_rightly(&self, members: &Members, server: &Arc<Peer>) -> Option<bool> {
         let (share, head) = (members.roster.share_of(&server.node.key)?, self.status.lock().head?);
-        let case = Case::new(self.prepare_probe(head, Span::Documents, self.own_keys()).await.ok()?);
-        let answer = case.ask(vec![(share, server)], self.own_keys(), 0).await.pop()?;
-        Some(self.examine(&case, &[answer], 1).await?.is_empty())
+        let manifest = self.manifest(&Account::own(), head.id).await.ok()?;
+        let is_in_use = |&region: &Region| region == Region::Documents || manifest.size_of(region) > 0;
+        for region in Region::ALL.into_iter().filter(is_in_use) {
+            let case = Case::new(self.prepare_probe(head, region.into(), self.own_keys()).await.ok()?);
+            let answer = case.ask(vec![(share, server)], self.own_keys(), 0).await.pop()?;
+            if !self.examine(&case, &[answer], 1).await?.is_empty() {
+                return Some(false);
+            }
+        }
+        Some(true)
     }
 
     /// The shares whose `answers` were wrong.
@@ -110,14 +116,14 @@ impl Relay {
         let verdict = scheme.wrong_answers(answers, &rounds);
         // With so many answers, as many liars as the library allows for would have been found.
         if verdict.is_none() && rounds.iter().all(|round| round.len() >= scheme.seats + 2 * scheme.colluders) {
-            self.probes.are_failing.store(true, Relaxed);
+            self.probes.failing.lock().insert(case.probe.queries.span.region().unwrap_or(Region::Documents));
         }
         verdict
     }
 }
 
 impl Case {
-    /// Of the widest sums, which take in the whole shard.
+    /// Of the widest sums, which take in every lane.
     fn new(probe: Probe) -> Self {
         let scheme = probe.queries.scheme(&probe.members.roster.scheme);
         let fingerprinter = Arc::new(Fingerprinter::new(scheme.answer_bytes(), &mut rand::rng()));

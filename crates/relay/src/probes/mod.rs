@@ -16,6 +16,7 @@ mod examine;
 mod exclusions;
 mod pace;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -24,7 +25,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
 use lanternfold_net::queue::Claim;
-use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::catalog::{Head, Region};
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, Axes, Span, digest_of_aim, seal};
 use lanternfold_protocol::timing::{QUERY_LIFETIME, QUICK_CALL, WATCH_PAUSE};
@@ -46,8 +47,9 @@ pub(crate) struct Probes {
     is_readers_turn: AtomicBool,
     /// Held during an examination, so that a library in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
-    /// Whether an examination has met more wrong answers than it could place, and no probe has passed since.
-    are_failing: AtomicBool,
+    /// The regions in which an examination has met more wrong answers than it could place, and no probe has passed since.
+    /// What lies in none counts with the documents.
+    failing: Mutex<BTreeSet<Region>>,
 }
 
 /// One for each share.
@@ -70,7 +72,7 @@ impl Probes {
             readers_keys: Mutex::default(),
             is_readers_turn: AtomicBool::default(),
             examining: Default::default(),
-            are_failing: AtomicBool::default(),
+            failing: Mutex::default(),
         }
     }
 
@@ -78,7 +80,7 @@ impl Probes {
     pub fn trouble(&self) -> Option<String> {
         let why = "too many answers are wrong to tell whose, as when a stripe was coded wrongly; \
                    `lanternfold give-up --read-all` finds such a stripe";
-        self.are_failing.load(Relaxed).then(|| why.into())
+        (!self.failing.lock().is_empty()).then(|| why.into())
     }
 }
 
@@ -188,7 +190,7 @@ impl Relay {
         join_all(probes.into_iter().zip(visit).map(send).collect::<Vec<_>>()).await;
     }
 
-    /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
+    /// To as few servers as can lie, these queries are like any others, and they touch every byte of their span.
     async fn prepare_probe(&self, head: Head, span: Span, keys: Keys) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;

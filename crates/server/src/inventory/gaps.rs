@@ -20,6 +20,7 @@ pub struct Gaps {
     /// By whether a try has failed, whether a query waits and whether it is current; and then by when they are due.
     queues: BTreeMap<[bool; 3], BTreeSet<(Instant, Digest)>>,
     by_age: BTreeSet<(u64, Digest)>,
+    added: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +42,7 @@ impl Gaps {
         let (noticed, is_current) = (Instant::now(), true);
         let new =
             Gap { stripe, seen_at, noticed, due: noticed + GRACE, has_failed: false, is_urgent: false, is_current };
+        self.added += 1;
         let gap = self.take(root).map_or(new, |known| Gap { stripe, seen_at, is_current, ..known });
         self.put(root, gap);
     }
@@ -87,8 +89,13 @@ impl Gaps {
         self.failed() > 0 || firsts.any(|&(due, _)| due < Instant::now())
     }
 
-    pub fn of(&self, view: &View<LocalPiece>) -> impl Iterator<Item = Digest> {
-        self.all.iter().filter(|(root, gap)| gap.is_in(root, view)).map(|(&root, _)| root)
+    pub fn has(&self, root: &Digest) -> bool {
+        self.all.contains_key(root)
+    }
+
+    /// How often one has been added. While that stays the same, no piece that had come is lacking.
+    pub fn added(&self) -> u64 {
+        self.added
     }
 
     /// The newest commit that may have written what `view`, which is of `snapshot`, lacks.

@@ -85,18 +85,7 @@ impl Inventory {
             |piece: &Arc<LocalPiece>| LocalPiece { length: piece.length().into(), ..LocalPiece::new(piece.root) };
         let bare: Vec<_> = self.local_pieces.values().filter(saved).map(bare).collect();
         self.local_pieces.extend(bare.into_iter().map(|piece| (piece.root, Arc::new(piece))));
-
-        let mut view = View::<LocalPiece>::default();
-        for snapshot in &mut self.snapshots {
-            view.resize(snapshot.view.stripes());
-            for stripe in 0..view.stripes() {
-                let root = snapshot.view.get(stripe).map(|piece| piece.root);
-                if view.get(stripe).map(|piece| piece.root) != root {
-                    view.set(stripe, root.map(|root| self.local_pieces[&root].clone()));
-                }
-            }
-            snapshot.view = Arc::new(view.clone());
-        }
+        self.renew_views();
     }
 
     /// From now on pieces stay in memory. Returns those that have to be read for that.

@@ -1,0 +1,80 @@
+//! A snapshot's pieces as queries see them: one view for each [`Region`], in which a piece lies at its stripe's place.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternfold_protocol::catalog::{Numbering, Region};
+use lanternfold_protocol::trust::Digest;
+
+use super::{Gaps, Inventory, LocalPiece};
+use crate::scan::View;
+
+/// One region at one snapshot.
+#[derive(Default)]
+pub struct RegionView {
+    pub view: Arc<View<LocalPiece>>,
+    /// Its pieces that may not have come, as of a count of [`Gaps::added`]. A server that lacks much of another region would
+    /// otherwise go through all of that for each query.
+    lacking: Option<(u64, BTreeSet<Digest>)>,
+}
+
+/// By region.
+pub type RegionViews = [RegionView; Region::ALL.len()];
+
+impl RegionView {
+    /// Those of a snapshot whose pieces are in `stripes`, by their own numbers. They share what they can with those `before`.
+    pub fn all(stripes: &View<LocalPiece>, numbering: &Numbering, before: Option<&RegionViews>) -> RegionViews {
+        Region::ALL.map(|region| {
+            let pieces = numbering.of(region).iter().map(|&stripe| stripes.get(stripe? as usize));
+            let before = before.map(|before| before[region as usize].view.clone()).unwrap_or_default();
+            Self { view: changed_to(before, pieces), lacking: None }
+        })
+    }
+
+    /// The roots of its pieces that have not come, up to so many.
+    pub fn lacking(&mut self, gaps: &Gaps, most: usize) -> Vec<Digest> {
+        if gaps.is_empty() {
+            return Vec::new();
+        }
+        self.lacking.take_if(|(added, _)| *added != gaps.added());
+        let awaited = || self.view.pieces().filter(|piece| !piece.has_come()).map(|piece| piece.root).collect();
+        let (_, roots) = self.lacking.get_or_insert_with(|| (gaps.added(), awaited()));
+        let mut lacking = Vec::new();
+        while let Some(root) = (lacking.len() < most).then(|| roots.pop_first()).flatten() {
+            lacking.extend(gaps.has(&root).then_some(root));
+        }
+        roots.extend(&lacking);
+        lacking
+    }
+}
+
+impl Inventory {
+    /// Gives every view the pieces that `local_pieces` now has under the same roots.
+    pub(super) fn renew_views(&mut self) {
+        let mut renewed = <[Arc<View<LocalPiece>>; 1 + Region::ALL.len()]>::default();
+        for snapshot in &mut self.snapshots {
+            let views = snapshot.regions.iter_mut().map(|region| &mut region.view).chain([&mut snapshot.view]);
+            for (view, before) in views.zip(&mut renewed) {
+                let pieces = (0..view.stripes()).map(|at| Some(&self.local_pieces[&view.get(at)?.root]));
+                *before = changed_to(before.clone(), pieces);
+                *view = before.clone();
+            }
+        }
+    }
+}
+
+/// A view of these pieces, which shares with `view` all that has not changed. If nothing has, it is that very one.
+fn changed_to<'a>(
+    mut view: Arc<View<LocalPiece>>,
+    pieces: impl ExactSizeIterator<Item = Option<&'a Arc<LocalPiece>>>,
+) -> Arc<View<LocalPiece>> {
+    if view.stripes() != pieces.len() {
+        Arc::make_mut(&mut view).resize(pieces.len());
+    }
+    for (place, piece) in pieces.enumerate() {
+        if view.get(place).map(Arc::as_ptr) != piece.map(Arc::as_ptr) {
+            Arc::make_mut(&mut view).set(place, piece.cloned());
+        }
+    }
+    view
+}
