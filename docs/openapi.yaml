@@ -11,6 +11,7 @@ info:
 
     Every route also takes the parameter `collection`, with the title of one of the overview's `collections`. Without it
     names are everybody's. A search covers both, and marks the collection's results `in_collection`. Others get 403.
+    A member of any collection must give her writes `collection` or `everybody=true`. With neither, or both, they get 400.
 servers:
   - url: http://{host}:{port}/{token}
     variables:

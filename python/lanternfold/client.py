@@ -34,6 +34,7 @@ class Client:
         """A client for this collection, or with None for everybody's. It shares this one's connections.
 
         Its searches cover everybody's collection too. Closing it leaves this one open.
+        A member of any collection writes only through such a client, so that she never publishes by omission.
         """
         scoped = copy.copy(self)
         scoped._opened = self._client.collection(title)

@@ -94,7 +94,11 @@ class Package(unittest.TestCase):
             self.assertEqual(member.collection("A").names(), ["privileged"])
             (hit,) = member.collection("A").search("privileged").documents
             self.assertEqual(member.collection("A").get(hit.name), b"Settle.")
+            self.assertRaisesRegex(BadInput, "everybody", member.put, "privileged", b"Settle.")
+            self.assertRaisesRegex(BadInput, "everybody", member.delete, "privileged")
             self.assertRaises(NotFound, member.get, "privileged")
+            member.collection(None).put("form", b"A form.")
+            member.collection(None).delete("form")
         self.assertRaises(NotAuthorised, self.reader.collection("A").get, "privileged")
 
     def test_a_collection_is_never_passed_over_as_an_unknown_option(self) -> None:

@@ -11,7 +11,7 @@ const { library, enter } = await suite({ "lafler.txt": LAFLER }, ["--settling-ms
 const { address } = await library.room("writer-A");
 for (const [query, body] of [
   ["name=memo.txt&collection=A", "Our plea was no bargain. See Lafler v. Cooper, 566 U. S. 156 (2012)."],
-  ["name=memo.txt", "The kitchen is closed."],
+  ["name=memo.txt&everybody=true", "The kitchen is closed."],
   ["name=vance.pdf&collection=A", lengthened(rulingPdf("Vance v. Orchard County", "22-301"))],
 ]) {
   assert.ok((await fetch(new URL(`v1/document?${query}`, address), { method: "PUT", body })).ok);

@@ -23,6 +23,9 @@ test("the API reaches the collection that is named, and no other", async () => {
     assert.equal(await status(`${path}&collection=B`), 403);
   }
   assert.equal(await status("document?name=x&collection=", { method: "PUT", body: "Oops." }), 403);
+  for (const method of ["PUT", "DELETE"])
+    for (const query of ["", "&everybody=false", "&everybody=true&collection=A"])
+      assert.equal(await status(`document?name=x${query}`, { method }), 400);
   assert.equal(await status("document?name=memo.txt&collection=A&collection=B"), 400);
   assert.equal(await status("document?name=%030001memo.txt"), 400);
   const found = async (path) => (await (await api(path)).json()).documents.map((hit) => [hit.name, hit.in_collection]).sort();

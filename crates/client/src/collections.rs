@@ -4,7 +4,7 @@ use lanternfold_protocol::catalog::Name;
 use lanternfold_protocol::keyring::CollectionId;
 
 use crate::scope::Scope;
-use crate::{Client, Error};
+use crate::{Client, Error, Mistake};
 
 impl Client {
     /// A client that reads, lists and writes in the collection with this title, and whose searches cover that one and
@@ -16,9 +16,23 @@ impl Client {
         Self { scope: Scope::new(Some(title)), ..self.clone() }
     }
 
-    /// The same for everybody's collection, which is where a new client begins.
+    /// The same for everybody's collection. A new client reads that one too, but a member of any other must choose before
+    /// she writes: see [`Mistake::NoDestination`].
     pub fn everybodys(&self) -> Self {
-        Self { scope: Scope::default(), ..self.clone() }
+        Self { scope: Scope::new(None), ..self.clone() }
+    }
+
+    /// Fails if the device already knows that this client's writes would end in [`Mistake::NoDestination`]. Every write asks
+    /// for itself, so this only spares work.
+    pub async fn require_destination(&self) -> Result<(), Error> {
+        let is_lacking = || !self.scope.is_chosen && self.can_write() && self.network.is_a_member();
+        // She may have left since.
+        if is_lacking()
+            && let Err(error @ Error::NotAuthorised(_)) = self.refresh().await
+        {
+            return Err(error);
+        }
+        if is_lacking() { Err(Mistake::NoDestination.into()) } else { Ok(()) }
     }
 
     /// The titles of this person's collections, as of the last retrieval or refresh. Sends nothing.

@@ -65,6 +65,9 @@ pub enum Mistake {
     OtherCursor,
     #[error("no version is kept under that entry; it may have expired or been purged")]
     NoSuchVersion,
+    /// Or a forgotten choice would publish a collection's document.
+    #[error("you are a member of a collection, so a write must name a collection or everybody; nothing was written")]
+    NoDestination,
     /// A node has found it, and says what in its own words.
     #[error(transparent)]
     Reported(Refusal),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Details, EarlierDetails, Heading, Name, Packed, Receipt, Upload, WriteId};
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::messages::{GetUnheld, ShortKeys, Write};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::{HistoryId, Role, Seen};
@@ -181,6 +182,7 @@ impl Client {
     ) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
         let name = self.scoped(name).await?;
+        let is_by_omission = change.role() == Role::Writer && self.is_everybodys_by_omission(&name);
         let waiting = match &change {
             Change::Put(upload) if upload.has_company => Some(upload.document.stored().len()),
             _ => None,
@@ -197,14 +199,16 @@ impl Client {
         let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
         let send = |network: Arc<NetworkHalf>| async move {
-            let Some(waiting) = waiting else { return network.write(write, chunks, &marks).await };
-            network
-                .unsent
-                .when_the_line_is_free(&network.traffic, waiting, Box::pin(network.write(write, chunks, &marks)))
-                .await
+            let write = Box::pin(network.write(write, chunks, is_by_omission, &marks));
+            let Some(waiting) = waiting else { return write.await };
+            network.unsent.when_the_line_is_free(&network.traffic, waiting, write).await
         };
         let written = self.ask(send).await.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)));
         written.inspect(|receipt| self.marks.sightings.note_number(receipt.snapshot))
+    }
+
+    fn is_everybodys_by_omission(&self, name: &Name) -> bool {
+        !self.scope.is_chosen && name.collection() == CollectionId::EVERYBODY
     }
 
     /// Step 1 of a write.
@@ -217,6 +221,9 @@ impl Client {
     pub(crate) async fn store(&self, id: WriteId, name: Name, upload: Upload) -> Result<Receipt, Error> {
         self.require(Role::Writer, "writing")?;
         let name = self.scoped(name).await?;
+        if self.is_everybodys_by_omission(&name) {
+            self.require_destination().await?;
+        }
         let (mut upload, chunks) = self.send_ahead(&name, upload).await?;
         upload.has_company = self.is_importing && upload.document.is_long();
         self.change_as(id, name, Change::Put(upload), chunks).await

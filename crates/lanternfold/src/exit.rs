@@ -4,7 +4,7 @@ use std::io;
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
-use lanternfold_client::{Cause, Client, Error, FixedDelay, Mismatch, NameError, ProfileError};
+use lanternfold_client::{Cause, Client, Error, FixedDelay, Mismatch, Mistake, NameError, ProfileError};
 use lanternfold_front::site::SiteError;
 use lanternfold_node::BadInput;
 use lanternfold_scheme::SettingsError;
@@ -94,6 +94,9 @@ fn tell(outcome: anyhow::Result<()>) -> ExitCode {
                 _ if matches!(error.downcast_ref(), Some(Error::Verification(Mismatch::Loss(_)))) => {
                     eprintln!("Keep any copies that you have. Then `lanternfold accept-loss` lets this device go on.")
                 }
+                _ if lacks_a_destination(&error) => {
+                    eprintln!("Add --collection NAME, or --everybody if every reader of the library may have it.")
+                }
                 Code::Verification => {
                     eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed.")
                 }
@@ -107,6 +110,15 @@ fn tell(outcome: anyhow::Result<()>) -> ExitCode {
             code.into()
         }
     }
+}
+
+fn lacks_a_destination(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Input(Mistake::NoDestination)))
+}
+
+/// Whether every other write of the command would fail in the same way.
+pub fn bars_all_writes(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) || lacks_a_destination(error)
 }
 
 pub fn code(error: &anyhow::Error) -> Code {

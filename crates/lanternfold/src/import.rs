@@ -99,7 +99,7 @@ impl Import {
         let profile = session.profile()?;
         let Credential { retrievals_per_second, .. } = profile.credential.open(&profile.library)?;
         let sender = Sender {
-            client: session.reader(false)?.provisional().importing(),
+            client: session.writer()?.provisional().importing(),
             pdfs: Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE)),
             window: Window::new(retrievals_per_second),
             prospects: Prospects::default(),
@@ -149,7 +149,7 @@ impl Import {
                     Ok(sent) => return Ok(Some((document, sent))),
                     Err(error) if progress.suspend(|| is_left_out_as_purged(&document.title(), &error)) => {}
                     // The rest would meet the same.
-                    Err(error) if sender.prospects.check().is_err() || exit::code(&error) == Code::NotAuthorised => {
+                    Err(error) if sender.prospects.check().is_err() || exit::bars_all_writes(&error) => {
                         return Err(error);
                     }
                     Err(error) => complain(&document.place, error),

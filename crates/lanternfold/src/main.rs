@@ -124,12 +124,16 @@ enum Command {
 /// The commands that take `--collection`. The others refuse it, and their help leaves it out.
 const IN_A_COLLECTION: [&str; 11] =
     ["get", "put", "sync", "import", "rm", "ls", "search", "log", "restore", "purge", "reseal"];
+/// Likewise for `--everybody`.
+const FOR_EVERYBODY: [&str; 8] = ["get", "put", "sync", "import", "rm", "ls", "restore", "purge"];
 
 fn command_line() -> clap::Command {
     let all = Cli::command();
-    let collection = all.get_arguments().find(|it| it.get_id() == "collection").expect("a session has one");
-    let hidden = collection.clone().hide(true);
-    all.mut_subcommands(|one| if IN_A_COLLECTION.contains(&one.get_name()) { one } else { one.arg(&hidden) })
+    let hide = |all: clap::Command, (id, takers): (&str, &[&str])| {
+        let hidden = all.get_arguments().find(|it| it.get_id() == id).expect("a session has it").clone().hide(true);
+        all.mut_subcommands(|one| if takers.contains(&one.get_name()) { one } else { one.arg(&hidden) })
+    };
+    [("collection", &IN_A_COLLECTION[..]), ("everybody", &FOR_EVERYBODY)].into_iter().fold(all, hide)
 }
 
 fn main() -> ExitCode {
@@ -146,6 +150,12 @@ fn main() -> ExitCode {
         }
         _ if session.collection.is_some() && !takes_a_collection => {
             Err(lanternfold_node::bad_input!("this command takes no --collection").into())
+        }
+        _ if session.everybody && !given.subcommand_name().is_some_and(|name| FOR_EVERYBODY.contains(&name)) => {
+            Err(lanternfold_node::bad_input!("this command takes no --everybody").into())
+        }
+        _ if session.everybody && session.collection.is_some() => {
+            Err(lanternfold_node::bad_input!("give --collection or --everybody, not both").into())
         }
         Command::Up(up) => up.run(),
         Command::Get(get) => get.run(&session),

@@ -107,7 +107,7 @@ impl Put {
         let is_one_file = self.paths.len() == 1 && !self.paths[0].is_dir();
         require!(self.name.is_none() || is_one_file, "--name takes a single file");
         // One wait for all to settle, in place of one for each.
-        let client = session.reader(false)?.provisional();
+        let client = session.writer()?.provisional();
         let read = |path: &Path| {
             let list = online(file::at_rest(path, || Ok(List::read(path).map_err(|why| bad_input!("{why}"))?)))?;
             list.map(|(list, _)| list).with_context(|| shown(path))
@@ -323,7 +323,7 @@ fn complain(path: &Path, error: &anyhow::Error) -> Code {
 
 impl Rm {
     pub fn run(self, session: &Session) -> Result<()> {
-        let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
+        let (name, client) = (Name::new(&self.name)?, session.writer()?);
         if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
     }
 }

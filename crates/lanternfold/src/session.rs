@@ -19,6 +19,9 @@ pub struct Session {
     /// The collection to read or write in. A search covers everybody's too [default: everybody's]
     #[arg(long, global = true, value_name = "NAME")]
     pub collection: Option<String>,
+    /// Use everybody's collection. A member of any other must give this or --collection to write
+    #[arg(long, global = true)]
+    pub everybody: bool,
     #[arg(skip)]
     unstored: Option<Box<Profile>>,
 }
@@ -26,7 +29,13 @@ pub struct Session {
 impl Session {
     /// With a profile that is in no file.
     pub fn with(profile: Profile, state: &Path) -> Self {
-        Self { profile: None, state: Some(state.into()), collection: None, unstored: Some(profile.into()) }
+        Self {
+            profile: None,
+            state: Some(state.into()),
+            collection: None,
+            everybody: false,
+            unstored: Some(profile.into()),
+        }
     }
 
     pub fn profile(&self) -> Result<Profile> {
@@ -52,7 +61,18 @@ impl Session {
         let state = self.state()?;
         let client =
             Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?;
-        Ok(self.collection.as_deref().map(|title| client.collection(title)).unwrap_or(client))
+        Ok(match &self.collection {
+            Some(title) => client.collection(title),
+            None if self.everybody => client.everybodys(),
+            None => client,
+        })
+    }
+
+    /// The same for a command that writes. It fails before any work if a member has not said where to.
+    pub fn writer(&self) -> Result<Client> {
+        let client = self.reader(false)?;
+        online(client.require_destination())??;
+        Ok(client)
     }
 }
 

@@ -51,6 +51,10 @@ impl Library for Recorder {
         unreachable!("collections are tested with a real library")
     }
 
+    fn everybodys(&self) -> Arc<dyn Library> {
+        unreachable!("collections are tested with a real library")
+    }
+
     fn collections(&self) -> Vec<String> {
         Vec::new()
     }

@@ -96,6 +96,12 @@ impl Backend {
         })
     }
 
+    /// The same for a caller who has chosen everybody's.
+    pub fn for_everybody(&self) -> Arc<Self> {
+        let (library, search_index) = (self.library.everybodys(), self.search_index.clone());
+        Arc::new(Self { library, search_index, is_of_a_collection: false, shared: self.shared.clone() })
+    }
+
     /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
     pub async fn keep_current(self: Arc<Self>, period: Duration) {
         // A catalog kept from last time can be searched while the library is out of reach, unless the device has seen more.

@@ -19,6 +19,8 @@ use serde::Serialize;
 pub trait Library: Send + Sync + 'static {
     /// See [`Client::collection`].
     fn collection(&self, title: &str) -> Arc<dyn Library>;
+    /// See [`Client::everybodys`].
+    fn everybodys(&self) -> Arc<dyn Library>;
     /// See [`Client::collections`].
     fn collections(&self) -> Vec<String>;
     /// See [`Client::require_member`].
@@ -94,6 +96,10 @@ pub struct Status {
 impl Library for Client {
     fn collection(&self, title: &str) -> Arc<dyn Library> {
         Arc::new(self.collection(title))
+    }
+
+    fn everybodys(&self) -> Arc<dyn Library> {
+        Arc::new(self.everybodys())
     }
 
     fn collections(&self) -> Vec<String> {

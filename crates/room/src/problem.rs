@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use lanternfold_client::{Error, Mismatch};
+use lanternfold_client::{Error, Mismatch, Mistake};
 use serde::Serialize;
 
 /// A code for programs and a sentence for people.
@@ -61,6 +61,9 @@ impl IntoResponse for Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         match error {
+            Error::Input(why @ Mistake::NoDestination) => {
+                Self::new(Kind::BadInput, format!("{why}. Add collection=TITLE or everybody=true."))
+            }
             Error::Input(why) => Self::new(Kind::BadInput, why),
             Error::Refused(why) => Self::new(Kind::Refused, why),
             Error::Verification(Mismatch::Loss(loss)) => Self::new(Kind::Loss, loss),

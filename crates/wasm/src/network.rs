@@ -58,6 +58,8 @@ struct Setup {
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct Write {
     collection: Option<String>,
+    /// Whether the caller has chosen that, even if it is everybody's.
+    is_chosen: bool,
     details: Fields,
     heading: Option<Heading>,
     guessed: Vec<String>,
@@ -328,7 +330,10 @@ impl NetworkHalf {
     }
 
     fn writer(&self, write: &Write) -> Client {
-        let client = self.half.within(write.collection.as_deref());
+        let client = match &write.collection {
+            None if write.is_chosen => self.client().everybodys(),
+            title => self.half.within(title.as_deref()),
+        };
         let client = write.seen.map(|seen| client.having_seen(seen)).unwrap_or(client);
         if write.provisional { client.provisional() } else { client }
     }

@@ -59,7 +59,7 @@ class Command:
                 (file / path).write_bytes(data)
             words = {"put": ["put", file, "--name", name], "folder": ["put", file], "delete": ["rm", name],
                      "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct + [f"--long={slots}"] * (slots > 1)}[op]
-            words += ["--collection", collection] * bool(collection)
+            words += ["--collection", collection] if collection else ["--everybody"]
             state = Path(scratch, "state") if self.fresh else self.library.work / self.name
             try:
                 ran = run_until(self.end, PROGRAM, *words, "--profile", self.profile, "--state", state, group=self.group)
@@ -101,7 +101,7 @@ class Room:
 
     def do(self, op, name, body, slots, basis=None, if_free=False):
         collection, _, name = name.rpartition(":")
-        query = {"name": name} | ({"collection": collection} if collection else {}) | ({"long": slots} if op == "get" and slots > 1 else {})
+        query = {"name": name} | ({"collection": collection} if collection else {"everybody": "true"}) | ({"long": slots} if op == "get" and slots > 1 else {})
         life, query = self.life, urlencode(query | ({"replace": "false"} if if_free else {}))
         if life % 2 == 0:
             return {"outcome": "reader killed"}

@@ -32,9 +32,10 @@ export async function holdFiles(page) {
 export function colleague(address) {
   const call = (name, more, init) => fetch(new URL(`v1/document?${new URLSearchParams({ name, ...more })}`, address), init);
   const succeeds = async (reply) => assert.ok(reply.ok, await reply.text());
+  const placed = (more) => ({ everybody: !more?.collection, ...more });
   return {
-    put: (name, body, more) => call(name, more, { method: "PUT", body }).then(succeeds),
-    delete: (name, more) => call(name, more, { method: "DELETE" }).then(succeeds),
+    put: (name, body, more) => call(name, placed(more), { method: "PUT", body }).then(succeeds),
+    delete: (name, more) => call(name, placed(more), { method: "DELETE" }).then(succeeds),
     /** Its text, or `null` if there is no such document. */
     get: (name, more) => call(name, more).then((reply) => (reply.status === 404 ? null : reply.text())),
     async details(name, more) {

@@ -19,7 +19,7 @@ scope = [] if CONTROL else ["--collection", "Housing"]
 pilot = Pilot()
 do("tenant", "collection", "create", "Housing")
 do("tenant", "collection", "add", "Housing", "clerk", "--write")
-pilot.put("ruling.txt", "Dismissed.")
+pilot.put("ruling.txt", "Dismissed.", "--everybody")
 pilot.put("advice.txt", true, *scope)
 backup = WORK + "/backup"
 must(pilot.admin("export", backup))

@@ -17,7 +17,7 @@ housing = ("--collection", "Housing")
 do("tenant", "collection", "create", "Housing")
 do("tenant", "collection", "add", "Housing", "clerk", "--write")
 do("tenant", "collection", "add", "Housing", "reader")
-pilot.put("ruling.txt", "Dismissed.")
+pilot.put("ruling.txt", "Dismissed.", "--everybody")
 shutil.copytree("tenant", "tenant-backup")
 for node in pilot.servers:
     pilot.stop(node)

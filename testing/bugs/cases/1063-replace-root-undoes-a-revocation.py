@@ -54,7 +54,7 @@ elif not CONTROL:
     no_scene("the command never asked for a passphrase")
 print(f"replace-root exited with {command.wait(90)}:", text_of("replace.log").strip())
 
-library.put("ruling.txt", "written afterwards")
+library.put("ruling.txt", "written afterwards", "--everybody")
 library.put("offer.txt", "written afterwards", *HOUSING)
 got = revoked("get", "ruling.txt"), removed("get", "offer.txt", *HOUSING)
 verdict(all(one.code for one in got), "both stay shut out", f"the revoked reads [{got[0]}], and the removed [{got[1]}]")

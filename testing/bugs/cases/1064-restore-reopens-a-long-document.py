@@ -18,7 +18,7 @@ for words in (
     "collection add Housing reader",
 ):
     do("tenant", *words.split())
-pilot.put("ruling.txt", "Dismissed.")
+pilot.put("ruling.txt", "Dismissed.", "--everybody")
 must(pilot.reader("get", "ruling.txt"))
 pilot.put("bundle.bin", bundle, *housing)
 must(pilot.writer("rm", "bundle.bin", *housing))

@@ -14,7 +14,7 @@ pilot = Pilot(web=web)
 do("tenant", "collection", "create", "Housing")
 do("tenant", "collection", "add", "Housing", "clerk", "--write")
 do("tenant", "collection", "add", "Housing", "--group", "housing")
-pilot.put("ruling.txt", "Dismissed.")
+pilot.put("ruling.txt", "Dismissed.", "--everybody")
 pilot.put("memo.txt", "Plead retaliation.", *HOUSING)
 for tab in 0, 1:
     need(web("signIn", "ada", tab > 0), web("shown"))

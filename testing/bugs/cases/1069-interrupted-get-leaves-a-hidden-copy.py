@@ -28,7 +28,7 @@ left = {
 if os.path.exists("desk/exhibit.tif"):
     need(os.path.getsize("desk/exhibit.tif") == 60_000_000, "a part has the document's own name")
     os.remove("desk/exhibit.tif")
-library.person("writer-family").must("sync", "desk")
+library.person("writer-family").must("sync", "desk", "--everybody")
 verdict(
     not left,
     "the whole file or none",

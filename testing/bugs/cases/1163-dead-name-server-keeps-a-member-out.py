@@ -15,8 +15,8 @@ must(tenant("collection", "add", "Housing", "ada"))
 must(tenant("collection", "add", "Housing", "clerk", "--write"))
 library.put("advice.txt", "Settle.", "--collection", "Housing")
 for n in range(6):
-    library.put(f"{n}.txt", "Affirmed.")
-    library.put(f"{n}.txt", "Reversed.")
+    library.put(f"{n}.txt", "Affirmed.", "--everybody")
+    library.put(f"{n}.txt", "Reversed.", "--everybody")
 resolvers.silent_servers = {Resolvers.ADDRESSES[CONTROL]}
 each = ThreadPoolExecutor(3).map
 reads = list(each(lambda n: ada.on(f"ada-{n}")("get", "advice.txt", "--collection", "Housing"), range(6)))

@@ -8,11 +8,11 @@ from harness.scene import CONTROL, no_scene, verdict
 library = Rehearsal()
 must(tenant("collection", "create", "Housing"))
 must(tenant("collection", "add", "Housing", "clerk", "--write"))
-must(library.writer.put("advice.txt", "Settle.", *(() if CONTROL else ("--collection", "Housing"))))
+must(library.writer.put("advice.txt", "Settle.", *(("--everybody",) if CONTROL else ("--collection", "Housing"))))
 if "advice.txt" not in must(library.admin("log")).out:
     no_scene("the whole log lacks the write")
-must(library.writer.put("advice.txt", "Wait."))
-must(library.writer.put("other.txt", "Wait."))
+must(library.writer.put("advice.txt", "Wait.", "--everybody"))
+must(library.writer.put("other.txt", "Wait.", "--everybody"))
 counts = [
     len(library.admin.must("log", "advice.txt", *chosen).out.splitlines())
     for chosen in ((), ("--collection", "Housing"))

@@ -51,7 +51,7 @@ names = [f"matter-{number:05}.txt" for number in range(10_499)] + ["yates.txt"]
 write("rulings.jsonl", "".join(json.dumps({"name": name, "text": "Affirmed."}) + "\n" for name in names))
 must(member("import", "rulings.jsonl", "--collection", "Housing"))
 must(member("put", write("cover.txt", "Housing's"), "--collection", "Housing"))
-must(member("put", write("cover-2.txt" if CONTROL else "cover.txt", "everybody's")))
+must(member("put", write("cover-2.txt" if CONTROL else "cover.txt", "everybody's"), "--everybody"))
 must(member("rm", "zeller.txt", "--collection", "Housing"))
 
 added, deleted = search("yates"), search("zeller")

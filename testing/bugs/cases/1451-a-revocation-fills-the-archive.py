@@ -19,14 +19,14 @@ do("tenant", "collection", "add", "Housing", "clerk", "--write")
 if not CONTROL:
     do("tenant", "collection", "add", "Housing", "ada")
 for name in "ruling.txt", "draft.txt":
-    library.put(name, "Dismissed.")
+    library.put(name, "Dismissed.", "--everybody")
 for number in range(12):
     write(f"drive/bundle-{number}.bin", os.urandom(1_000_000))
 library.writer.must("put", "drive", "--collection", "Housing")
 got = {
     "revoke": tenant("revoke", "ada"),
-    "replace": library.writer.put("ruling.txt", "Granted."),
-    "rm": library.writer("rm", "draft.txt"),
+    "replace": library.writer.put("ruling.txt", "Granted.", "--everybody"),
+    "rm": library.writer("rm", "draft.txt", "--everybody"),
     "create": tenant("collection", "create", "Debt"),
     "status": library.writer("status"),
 }

@@ -31,7 +31,7 @@ library.writer.must("rm", "bundle", *HOUSING)
 library.admin.must("restore", "bundle", *HOUSING)
 print(removed := tenant("collection", "remove", "Housing", "ada"))
 for text in "Dismissed.", "Granted.":
-    library.put("ruling.txt", text)
+    library.put("ruling.txt", text, "--everybody")
 allow(1)
 do("tenant", "sign")
 do("tenant", "publish")

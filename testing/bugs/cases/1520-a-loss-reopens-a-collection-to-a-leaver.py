@@ -23,7 +23,7 @@ def remove():
 
 if CONTROL:
     remove()
-library.lose(lambda: library.put("note.txt", "Lost.") if CONTROL else remove())
+library.lose(lambda: library.put("note.txt", "Lost.", "--everybody") if CONTROL else remove())
 print(must(until(lambda: tenant("publish"))))
 library.writer.must("get", "advice.txt", *HOUSING)
 

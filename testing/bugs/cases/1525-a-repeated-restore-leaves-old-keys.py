@@ -18,7 +18,7 @@ for words in ("create Housing", "add Housing clerk --write", "add Housing ada"):
 key = re.search(r'holder = "ada"\nkey = "(\w+)"', text_of("tenant/issued.toml"))[1]
 do("tenant", "issue", "ada", "--key", key, "-o", "again")
 do("profile", "accept", "ada.toml", "again")  # her profile now has the collection's keys
-library.put("ruling.txt", "Dismissed.")
+library.put("ruling.txt", "Dismissed.", "--everybody")
 must(ada("get", "ruling.txt"))
 for name, bundle in bundles.items():
     library.put(name, bundle, *housing)

@@ -23,7 +23,7 @@ shutil.copy("server-0/roster", "tenant/published/from-a-node")
 must(tenant("sign"))
 print("remove:", removed := tenant("collection", "remove", "Housing", "ada"))
 print("revoke:", revoked := tenant("revoke", "ada"))
-got, stored = ada("get", "--collection", "Housing", "draft.txt"), ada.put("later.txt", "forged")
+got, stored = ada("get", "--collection", "Housing", "draft.txt"), ada.put("later.txt", "forged", "--everybody")
 verdict(
     removed.code == revoked.code == 0 and got.code == stored.code == 6,
     "both commands succeed, and she is out",

@@ -14,7 +14,7 @@ if CONTROL:
 else:
     must(tenant("collection", "create", "Family"))
     must(tenant("collection", "add", "Family", "clerk", "--write"))
-library.put("advice.txt", "Settle.", *("--collection", "Family") * (not CONTROL))
+library.put("advice.txt", "Settle.", *(["--everybody"] if CONTROL else ["--collection", "Family"]))
 library.stop("librarian")
 done = library.admin("export", "second")
 verdict(done.code == 6 and "keys have changed" in done.err, "exit code 6, and that her keys are out of date", done)

@@ -43,7 +43,7 @@ fn one_name_has_a_document_in_each_collection_and_only_members_reach_it() {
             create(library).await;
             add(library, writers, Right::Write).await;
             let (public, privileged) =
-                (put(&writer, "brief", 1).await, put(&writer.collection("A"), "brief", 20).await);
+                (put(&writer.everybodys(), "brief", 1).await, put(&writer.collection("A"), "brief", 20).await);
             let is_refused =
                 async |title| matches!(read(&reader.collection(title), "brief").await, Err(Error::NotAuthorised(_)));
             assert!(is_refused("A").await && is_refused("").await);
@@ -136,5 +136,22 @@ fn sealing_afresh_brings_back_no_deleted_text_and_is_not_the_change_to_undo() {
         let Undo::Restore(entry) = admin.admin().log().await.unwrap().0.undo_last(&name("scan")) else { panic!() };
         admin.admin().restore(name("scan"), entry).await.unwrap();
         assert_eq!(read(&writer, "scan").await.unwrap(), Some(first));
+    });
+}
+
+#[test]
+fn a_write_that_names_no_collection_is_refused_from_joining_one_until_leaving_it() {
+    holds_once(shape(), async |load| {
+        let library = &load.library;
+        let (writer, key) = person(library, Role::Writer);
+        create(library).await;
+        put(&writer, "form", 1).await;
+        add(library, key, Right::Read).await;
+        // Her device has not heard of it.
+        sleep(lanternfold_protocol::timing::WATCH_PAUSE).await;
+        let refused = writer.put(name("memo"), "Settle.").await;
+        assert!(matches!(refused, Err(Error::Input(lanternfold_client::Mistake::NoDestination))), "{refused:?}");
+        remove(library, key).await;
+        assert!(!writer.put(name("memo"), "A notice.").await.unwrap().existed);
     });
 }

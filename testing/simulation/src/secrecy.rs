@@ -76,7 +76,7 @@ async fn plant(load: &Load, evidence: &mut Evidence) -> Secrets {
     let holder = library.add_machine(secrets.word("a writer"), Role::Writer).name.clone();
     let (profile, network) = library.enrol(holder, Role::Writer, 10_000);
     // Whoever they read through sees a person's credential, so this one only writes.
-    let writer = library.open(&profile, Default::default(), network);
+    let writer = library.open(&profile, Default::default(), network).everybodys();
     let (reader, admin) = (load.person(Role::Reader).client, load.person(Role::Admin).client);
     secrets.0.push(("a writer", profile.secret_key.public().0.into()));
 

@@ -126,7 +126,7 @@ fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
             });
         }
         read(&device, Class::default()).await;
-        put(&device, "long", 20).await;
+        put(&device.everybodys(), "long", 20).await;
     });
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     let mut seen = seen.expect("the story has begun").take();

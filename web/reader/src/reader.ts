@@ -99,6 +99,7 @@ export class Reader {
   #retrievals = 0;
   #onCheck?: (check: Check) => void;
   #collection: string | null = null;
+  #hasChosen = false;
   /** As they were when the last commit came. */
   #keys!: Bytes;
   readonly #openCommit = ({ sealed }: Commit, title: string | null) => wasm.changesIn(sealed, this.#keys, title);
@@ -188,9 +189,10 @@ export class Reader {
   /**
    * Later calls read and write in this collection, and their listings and searches cover it and everybody's. It sends
    * nothing. The reads of somebody who is no member go out like any others, and then fail as `not-authorised`.
+   * Until a member of any collection has chosen, even `null`, her writes fail as `input` unless they name one.
    */
   async choose(collection: string | null): Promise<void> {
-    this.#collection = checkTitle(collection);
+    [this.#collection, this.#hasChosen] = [checkTitle(collection), true];
     await this.#network.choose(collection);
   }
 
@@ -539,7 +541,8 @@ export class Reader {
     // JSON would make nothing of a `NaN`, and so the write unconditional.
     if (options.seen !== undefined) checkSnapshot(options.seen);
     if (!this.canWrite) throw new ReaderError("not-authorised", "this is a reader's sign-in; writing takes a writer's");
-    return { ...options, collection: this.#collectionIn(options) };
+    const isChosen = this.#hasChosen || "collection" in options;
+    return { ...options, collection: this.#collectionIn(options), isChosen };
   }
 
   /** One that is given as `undefined` was meant to be some collection, so it does not stand for the chosen one. */

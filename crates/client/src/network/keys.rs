@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use lanternfold_protocol::keyring::{CollectionId, Keyring};
+use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
 use lanternfold_protocol::messages::MayWrite;
 use lanternfold_protocol::runtime::Instant;
 use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
@@ -34,6 +34,27 @@ impl NetworkHalf {
             *self.keys.writable.lock() = Some((collection, Instant::now()));
         }
         Ok(())
+    }
+
+    /// Of any collection that the tenant has made, as far as the device knows.
+    pub(crate) fn is_a_member(&self) -> bool {
+        self.keys.ring().collections().next().is_some()
+    }
+
+    /// Fails unless the device then knows that as of its roster.
+    pub(super) async fn learn_memberships(&self) -> Result<(), Refusal> {
+        let is_in_doubt = || self.members().roster.keys.collection_count() > 0 && self.has_outdated_keys();
+        if is_in_doubt() {
+            self.keep_keys_current().await;
+            // A write needs a librarian anyway, so unlike a read it waits for the reply.
+            let asking = self.keys.asking.lock().clone();
+            if let Some(Asking { outcome, .. }) = asking
+                && let Err(refusal @ Refusal::Denied(_)) = outcome.await
+            {
+                return Err(refusal);
+            }
+        }
+        if is_in_doubt() { Err(NoKey::Behind.into()) } else { Ok(()) }
     }
 
     pub(crate) fn has_outdated_keys(&self) -> bool {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Client, Error, Listing};
+use lanternfold_client::{Client, Listing};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::timing::CLOSING_LIMIT;
@@ -17,7 +17,7 @@ use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
 use super::window::Window;
 use super::{PDFS_AT_ONCE, Sent, Upload, complain, is_left_out_as_purged};
-use crate::exit::Code;
+use crate::exit::{self, Code};
 use crate::open::pdf_command;
 use crate::session::{Session, online, runtime};
 use crate::terminal::{bar, showing, shown, with_catalog_bar};
@@ -75,7 +75,7 @@ pub(super) fn send_all<'a>(
                     // A backup that does not come back whole has failed, whatever the reason.
                     codes.extend(upload.row.is_some_and(|row| row.guessed.is_some()).then_some(Code::BadInput));
                 }
-                Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
+                Err(error) if exit::bars_all_writes(&error) => return Err(error),
                 Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
             }
         }

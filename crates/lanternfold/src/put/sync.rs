@@ -122,7 +122,7 @@ struct Changes<'a> {
 impl Sync {
     pub fn run(self, session: &Session) -> Result<()> {
         require!(self.folder.is_dir(), "{} is not a folder", self.folder.display());
-        let client = session.reader(false)?.provisional();
+        let client = session.writer()?.provisional();
         let refusal = Failure(Code::NotAuthorised, "writing takes a writer's profile".into());
         anyhow::ensure!(client.can_write() || self.dry_run, refusal);
         let mut prefix = Name::composed(&self.prefix).into_owned();

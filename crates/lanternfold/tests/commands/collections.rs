@@ -165,3 +165,26 @@ fn two_libraries_of_the_same_documents_have_nothing_of_them_or_their_index_in_co
     assert!(one.len() > 500);
     assert_eq!(one.intersection(&other).count(), 0);
 }
+
+#[test]
+fn a_members_write_must_name_a_collection_or_everybody() {
+    let user = with_briefs();
+    user.write("desk/memo.txt", "Settle.");
+    user.write("rows.csv", "name,text\nmemo.txt,Settle.\n");
+    let (member, log) = (|line: &str| run(&user, "writer-A", line), run(&user, "admin", "log").lines());
+    let writes = ["put desk/memo.txt", "put desk", "sync desk", "import desk", "import rows.csv", "rm memo.txt"];
+    for line in writes {
+        member(line).fails(2, &["--collection", "--everybody"]);
+        member(&format!("{line} --everybody --collection A")).fails(2, &["not both"]);
+    }
+    let profile = Profile::load(user.library("writer-A.toml")).unwrap();
+    let (client, name) = (Client::open(&profile, Options::forgetful()).unwrap(), || "brief.txt".parse().unwrap());
+    let outcomes = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        [client.put(name(), "x").await, client.delete(name()).await, client.describe(name(), Default::default()).await]
+    });
+    for outcome in outcomes {
+        assert!(matches!(outcome, Err(lanternfold_client::Error::Input(lanternfold_client::Mistake::NoDestination))));
+    }
+    assert_eq!(run(&user, "admin", "log").lines(), log);
+    writes.iter().for_each(|line| member(&format!("{line} --everybody")).succeeds());
+}

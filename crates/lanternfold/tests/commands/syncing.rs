@@ -175,7 +175,7 @@ fn a_collection_is_synced_apart_from_everybodys_and_only_by_its_members() {
     user.up(&["--documents", "3", "--collections", "A,B", "--port", &crate::free_ports()]);
     let member = user.library("writer-A.toml");
     user.write("in/a.txt", "Affirmed.");
-    assert_eq!(user.sync(&["--profile", &member]), [1, 0, 0, 0]);
+    assert_eq!(user.sync(&["--profile", &member, "--everybody"]), [1, 0, 0, 0]);
     for counts in [[1, 0, 0, 0], [0, 0, 0, 1]] {
         assert_eq!(user.sync(&["--profile", &member, "--collection", "A", "--delete"]), counts);
     }

@@ -82,7 +82,7 @@ fn goes_on_as_it_was(sample: &Sample) {
     shell.prints("as ada search --text ineffective", "lafler.txt");
     shell.refuses("--profile mallory.toml get lafler.txt", 6, "revoked");
     shell.refuses("--profile leaver.toml --state devices/leaver get advice.txt --collection Housing", 6, "member");
-    shell.run("as clerk sync orders --prefix orders/; as registrar log --json | diff - said/log.jsonl");
+    shell.run("as clerk sync orders --prefix orders/ --everybody; as registrar log --json | diff - said/log.jsonl");
     assert_whole(&mut shell);
 
     shell.prints("lanternfold tenant sign", "It changes nothing.");

@@ -95,7 +95,11 @@ fn for_each_seed(usual: u64, scene: impl Fn() -> Scene, faults: &[Fault]) {
 
 /// The name, and its collection.
 fn scoped(name: &str) -> String {
-    if name.starts_with("private") { format!("{name} --collection {COLLECTION}") } else { name.into() }
+    if name.starts_with("private") {
+        format!("{name} --collection {COLLECTION}")
+    } else {
+        format!("{name} --everybody")
+    }
 }
 
 impl Story {
@@ -124,7 +128,7 @@ impl Story {
             fs::write(folder.path().join(&name), text.bytes()).unwrap();
             self.note_write(&name, Some(text));
         }
-        self.must(&format!("put {}", folder.path().file_name().unwrap().display()));
+        self.must(&format!("put --everybody {}", folder.path().file_name().unwrap().display()));
     }
 
     fn put(&mut self, name: &str) {

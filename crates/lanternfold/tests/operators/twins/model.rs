@@ -109,7 +109,7 @@ pub fn roster_in(shell: &Shell, folder: &str) -> Roster {
 }
 
 pub fn within(collection: &str) -> String {
-    if collection.is_empty() { String::new() } else { format!("--collection {collection}") }
+    if collection.is_empty() { "--everybody".into() } else { format!("--collection {collection}") }
 }
 
 /// What a command prints, with its exit code if that is not 0.

@@ -187,7 +187,7 @@ impl Story {
         let folder = FOLDERS.choose(&mut self.dice).unwrap();
         self.insist(folder, &Command::ReplaceRoot);
         self.shell.run("stop librarian; start librarian");
-        let put = "lanternfold recover-register librarian && lanternfold --profile clerk.toml put cases/iqbal.txt";
+        let put = "lanternfold recover-register librarian && lanternfold --profile clerk.toml put cases/iqbal.txt --everybody";
         settled_outcome(&mut self.shell, put).expect("writes go on");
         self.upload();
         self.model.check(&mut self.shell, usize::MAX);
