@@ -49,7 +49,7 @@ pub struct Import {
     /// A record's name is in the first of these fields that is not empty
     #[arg(long, value_delimiter = ',', default_value = Layout::NAMES, value_name = "FIELD,...")]
     name_field: Vec<String>,
-    /// Likewise its text. Its details are in `title`, `citations`, `docket`, `court` and `date`, or else are guessed
+    /// Likewise its text. In JSON, a.b is b within a, or within each item of a. Its details are in `title`, `citations`, `docket`, `court` and `date`, or else are guessed
     #[arg(long, value_delimiter = ',', default_value = Layout::TEXTS, value_name = "FIELD,...")]
     text_field: Vec<String>,
     /// How a CSV writes a double quote within a value, or `none` if it quotes no value [default: as its rows show]

@@ -55,7 +55,7 @@ const HEADINGS: [(Column, &str); 10] = [
     (Column::Path, "path filepath"),
     (Column::Filename, "filename"),
     (Column::Sha256, "sha256"),
-    (Column::Title, "title casename casetitle caption casecaption documenttitle"),
+    (Column::Title, "title casename casetitle caption casecaption documenttitle nameabbreviation"),
     (Column::Citations, "citations citation cite cites parallelcitation parallelcitations neutralcitation"),
     (Column::Docket, "docket docketnumber docketno docketnum docketnos casenumber caseno"),
     (Column::Court, "court courtname"),

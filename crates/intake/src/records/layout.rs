@@ -55,11 +55,11 @@ pub enum Use {
 impl Layout {
     /// The usual fields for a name.
     pub const NAMES: &str = "name,path,file,filename,id";
-    /// The usual fields for a text, and then those of CourtListener's opinions.
-    pub const TEXTS: &str =
-        "text,plain_text,body,content,html_with_citations,html_columbia,html_lawbox,xml_harvard,html_anon_2020,html";
+    /// The usual fields for a text, and then those of CourtListener's opinions and of the Caselaw Access Project's.
+    pub const TEXTS: &str = "text,plain_text,body,content,html_with_citations,html_columbia,html_lawbox,xml_harvard,\
+        html_anon_2020,html,casebody.opinions.text,casebody.data.opinions.text";
 
-    /// Case, spaces and punctuation in a field's name do not count.
+    /// Case, spaces and punctuation in a field's name do not count. In JSON a dot also leads into an object or a list.
     pub fn new(names: Vec<String>, texts: Vec<String>) -> Self {
         Self { names, texts }
     }
@@ -81,6 +81,13 @@ impl Layout {
         }
         lanternfold_text::decode(&start[..start.len().min(TRIED_BYTES)]).ok_or(StreamError::NoText)?;
         Err(StreamError::NoHeading(self.names.join(", "), self.texts.join(", ")))
+    }
+
+    /// The fields that lie within this one, each with the rest of the way to it.
+    pub(super) fn within<'a>(&'a self, key: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.names.iter().chain(&self.texts).filter_map(move |field| {
+            field.split_once('.').filter(|(first, _)| is_same(first, key)).map(|(_, rest)| (field.as_str(), rest))
+        })
     }
 
     pub(super) fn is_a_name_or_a_text(&self, title: &str) -> bool {

@@ -7,6 +7,7 @@ mod entries;
 mod input;
 mod joins;
 mod layout;
+mod marks;
 mod object;
 mod recovery;
 #[cfg(test)]
@@ -65,6 +66,10 @@ pub enum StreamError {
         "it is neither JSON lines nor a table whose heading has a name ({0}) and a text ({1}); --name-field and --text-field choose others"
     )]
     NoHeading(String, String),
+    #[error(
+        "it has {0} around its values, and only double quotes are read so; save it with those, or as JSON lines. If the marks are a part of the values, add --quoting none"
+    )]
+    OtherQuotes(&'static str),
 }
 
 /// What is wrong with one record.
@@ -149,6 +154,10 @@ impl<R: Read> Records<R> {
             input.pass(end);
             heading
         });
+        let may_quote = heading.as_ref().filter(|_| quoting != Some(Quoting::None));
+        if let Some(marks) = may_quote.and_then(|heading| marks::around_values(heading, input.ahead())) {
+            return Err(StreamError::OtherQuotes(marks));
+        }
         let mut start = Entries::new(Input::new(input.ahead())?, heading.clone(), Tally::new(quoting));
         let mut orders = DateOrders::default();
         while let Some((_, entry)) = start.next(&layout)? {

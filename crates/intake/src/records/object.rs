@@ -1,13 +1,15 @@
 //! One JSON record. Only the fields that are used are built, since a value takes many times its length in memory.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::str::Split;
 
 use serde::Deserializer as _;
 use serde::de::{Error as _, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_json::{Deserializer, Value};
 
-use super::layout::{Layout, Use};
+use super::layout::{Layout, Use, is_same};
 use super::{Fault, RecordError};
 use crate::details::table::Entry;
 
@@ -71,12 +73,23 @@ impl<'de> Visitor<'de> for UsedFields<'_> {
         let (mut entry, mut other_bytes) = (Entry::new(), 0);
         while let Some(key) = fields.next_key::<String>()? {
             let used = self.0.use_of(&key);
-            if used == Use::None {
+            if used == Use::None && self.0.within(&key).next().is_none() {
                 fields.next_value::<IgnoredAny>()?;
                 continue;
             }
             let written = fields.next_value::<&RawValue>()?.get();
             let wrong = |why| Err(A::Error::custom(format_args!("`{}` {why}", key.escape_debug())));
+            for (field, way) in self.0.within(&key) {
+                let mut texts = Vec::new();
+                gather(written, way.split('.'), &mut texts)
+                    .map_err(|why| A::Error::custom(format_args!("`{field}`: {why}")))?;
+                if !texts.is_empty() && entry.insert(field.into(), texts.join("\n\n").into()).is_some() {
+                    return wrong("stands twice");
+                }
+            }
+            if used == Use::None {
+                continue;
+            }
             other_bytes += key.len() + if used == Use::Text { 0 } else { written.len() };
             let value = match written.as_bytes() {
                 _ if other_bytes > MOST_OTHER_BYTES => return wrong("is far too long"),
@@ -89,6 +102,31 @@ impl<'de> Visitor<'de> for UsedFields<'_> {
             };
             entry.insert(key, value);
         }
+        // The Caselaw Access Project's `name` is a title, which cases share.
+        if entry.contains_key("id") && entry.keys().any(|key| key.starts_with("casebody.")) {
+            entry.remove("name");
+        }
         Ok(entry)
     }
+}
+
+/// Adds the texts that the rest of a `way` leads to from a value. In a list it leads on from each item.
+fn gather(written: &str, way: Split<char>, texts: &mut Vec<String>) -> serde_json::Result<()> {
+    let items: Vec<&RawValue> =
+        if written.starts_with('[') { serde_json::from_str(written)? } else { vec![serde_json::from_str(written)?] };
+    for item in items.into_iter().map(RawValue::get) {
+        let mut way = way.clone();
+        match (way.next(), item.as_bytes()) {
+            (Some(step), [b'{', ..]) => {
+                let fields: BTreeMap<String, &RawValue> = serde_json::from_str(item)?;
+                let found = fields.get(step).or_else(|| Some(fields.iter().find(|(key, _)| is_same(key, step))?.1));
+                found.map_or(Ok(()), |value| gather(value.get(), way, texts))?;
+            }
+            (None, [b'"', ..]) => texts.extend(Some(serde_json::from_str::<String>(item)?).filter(|it| !it.is_empty())),
+            (None, [b'-' | b'0'..=b'9', ..]) => texts.push(item.into()),
+            (_, [b'[' | b'{', ..]) => return Err(serde_json::Error::custom("it is a list or an object, and no text")),
+            _ => {}
+        }
+    }
+    Ok(())
 }

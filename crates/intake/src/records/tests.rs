@@ -336,3 +336,41 @@ fn a_spreadsheets_count_of_days_is_no_year() {
     let table = "id,text,date\n0,x,7306\n1,x,7306.5\n2,x,40989\n3,x,2012\n4,x,20120321\n";
     assert_eq!(read(table), ["line 2", "line 3", "line 4", "3=x", "4=x"]);
 }
+
+#[test]
+fn a_table_with_other_marks_around_its_values_is_refused_whole_and_one_with_such_marks_in_them_is_read() {
+    for rows in [
+        "@1@,@Affirmed.@\n",
+        "1,@Affirmed.@\n2,@Reversed.@\n",
+        "1,Affirmed.\n2,@Dismissed.\nCosts are awarded.@\n",
+        "1,Affirmed.\n2,@Dismissed, with costs.@\n",
+        "@1@,@He said,\n\"No.\"\nand left.@\n",
+        "@1@,@He said, \"No,\" and left.@\n",
+    ] {
+        for mark in ["`", "'", "^"] {
+            let table = format!("id,text\n{}", rows.replace('@', mark));
+            let refusal = records(table.as_bytes(), None).unwrap_err().to_string();
+            assert!(refusal.contains(&format!("({mark}) around its values")), "{table}: {refusal}");
+            assert!(records(table.as_bytes(), Some(Quoting::None)).is_ok());
+        }
+    }
+    let table = "id,text\n1,'Not guilty.'\n2,'Tis so\n3,`ls` lists\n4,the tenants'\n5,\"a\n`b\nc`\"\n";
+    assert_eq!(read(table), ["1='Not guilty.'", "2='Tis so", "3=`ls` lists", "4=the tenants'", "5=a\n`b\nc`"]);
+}
+
+#[test]
+fn a_dot_leads_into_objects_and_lists_and_the_caselaw_access_projects_cases_are_read_as_they_are() {
+    let case = r#"{"id": 7, "name": "The People v. Ann Vale", "name_abbreviation": "People v. Vale", "court": {"name": "Appellate Court"},
+        "casebody": {"opinions": [{"text": "Reversed."}, {"text": null}, {"text": "I dissent."}]}}"#;
+    let Record { name, text, details, .. } = records(case.as_bytes(), None).unwrap().remove(0).1.unwrap();
+    assert_eq!([&*name, &*text], ["7", "Reversed.\n\nI dissent."]);
+    assert_eq!(details.view().title(), Some("People v. Vale"));
+
+    let input = r#"{"meta": {"No": 4}, "parts": [{"lines": ["a", "b"]}, {"lines": "c"}]}
+        {"meta": {"no": 5}, "parts": [{"lines": "a"}, {"lines": [{"text": "b"}]}]}"#;
+    let layout = Layout::new(vec!["meta.no".into()], vec!["parts.lines".into()]);
+    let mut found = Records::new(input.as_bytes(), layout, None).unwrap().map(|it| it.unwrap().1);
+    let first = found.next().unwrap().unwrap();
+    assert_eq!([first.name, first.text], ["4", "a\n\nb\n\nc"]);
+    assert!(found.next().unwrap().unwrap_err().to_string().contains("parts.lines"));
+}
