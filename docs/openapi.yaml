@@ -328,7 +328,7 @@ components:
                   type: object
                   required: [code, message]
                   properties:
-                    code: { enum: [empty, cut_off, locked, damaged, no_pdf, scan, part_unread, too_many_pages, no_text, encoding, text_unread, text_too_long, text_has_no_name] }
+                    code: { enum: [empty, cut_off, locked, damaged, no_pdf, scan, part_unread, too_many_pages, no_text, encoding, text_unread, text_too_long, text_has_no_name, withheld] }
                     message: { type: string }
     Overview:
       description: The local catalog, the profile's rights and the last status

@@ -1,5 +1,8 @@
 //! What a writer is told of a file, and what is sent with it. The command, the local API and the page share these rules.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Heading, Listing, Name};
@@ -46,6 +49,10 @@ pub enum Caution {
     TextTooLong,
     #[error("this long file is stored without its text: its name with .txt added is taken or too long")]
     TextHasNoName,
+    #[error(
+        "readers will be refused this file, since it is too long for one slot and the library allows no long retrievals; split it, or ask the tenant for `tenant allow-long-documents`"
+    )]
+    Withheld,
 }
 
 /// Decoding takes three times the memory of what is decoded.
@@ -158,8 +165,17 @@ pub fn is_litter(path: &str) -> bool {
     const NAMES: &str = ".ds_store|__macosx|.appledouble|.localized|.spotlight-v100|.fseventsd|.temporaryitems|.trashes|\
         icon\r|thumbs.db|ehthumbs.db|desktop.ini|$recycle.bin|system volume information|.directory|@eadir|.dropbox|\
         .git|.gitkeep|.gitignore|.svn|.hg";
-    /// Beginnings and ends: macOS's forks, and the locks and working copies of Word, LibreOffice and editors.
-    const SHAPES: [(&str, &str); 8] = [
+    /// Where disks, file servers and programs that sync keep deleted files, earlier versions and work of their own.
+    const STORES: &str = "#recycle|@recycle|@recycle.bin|.recycle|.recycled|.recyclebin|.recycle.bin|.recycle_bin|recycler|\
+        .recycler|.deleted|.trash|.trashbox|trashbox|network trash folder|$trash|#snapshot|.snapshot|~snapshot|.snapshots|.snap|\
+        .zfs|.ckpt|@recently-snapshot|@sharebin|@tmp|.@__thumb|.@__qini|.@upload_cache|.streams|.wdmc|.appledb|.appledesktop|\
+        .documentrevisions-v100|.apdisk|.volumeicon.icns|thevolumesettingsfolder|lost+found|found.000|dfsrprivate|\
+        .dropbox.cache|.dropbox.attr|.stversions|.stfolder|.stignore|.sync|.syncarchive|.synologyworkingdirectory|.qsync|\
+        .tmp.drivedownload|.tmp.driveupload|.debris|.owncloudsync.log|.nextcloudsync.log|.rsync-partial|.~tmp~|sync.ffs_db|\
+        sync.ffs_lock|.sync.ffs_db";
+    /// Beginnings and ends: macOS's forks, and the locks and working copies of Word, LibreOffice and editors. Then
+    /// what file servers and programs that sync call a file that is deleted, or has not yet arrived.
+    const SHAPES: [(&str, &str); 20] = [
         ("._", ""),
         ("~$", ""),
         ("~", ".tmp"),
@@ -168,12 +184,25 @@ pub fn is_litter(path: &str) -> bool {
         (".#", ""),
         (".trash-", ""),
         ("", ":zone.identifier"),
+        (".trashed-", ""),
+        (".nfs0", ""),
+        (".fuse_hidden", ""),
+        (".smbdelete", ""),
+        (".afpdeleted", ""),
+        ("@gmt-", ""),
+        (".syncthing.", ".tmp"),
+        ("~syncthing~", ".tmp"),
+        (".sync_", ".db"),
+        (".sync_", ".db-wal"),
+        (".sync_", ".db-shm"),
+        (".", ".icloud"),
     ];
+    static KNOWN: LazyLock<BTreeSet<&str>> = LazyLock::new(|| NAMES.split('|').chain(STORES.split('|')).collect());
     // What `get` leaves if it is ended while it saves, on a system that has no nameless files.
     let is_a_draft = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     path.to_lowercase().split('/').any(|part| {
         part.strip_prefix(".draft-").is_some_and(is_a_draft)
-            || NAMES.split('|').any(|name| name == part)
+            || KNOWN.contains(part)
             || SHAPES.iter().any(|(start, end)| part.starts_with(start) && part.ends_with(end))
     })
 }
@@ -229,9 +258,13 @@ mod tests {
 
     #[test]
     fn what_systems_leave_in_a_folder_is_litter_and_peoples_files_are_not() {
-        let litter =
-            "a/.DS_Store|THUMBS.DB|a/~$ply.docx|~WRL0001.tmp|.~lock.a.odt#|__MACOSX/a/b.pdf|a/._b.pdf|.git/HEAD";
+        let litter = "a/.DS_Store|THUMBS.DB|a/~$ply.docx|~WRL0001.tmp|.~lock.a.odt#|__MACOSX/a/b.pdf|a/._b.pdf|.git/HEAD|\
+            #recycle/a/b.pdf|a/@Recycle/b|.snapshot/hourly.0/a|.stversions/a~1.txt|.dropbox.cache/a|lost+found|.Trash/a";
         assert!(litter.split('|').all(is_litter));
-        assert!(!"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp".split('|').any(is_litter));
+        assert!(
+            !"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp|recycle/a|Trash/a|snapshot.png"
+                .split('|')
+                .any(is_litter)
+        );
     }
 }

@@ -21,6 +21,8 @@ pub struct Stored {
     pub receipt: Receipt,
     /// If it is a long PDF and was stored without its text, why.
     pub lacks_text: Option<Caution>,
+    /// [`Caution::Withheld`], if it is long and the library lets no reader fetch such a document.
+    pub withheld: Option<Caution>,
     /// The name has these bytes for as long as it is listed with no higher [serial](crate::Listed::serial) than this. It is
     /// 0 if that is not known, as when the commit changed no name.
     pub last_serial: u64,
@@ -67,6 +69,7 @@ impl Client {
                 lacks_text = is_pdf.then_some(Caution::TextUnread);
             }
         }
+        let is_long = upload.document.is_long();
         let has_text = upload.text.is_some() && lacks_text.is_none();
         let receipt = self.store(WriteId::random(), name.clone(), upload).await?;
         // A write needs no keys, so a new device has none to open its commit with.
@@ -78,7 +81,8 @@ impl Client {
         if has_text {
             lacks_text = self.displaced_text(&name, &receipt).await;
         }
-        Ok(Stored { receipt, lacks_text, last_serial })
+        let withheld = (is_long && !self.members().roster.long_documents).then_some(Caution::Withheld);
+        Ok(Stored { receipt, lacks_text, withheld, last_serial })
     }
 
     /// A text never takes the place of a document that somebody uploaded, and no receipt says so. The commit then has the PDF alone.

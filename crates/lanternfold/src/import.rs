@@ -216,7 +216,7 @@ impl Sender {
         let (earlier, text) = (EarlierDetails::LeaveIfSame, || pdfs.text(bytes.clone()));
         let put = || client.put_with(name.clone(), bytes.clone(), details.clone(), heading.clone(), earlier, text());
         let stored = prospects.in_turn(put).await?;
-        let cautions = caution.into_iter().chain(stored.lacks_text).collect();
+        let cautions = caution.into_iter().chain(stored.lacks_text).chain(stored.withheld).collect();
         Ok(Sent { snapshot: stored.snapshot, last_serial: stored.last_serial, cautions })
     }
 }

@@ -2,6 +2,7 @@ mod exclusions;
 pub(crate) mod file;
 pub(crate) mod folder;
 pub(crate) mod held;
+mod journal;
 mod ledger;
 pub(crate) mod outage;
 pub(crate) mod remarks;
@@ -84,6 +85,12 @@ struct Upload<'a> {
     /// The file and the row of its text, if it is from an export that has one.
     text: Option<(PathBuf, &'a Row)>,
     earlier: EarlierDetails,
+    /// Whether the ledger has found that its name has these bytes.
+    is_same: bool,
+    /// The snapshot that `sync` decided on it in. See [`Client::having_seen`].
+    seen: Option<u64>,
+    /// The hash and the details of a document that `sync` has found it to be.
+    moved: Option<(Digest, Details)>,
 }
 
 /// What became of a file that was stored.
@@ -93,7 +100,7 @@ struct Sent {
     last_serial: u64,
     /// The file as it was read.
     look: Look,
-    /// See [`ledger::content`].
+    /// Of its bytes.
     content: Digest,
     /// Whether a text went with it.
     has_text: bool,
@@ -122,7 +129,7 @@ impl Put {
         let is_folder = !uploads.is_empty() && client.can_write() && self.paths.iter().any(|path| path.is_dir());
         let mut known = if is_folder { Self::ledger(session, &client)? } else { None };
         let (unchanged, relied_on) = match &mut known {
-            Some((ledger, listing)) => (ledger.sift(&client, &mut uploads, listing)?, Some(listing.snapshot())),
+            Some((ledger, listing)) => (ledger.sift(&client, &mut uploads, listing)?.len(), Some(listing.snapshot())),
             None if is_folder => {
                 let snapshots = online(held::sift(&client, &Sandbox::new(pdf_command()?, 1), &mut uploads))?;
                 (snapshots.len(), snapshots.into_iter().max())
@@ -131,10 +138,14 @@ impl Put {
         };
         let relied_on = relied_on.filter(|_| unchanged > 0);
 
-        let Outcome { stored, codes: failed, .. } = send_all(session, &client, &mut uploads, relied_on, remarks)?;
+        let note = |upload: &Upload, sent: &Sent| {
+            known.iter_mut().for_each(|(ledger, before)| ledger.note(upload, sent, before));
+            Ok(())
+        };
+        let Outcome { stored, codes: failed, .. } = send_all(session, &client, &mut uploads, relied_on, remarks, note)?;
         // After a failure the library may be out of reach, and the ledger is not worth waiting for.
-        if let Some((ledger, before)) = known.filter(|_| failed.is_empty()) {
-            _ = listing(&client).and_then(|after| ledger.save(&stored, &before, &after));
+        if let Some((mut ledger, _)) = known.filter(|_| failed.is_empty()) {
+            _ = listing(&client).and_then(|after| ledger.save(&after));
         }
         codes.extend(failed);
         let (stored, total) = (stored.len(), stored.len() + unchanged + codes.len());
@@ -149,7 +160,7 @@ impl Put {
     fn ledger(session: &Session, client: &Client) -> Result<Option<(Ledger, Arc<Listing>)>> {
         let refreshed = online(with_catalog_bar(client, client.refresh_listing_unless_large()))?;
         match refreshed.map(|snapshot| snapshot.and_then(|_| client.listing())) {
-            Ok(Some(listing)) => Ok(Some((Ledger::open(session, client)?, listing))),
+            Ok(Some(listing)) => Ok(Some((Ledger::open(session, client, &listing)?, listing))),
             // The writes would wait out the same outage again.
             Err(error @ Error::Refused(Cause::Unavailable(_))) => Err(error.into()),
             _ => Ok(None),
@@ -215,7 +226,7 @@ impl Put {
         let own = own_name(root, path);
         let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.as_deref())));
         let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.as_deref());
-        let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
+        let name = name.ok_or_else(|| bad_input!("it has no name; give it one with --name"))?;
         let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
         require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
         if let Some(file) = details.and_then(|list| list.file_to_be(name, path, row)) {
@@ -238,7 +249,19 @@ impl Put {
         // Whoever puts one file by itself vouches for it, and the log should say so.
         let earlier = if self.paths == [path] { earlier } else { earlier.for_many() };
         let (name, look) = (Name::new(&format!("{}{name}", self.prefix))?, Look::of(&path.metadata()?));
-        Ok(Upload { path: path.into(), name, bytes: look.bytes, stamp: look.stamp(), row, text, earlier })
+        let (bytes, stamp) = (look.bytes, look.stamp());
+        Ok(Upload {
+            path: path.into(),
+            name,
+            bytes,
+            stamp,
+            row,
+            text,
+            earlier,
+            is_same: false,
+            seen: None,
+            moved: None,
+        })
     }
 }
 
@@ -254,6 +277,11 @@ impl Upload<'_> {
             Some(guessed) => (details.with_guessed(guessed), Vetted::default()),
             None => (details, details::vet(&self.name, &document, pdfs).await.map_err(Error::Unread)?),
         };
+        let content = Digest::of(&document);
+        // Exactly as they were: a detail that somebody had removed is not guessed again.
+        let moved = self.moved.as_ref().filter(|(hash, _)| *hash == content);
+        let (details, heading) = moved.map_or((details, heading), |(_, details)| (details.clone(), None));
+        let client = &self.seen.map_or_else(|| client.clone(), |seen| client.having_seen(seen));
         let (exported, is_long, has_text) = (self.exported_text(limits).await, Cell::new(false), Cell::new(false));
         // If it has none, that may be because it was purged.
         let is_settled = self.row.is_some_and(|row| row.is_text_settled) && matches!(exported, Ok(None));
@@ -278,12 +306,13 @@ impl Upload<'_> {
             Ok(())
         });
         let stored = outcome?;
-        let cautions = caution.into_iter().chain(stored.lacks_text.filter(|_| !is_settled)).collect();
+        let cautions =
+            caution.into_iter().chain(stored.lacks_text.filter(|_| !is_settled)).chain(stored.withheld).collect();
         Ok(Sent {
             snapshot: stored.snapshot,
             last_serial: stored.last_serial,
             look,
-            content: ledger::content(&self.name, &document),
+            content,
             has_text: has_text.get(),
             exported_text,
             cautions,

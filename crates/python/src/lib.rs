@@ -137,7 +137,8 @@ impl Client {
             let text = self.sandbox.text(document.clone());
             let stored = self.client.put_with(name, document, details, heading, earlier, text).await?;
             let mut receipt = json!(stored.receipt);
-            receipt["cautions"] = caution.into_iter().chain(stored.lacks_text).map(|it| it.to_string()).collect();
+            receipt["cautions"] =
+                caution.into_iter().chain(stored.lacks_text).chain(stored.withheld).map(|it| it.to_string()).collect();
             Ok(receipt.to_string())
         })
     }

@@ -202,7 +202,7 @@ impl Library for Client {
         let Vetted { heading, caution } = details::vet(&name, &bytes, pdfs).await.map_err(Error::Unread)?;
         let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen_exactly(seen));
         let stored = writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await?;
-        Ok((stored.receipt, caution.into_iter().chain(stored.lacks_text).collect()))
+        Ok((stored.receipt, caution.into_iter().chain(stored.withheld).chain(stored.lacks_text).collect()))
     }
 
     async fn delete(&self, name: Name, seen: Option<Seen>) -> Result<Receipt, Error> {

@@ -289,6 +289,9 @@ impl NetworkHalf {
         if stored.lacks_text.is_some() && !write.only_if_same {
             _ = Reflect::set(&receipt, &"lacksText".into(), &told(stored.lacks_text));
         }
+        if stored.withheld.is_some() {
+            _ = Reflect::set(&receipt, &"withheld".into(), &told(stored.withheld));
+        }
         Ok(receipt)
     }
 

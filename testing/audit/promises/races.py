@@ -40,9 +40,10 @@ def colleague(episodes: Episodes) -> None:
     for old, new in ("a", "c"), ("b", "a"), ("c", "b"):
         (folder / old).rename(folder / new)
     (folder / "removed").unlink()
-    got["replacing"] = other.do("put", f"{folder.name}/replaced", os.urandom(100), 1)["outcome"]
-    expected: dict[str, object] = {"first run": 0, "replacing": "ok", "second run": 0, "removed": "not_found"}
-    expected |= {"a/form": sha(files["b/form"]), "b/form": sha(files["a/form"]), "replaced": sha(files["replaced"])}
+    correction = os.urandom(100)
+    got["replacing"] = other.do("put", f"{folder.name}/replaced", correction, 1)["outcome"]
+    expected: dict[str, object] = {"first run": 0, "replacing": "ok", "second run": 4, "removed": "not_found"}
+    expected |= {"a/form": sha(files["b/form"]), "b/form": sha(files["a/form"]), "replaced": sha(correction)}
     with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as sync:
         while sync.poll() is None and not is_reading(sync, folder / "matters"):
             pass

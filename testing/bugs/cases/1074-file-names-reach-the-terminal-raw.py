@@ -1,5 +1,5 @@
 """A folder from outside has a file whose name holds a terminal's escape codes and a line break. `put`, `sync` and
-`import` rightly refuse it, and must not print those codes as they are. With `control`, the name is plain."""
+`import` name it, since it is empty, and must not print those codes as they are. With `control`, the name is plain."""
 
 from harness.local import PILOT, Up
 from harness.scene import CONTROL, verdict, write
@@ -7,7 +7,7 @@ from harness.scene import CONTROL, verdict, write
 library = Up(*PILOT)
 write(
     "folder/" + ("brief.txt" if CONTROL else "brief\x1b[2K\rStored 1 document.\n\x1b[8m.txt"),
-    "The judgment is reversed.",
+    "",
 )
 outcomes = {command: library.writer(command, "folder") for command in ("put", "sync", "import")}
 raw = [command for command, done in outcomes.items() if "\x1b" in done.out + done.err]

@@ -215,6 +215,8 @@ export interface Receipt {
   existed: boolean;
   /** If it is a long PDF and was sent without its text, why. */
   lacksText?: Caution;
+  /** It is there if the document is long, and the library lets no reader fetch such a one. */
+  withheld?: Caution;
 }
 
 /** What the newest roster that the reader knows says of the library. */

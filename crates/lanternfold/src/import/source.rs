@@ -106,7 +106,7 @@ fn files(Import { source: root, prefix, target, .. }: Import) -> Result<All> {
     require!(!is_export, "{} is an export; bring it back with `put --details`, or `up --from`", root.display());
     let walk = Walk::unsorted(&root, target.as_deref());
     let document = move |path: &Path| {
-        let own = own_name(&root, path).ok_or_else(|| bad_input!("its name is not Unicode"))?;
+        let own = own_name(&root, path).ok_or_else(|| bad_input!("it has no name"))?;
         let (name, look) = (Name::new(&format!("{prefix}{own}"))?, Look::of(&path.metadata()?));
         Ok(Document {
             place: shown(path),

@@ -1,6 +1,6 @@
 //! The patterns of `sync --exclude`.
 
-use std::path::{MAIN_SEPARATOR, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use globset::GlobBuilder;
@@ -164,7 +164,7 @@ pub fn is_excluded(patterns: &[Pattern], path: &Path) -> bool {
     if patterns.is_empty() {
         return false;
     }
-    let path = Name::composed(&path.to_string_lossy()).replace(MAIN_SEPARATOR, "/");
+    let path = Name::composed(&slashed(path)).into_owned();
     let matches = |pattern: &Regex, path: &str| {
         let mut ends = path.match_indices('/').map(|(at, _)| at).chain([path.len()]);
         ends.any(|end| end > 0 && pattern.is_match(&path[..end]))

@@ -3,6 +3,7 @@
 
 use std::path::{MAIN_SEPARATOR, Path, PathBuf};
 
+use encoding_rs::WINDOWS_1252;
 use lanternfold_client::vetting::is_litter;
 use lanternfold_export::Guard;
 use lanternfold_node::bad_input;
@@ -157,14 +158,19 @@ impl Iterator for Walk {
     }
 }
 
-/// The name that a file gets from its path below `root`, if that is Unicode.
+/// The name that a file gets from its path below `root`. No name can hold a control character, so a tab becomes `%09`.
 pub fn own_name(root: &Path, path: &Path) -> Option<String> {
     let own = if path == root { Path::new(path.file_name()?) } else { path.strip_prefix(root).ok()? };
-    own.to_str().map(|_| slashed(own))
+    let escaped = |sign: char| if sign.is_control() { format!("%{:02X}", u32::from(sign)) } else { sign.into() };
+    let own = slashed(own);
+    Some(if own.contains(char::is_control) { own.chars().map(escaped).collect() } else { own })
 }
 
+/// A path as text. Bytes that are not UTF-8 are read as Windows-1252, which gives each a character of its own.
 pub fn slashed(path: &Path) -> String {
-    path.to_string_lossy().replace(MAIN_SEPARATOR, "/")
+    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
+    let texts = chunks.flat_map(|it| [it.valid().into(), WINDOWS_1252.decode_without_bom_handling(it.invalid()).0]);
+    String::from_iter(texts).replace(MAIN_SEPARATOR, "/")
 }
 
 #[cfg(test)]

@@ -7,68 +7,142 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use lanternfold_client::{Client, Details, EarlierDetails, Listing, Name, Wanted};
+use anyhow::Result;
+use lanternfold_client::{Client, Details, EarlierDetails, Listed, Listing, Name, Wanted};
 use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::file::Look;
+use super::journal::Journal;
 use super::{Sent, Upload};
 use crate::session::{Session, online};
 
 pub struct Ledger {
-    path: PathBuf,
+    journal: Journal<Note>,
     by_serial: HashMap<u64, Known>,
+    /// By the hashes of their names, until a listing shows their serials.
+    receipts: HashMap<Digest, Receipt>,
+    /// The version of the roster that last gave snapshots up, and their serials with them.
+    endorsed: u64,
     has_news: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    Known(u64, Known),
+    Sent(Digest, Receipt),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Known {
-    content: Digest,
+    content: Content,
     /// Of the file that had it.
     stamp: Option<Digest>,
 }
 
-/// The hash that the ledger keeps of a document.
-pub fn content(name: &Name, document: &[u8]) -> Digest {
-    Digest::of_parts([name.as_str().as_bytes(), b"\0", document])
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Content {
+    Bytes(Digest),
+    /// As in an [earlier ledger](earlier_notes).
+    NameAndBytes(Digest),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Receipt {
+    known: Known,
+    snapshot: u64,
+    endorsed: u64,
+    /// See [`Sent::last_serial`].
+    last_serial: u64,
+}
+
+/// Call it after a refresh. Serials are used again once a library has gone back, and that begins an epoch.
+pub fn path_of(kind: &str, session: &Session, client: &Client) -> Result<PathBuf> {
+    let serials = encode(&(session.profile()?.library, &client.members().roster.epochs, &session.collection));
+    Ok(session.state()?.join(format!("{kind}-{}", Digest::of(&serials))))
+}
+
+/// The content and the stamp of each serial, as releases wrote them whose `sync` knew of no corrections. It is never changed.
+pub fn earlier_notes(session: &Session, client: &Client) -> Result<HashMap<u64, (Digest, Option<Digest>)>> {
+    let bytes = std::fs::read(path_of("uploads", session, client)?);
+    Ok(bytes.ok().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default())
+}
+
+/// What stands for a name in the device's notes, which must not keep one that is purged.
+pub fn key_of(name: &str) -> Digest {
+    Digest::of(name.as_bytes())
+}
+
+impl Content {
+    fn is_of(self, name: &Name, bytes: &[u8]) -> bool {
+        match self {
+            Self::Bytes(hash) => hash == Digest::of(bytes),
+            Self::NameAndBytes(hash) => hash == Digest::of_parts([name.as_str().as_bytes(), b"\0", bytes]),
+        }
+    }
 }
 
 impl Ledger {
-    /// Call it after a refresh. Serials are used again once a library has gone back, and that begins an epoch.
-    pub fn open(session: &Session, client: &Client) -> Result<Self> {
-        let serials =
-            Digest::of(&encode(&(session.profile()?.library, &client.members().roster.epochs, &session.collection)));
-        let path = session.state()?.join(format!("uploads-{serials}"));
-        let by_serial = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
-        Ok(Self { path, by_serial, has_news: false })
+    pub fn open(session: &Session, client: &Client, listing: &Listing) -> Result<Self> {
+        let (journal, notes) = Journal::open(path_of("stored", session, client)?)?;
+        let endorsed = client.members().roster.endorsement.map_or(0, |it| it.since);
+        let mut ledger =
+            Self { journal, by_serial: HashMap::new(), receipts: HashMap::new(), endorsed, has_news: false };
+        let earlier =
+            |(serial, (hash, stamp))| Note::Known(serial, Known { content: Content::NameAndBytes(hash), stamp });
+        let is_new = notes.is_none();
+        for note in if let Some(notes) = notes {
+            notes
+        } else {
+            earlier_notes(session, client)?.into_iter().map(earlier).collect()
+        } {
+            match note {
+                Note::Known(serial, known) => _ = ledger.by_serial.insert(serial, known),
+                Note::Sent(name, receipt) => _ = ledger.receipts.insert(name, receipt),
+            }
+        }
+        if is_new && !ledger.by_serial.is_empty() {
+            ledger.write(listing)?;
+        }
+        ledger.place_receipts(listing);
+        Ok(ledger)
     }
 
-    /// Takes out the uploads whose bytes enough servers hold already, and returns how many those are.
-    pub(super) fn sift(&mut self, client: &Client, uploads: &mut Vec<Upload>, listing: &Listing) -> Result<usize> {
+    pub fn knows(&self, listed: &Listed) -> bool {
+        self.by_serial.contains_key(&listed.serial)
+    }
+
+    /// Of the document's bytes.
+    pub fn hash_of(&self, listed: &Listed) -> Option<Digest> {
+        let Content::Bytes(hash) = self.by_serial.get(&listed.serial)?.content else { return None };
+        Some(hash)
+    }
+
+    /// Takes out the uploads whose bytes enough servers hold already, and returns their names. Any that too few hold stay, and
+    /// are marked.
+    pub(super) fn sift(&mut self, client: &Client, uploads: &mut Vec<Upload>, listing: &Listing) -> Result<Vec<Name>> {
         online(async {
             for upload in uploads.iter().filter(|it| it.bytes > client.limits().enclosed_bytes() as u64) {
                 self.learn(client, upload, listing).await;
             }
         })?;
-        let mut unchanged = Vec::from_iter(uploads.extract_if(.., |upload| self.is_unchanged(upload, listing)));
+        uploads.iter_mut().for_each(|upload| upload.is_same = self.is_unchanged(upload, listing));
         // Only a writer may ask, and a reader's run is a dry one.
-        let names = unchanged.iter().filter(|_| client.can_write()).map(|upload| upload.name.clone()).collect();
+        let names = uploads.iter().filter(|it| it.is_same && client.can_write()).map(|it| it.name.clone()).collect();
         let unheld = online(client.not_held(names, listing.snapshot()))??;
-        uploads.extend(unchanged.extract_if(.., |upload| unheld.contains(&upload.name)));
-        Ok(unchanged.len())
+        Ok(uploads.extract_if(.., |it| it.is_same && !unheld.contains(&it.name)).map(|it| it.name).collect())
     }
 
     /// Notes a file that goes in chunks, if its document's stub shows that to be the same. The name that it retrieves is no
     /// secret, since it would otherwise be written.
     async fn learn(&mut self, client: &Client, upload: &Upload<'_>, listing: &Listing) -> Option<()> {
         let listed = listing.get(upload.name.as_str()).filter(|it| u64::from(it.bytes) == upload.bytes)?;
-        (upload.path.is_file() && !self.by_serial.contains_key(&listed.serial)).then_some(())?;
+        (upload.path.is_file() && !self.knows(&listed)).then_some(())?;
         let delivery = client.steps().fetch(Wanted::new(&upload.name, Class::Plain)).await.ok()?;
         let bytes = std::fs::read(&upload.path).ok().filter(|bytes| delivery.is_stub_of(bytes))?;
-        self.by_serial.insert(listed.serial, Known { content: content(&upload.name, &bytes), stamp: None });
+        self.by_serial.insert(listed.serial, Known { content: Content::Bytes(Digest::of(&bytes)), stamp: None });
         self.has_news = true;
         Some(())
     }
@@ -89,7 +163,7 @@ impl Ledger {
             return true;
         }
         let is_same = upload.path.is_file()
-            && std::fs::read(&upload.path).is_ok_and(|bytes| content(&upload.name, &bytes) == known.content);
+            && std::fs::read(&upload.path).is_ok_and(|bytes| known.content.is_of(&upload.name, &bytes));
         // Or the stamp might be noted for another file's bytes.
         if is_same && upload.path.metadata().is_ok_and(|file| Look::of(&file).stamp() == upload.stamp) {
             (known.stamp, self.has_news) = (upload.stamp, true);
@@ -97,20 +171,36 @@ impl Ledger {
         is_same
     }
 
-    /// Notes what was `stored` between two listings, and forgets what has left the library.
-    pub(super) fn save(mut self, stored: &[(&Upload, Sent)], before: &Listing, after: &Listing) -> Result<()> {
-        if stored.is_empty() && !self.has_news {
-            return Ok(());
-        }
-        for (upload, Sent { content, look, last_serial, .. }) in stored {
-            let serial = after.get(upload.name.as_str()).map(|listed| listed.serial);
+    /// As soon as its receipt has come.
+    pub(super) fn note(&mut self, upload: &Upload, sent: &Sent, before: &Listing) {
+        let known = Known { content: Content::Bytes(sent.content), stamp: sent.look.stamp() };
+        let last_serial = sent.last_serial.max(before.last_serial());
+        let receipt = Receipt { known, snapshot: sent.snapshot, endorsed: self.endorsed, last_serial };
+        self.receipts.insert(key_of(upload.name.as_str()), receipt);
+        // It only saves time.
+        _ = self.journal.add(&Note::Sent(key_of(upload.name.as_str()), receipt));
+    }
+
+    fn place_receipts(&mut self, listing: &Listing) {
+        let receipts = std::mem::take(&mut self.receipts);
+        self.has_news |= !receipts.is_empty();
+        for listed in listing.iter().take_while(|_| !receipts.is_empty()) {
+            let receipt = receipts.get(&key_of(listed.name));
+            let receipt = receipt.filter(|it| it.snapshot <= listing.snapshot() && it.endorsed == self.endorsed);
             // With a later one, somebody has written over our document.
-            let serial = serial.filter(|&serial| serial <= before.last_serial().max(*last_serial));
-            self.by_serial.extend(serial.map(|serial| (serial, Known { content: *content, stamp: look.stamp() })));
+            let receipt = receipt.filter(|it| listed.serial <= it.last_serial);
+            self.by_serial.extend(receipt.map(|it| (listed.serial, it.known)));
         }
-        let kept: HashMap<_, _> =
-            after.iter().filter_map(|listed| self.by_serial.get_key_value(&listed.serial)).collect();
-        lanternfold_disk::replace(&self.path, &encode(&kept))
-            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Writes it anew, without what has left the library.
+    pub(super) fn save(&mut self, after: &Listing) -> Result<()> {
+        self.place_receipts(after);
+        if self.has_news { self.write(after) } else { Ok(()) }
+    }
+
+    fn write(&mut self, listing: &Listing) -> Result<()> {
+        let kept = listing.iter().filter_map(|it| Some(Note::Known(it.serial, *self.by_serial.get(&it.serial)?)));
+        self.journal.replace(kept)
     }
 }

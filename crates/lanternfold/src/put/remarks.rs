@@ -37,7 +37,11 @@ impl Remarks {
         for (caution, mut paths) in self.cautions {
             paths.sort();
             paths.dedup();
-            let named = if matches!(caution, Caution::Scan | Caution::NoText) { MOST_NAMED } else { paths.len() };
+            let named = if matches!(caution, Caution::Scan | Caution::NoText | Caution::Withheld) {
+                MOST_NAMED
+            } else {
+                paths.len()
+            };
             paths.iter().take(named).for_each(|path| eprintln!("lanternfold: {}: {caution}", shown(path)));
             if let Some(more @ 1..) = paths.len().checked_sub(named) {
                 eprintln!("lanternfold: the same goes for {more} more");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Client, Listing};
+use lanternfold_client::{Cause, Client, Error, Listing, Name};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::timing::CLOSING_LIMIT;
@@ -28,16 +28,19 @@ pub(super) struct Outcome<'a> {
     pub codes: Vec<Code>,
     /// The lengths of the files that a purge kept out.
     pub barred: HashSet<u64>,
+    /// Those that were refused since their names may have been written after what they had [seen](Upload::seen).
+    pub overtaken: HashSet<Name>,
 }
 
 /// Returns once all that was stored has settled, and the snapshot that the caller has `relied_on` for the rest: a run that was
-/// cut short may have left that unsettled. Failures and `remarks` have been printed by then.
+/// cut short may have left that unsettled. Failures and `remarks` have been printed by then. `note` hears of each receipt at once.
 pub(super) fn send_all<'a>(
     session: &Session,
     client: &Client,
     uploads: &'a mut [Upload],
     relied_on: Option<u64>,
     mut remarks: Remarks,
+    mut note: impl FnMut(&Upload, &Sent) -> Result<()>,
 ) -> Result<Outcome<'a>> {
     // Documents of one size share stripes, so in this order each stripe is written about once.
     uploads.sort_by_key(|upload| upload.bytes);
@@ -52,7 +55,7 @@ pub(super) fn send_all<'a>(
     let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
     let (mut stored, mut codes, done) = (Vec::new(), Vec::new(), Cell::new(0));
     let (prospects, (receipts, to_settle)) = (Prospects::default(), watch::channel(Stored::default()));
-    let (mut texts, mut barred) = (Vec::new(), HashSet::new());
+    let (mut texts, mut barred, mut overtaken) = (Vec::new(), HashSet::new(), HashSet::new());
     let send_all = async {
         let mut outcomes = futures::stream::iter(&*uploads)
             .map(async |upload| (upload, upload.send(&client, &pdfs, &window, &prospects).await))
@@ -67,6 +70,7 @@ pub(super) fn send_all<'a>(
                         _ if sent.has_text => texts.push(upload),
                         _ => {}
                     }
+                    note(upload, &sent)?;
                     Stored::note(&receipts, sent.snapshot);
                     stored.push((upload, sent));
                 }
@@ -74,6 +78,12 @@ pub(super) fn send_all<'a>(
                     barred.insert(upload.bytes);
                     // A backup that does not come back whole has failed, whatever the reason.
                     codes.extend(upload.row.is_some_and(|row| row.guessed.is_some()).then_some(Code::BadInput));
+                }
+                Err(error)
+                    if upload.seen.is_some()
+                        && matches!(error.downcast_ref(), Some(Error::Refused(Cause::Changed))) =>
+                {
+                    overtaken.insert(upload.name.clone());
                 }
                 Err(error) if exit::bars_all_writes(&error) => return Err(error),
                 Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
@@ -101,7 +111,7 @@ pub(super) fn send_all<'a>(
         let finished = sent.look.check_it_was_finished(&upload.path);
         finished.map_err(|error| codes.push(complain(&upload.path, &error))).is_ok()
     });
-    Ok(Outcome { stored, codes, barred })
+    Ok(Outcome { stored, codes, barred, overtaken })
 }
 
 pub fn window(session: &Session) -> Result<Window> {

@@ -1,6 +1,11 @@
 //! Making the names under a prefix match a folder.
 
-use std::collections::{HashMap, HashSet};
+mod corrections;
+mod drives;
+mod moves;
+mod storing;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
 
@@ -16,13 +21,15 @@ use serde_json::json;
 use tokio::sync::watch;
 use unicode_normalization::UnicodeNormalization;
 
+use self::corrections::LastSync;
+use self::storing::Storing;
 use super::exclusions::{Pattern, is_excluded};
 use super::file::Look;
 use super::folder::{Walk, own_name};
-use super::ledger::Ledger;
+use super::ledger::{Ledger, key_of};
 use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
-use super::sending::{listing, send_all, window};
+use super::sending::{listing, window};
 use super::{Put, Upload, complain};
 use crate::browse::print;
 use crate::exit::{self, Code, Failure};
@@ -32,7 +39,7 @@ use crate::terminal::shown;
 /// So many deletions under a prefix are no sign of a wrong folder, however few documents it has.
 const FEW: usize = 10;
 /// A librarian looks only so far back in the log to see whether a name has been written.
-const DELETIONS_A_LISTING: usize = 10_000;
+const WRITES_A_LISTING: usize = 10_000;
 
 #[derive(clap::Args)]
 pub struct Sync {
@@ -46,6 +53,9 @@ pub struct Sync {
     /// As --delete, however many they are
     #[arg(long)]
     delete_most: bool,
+    /// Also replace and delete what somebody has changed in the library since the last sync
+    #[arg(long)]
+    overwrite: bool,
     /// Neither upload nor delete what matches, such as '*.bak', drafts or '2019/**/*.eml'. It may be repeated
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
@@ -63,23 +73,26 @@ struct Present<'a> {
     files: HashSet<&'a str>,
     /// By their paths below the folder, spelled as names are.
     left_out: Vec<PathBuf>,
+    ledger: &'a Ledger,
 }
 
 impl<'a> Present<'a> {
-    fn new(put: &'a Put, uploads: &'a [Upload], remarks: &Remarks) -> Self {
-        let left_out = remarks.left_out.iter().filter_map(|(path, _)| path.strip_prefix(&put.paths[0]).ok()?.to_str());
+    fn new(put: &'a Put, uploads: &'a [Upload], remarks: &Remarks, ledger: &'a Ledger) -> Self {
+        let left_out = remarks.left_out.iter().filter_map(|(path, _)| own_name(&put.paths[0], path));
         Self {
             put,
+            ledger,
             files: uploads.iter().map(|upload| upload.name.as_str()).collect(),
-            left_out: left_out.map(|own| Name::composed(own).into_owned().into()).collect(),
+            left_out: left_out.map(|own| Name::composed(&own).into_owned().into()).collect(),
         }
     }
 
     /// Whether this document has a file, or would not be uploaded if it had.
-    fn keeps(&self, name: &str) -> bool {
-        let own = &name[self.put.prefix.len()..];
-        self.files.contains(name)
-            || is_litter(own)
+    fn keeps(&self, listed: &Listed) -> bool {
+        let own = &listed.name[self.put.prefix.len()..];
+        self.files.contains(listed.name)
+            // Somebody has asked for it by name, unless it came with a folder before its kind was known.
+            || is_litter(own) && !self.ledger.knows(listed)
             || is_excluded(&self.put.excluded, own.as_ref())
             || self.left_out.iter().any(|path| Path::new(own).starts_with(path))
     }
@@ -112,11 +125,16 @@ impl<'a> Lookout<'a> {
 }
 
 #[derive(Default)]
-struct Changes<'a> {
-    added: Vec<&'a str>,
-    replaced: Vec<&'a str>,
-    deleted: Vec<&'a str>,
+struct Changes {
+    added: Vec<Name>,
+    replaced: Vec<Name>,
+    deleted: Vec<Name>,
     unchanged: usize,
+    /// The files that are not stored, since somebody has written their names in the library.
+    conflicts: Vec<Name>,
+    failures: Vec<Code>,
+    /// The lengths of the files that a purge kept out.
+    barred: HashSet<u64>,
 }
 
 impl Sync {
@@ -136,40 +154,60 @@ impl Sync {
         // Before the folder is read, so that what others write meanwhile does not seem to have left it.
         let before = listing(&client)?;
         let mut remarks = Remarks::default();
-        let (mut uploads, mut codes) = put.list(session, None, &mut remarks);
-        let read_at = Instant::now();
-        let mut gone = match self.delete || self.delete_most {
-            true => self.gone(&put.prefix, &Present::new(&put, &uploads, &remarks), &before)?,
-            false => Vec::new(),
-        };
+        let (mut uploads, failures) = put.list(session, None, &mut remarks);
+        let (read_at, is_deleting) = (Instant::now(), self.delete || self.delete_most);
+        let mut ledger = Ledger::open(session, &client, &before)?;
+        let present = Present::new(&put, &uploads, &remarks, &ledger);
+        let (kept, absent): (Vec<_>, Vec<_>) =
+            before.starting_with(&put.prefix).filter(|it| !it.is_text).partition(|it| present.keeps(it));
+        let mut gone = if is_deleting { absent.clone() } else { Vec::new() };
+        self.check_share(&put.prefix, &gone, kept.len(), uploads.is_empty(), &before)?;
         let touched = uploads.iter().map(|it| it.name.as_str()).chain(gone.iter().map(|it| it.name));
         self.check_patterns(session, &put, &before, touched)?;
-        let (mut ledger, total) = (Ledger::open(session, &client)?, uploads.len() + codes.len() + gone.len());
-        let mut changes = Changes { unchanged: ledger.sift(&client, &mut uploads, &before)?, ..Changes::default() };
 
-        if self.dry_run {
-            remarks.print();
-            let names = uploads.iter().map(|upload| upload.name.as_str());
-            (changes.added, changes.replaced) = names.partition(|name| before.get(name).is_none());
-        } else {
-            let sent = send_all(session, &client, &mut uploads, Some(before.snapshot()), remarks)?;
-            codes.extend(sent.codes);
-            for moved in gone.extract_if(.., |listed| sent.barred.contains(&u64::from(listed.bytes))) {
-                eprintln!(
-                    "lanternfold: {:?} is not deleted, as it may have moved to a file that was left out",
-                    moved.name
-                );
-            }
-            let after = if sent.stored.is_empty() { before.clone() } else { listing(&client)? };
-            for name in sent.stored.iter().map(|(upload, _)| upload.name.as_str()) {
-                match [&before, &after].map(|listing| listing.get(name)) {
-                    [None, _] => changes.added.push(name),
-                    [old, new] if old == new => changes.unchanged += 1,
-                    _ => changes.replaced.push(name),
-                }
-            }
-            ledger.save(&sent.stored, &before, &after)?;
+        let total = uploads.len() + failures.len() + gone.len();
+        let mut last = LastSync::open(session, &client, &put.prefix, &before, self.dry_run)?;
+        let mut drives = drives::mounted(&self.folder, &uploads);
+        let unchanged = ledger.sift(&client, &mut uploads, &before)?;
+        for listed in unchanged.iter().filter_map(|name| before.get(name.as_str())) {
+            last.note_bytes(listed.name, listed.serial)?;
         }
+        let moves = moves::find(&client, &ledger, &before, &absent, is_deleting, &mut uploads)?;
+        let vanished = absent.iter().filter(|it| !moves.contains_key(it.name)).map(|it| &it.name[put.prefix.len()..]);
+        let away = drives::away(&self.folder, &last.drives, vanished);
+        drives.extend(away.keys().map(|folder| key_of(folder)).filter(|folder| last.drives.contains(folder)));
+        last.set_drives(drives);
+        last.save()?;
+
+        let mut changes = Changes { unchanged: unchanged.len(), failures, ..Changes::default() };
+        let may_overwrite = self.overwrite;
+        let storing =
+            Storing { client: &client, ledger: &mut ledger, last: &mut last, changes: &mut changes, may_overwrite };
+        let after = if self.dry_run {
+            remarks.print();
+            storing.pretend(uploads, &before);
+            before.clone()
+        } else {
+            storing.run(session, uploads, before.clone(), remarks)?
+        };
+        let stored = HashSet::<&Name>::from_iter(changes.added.iter().chain(&changes.replaced));
+        for listed in absent.iter().filter(|it| moves.get(it.name).is_some_and(|new| stored.contains(new))) {
+            last.note_gone(listed)?;
+        }
+        last.save()?;
+        if !self.dry_run {
+            ledger.save(&after)?;
+        }
+        let is_stranded = |listed: &mut Listed| {
+            changes.barred.contains(&u64::from(listed.bytes))
+                || moves.get(listed.name).is_some_and(|new| !stored.contains(new))
+        };
+        for moved in gone.extract_if(.., is_stranded) {
+            eprintln!("lanternfold: {:?} is not deleted, as it may have moved to a file that was left out", moved.name);
+        }
+        let doubts = self.spare(&put.prefix, &mut gone, &changes.conflicts, &last, &away);
+
+        let mut codes = std::mem::take(&mut changes.failures);
         // An editor that saves a file, or somebody who moves a folder, may have had it away for a moment.
         let lookout = Lookout::new(&put, &gone);
         if codes.is_empty() && !gone.is_empty() {
@@ -177,22 +215,26 @@ impl Sync {
             let mut remarks = Remarks::default();
             let (files, failed) = put.list(session, None, &mut remarks);
             codes = failed;
-            let present = Present::new(&put, &files, &remarks);
-            gone.retain(|listed| !present.keeps(listed.name));
+            let present = Present::new(&put, &files, &remarks, &ledger);
+            gone.retain(|listed| !present.keeps(listed));
         }
         // What seems gone may be in a folder that could not be read, or may have moved to a name that was not stored.
         if !codes.is_empty() && !gone.is_empty() {
             eprintln!("lanternfold: nothing is deleted while any file fails; mend those, or --exclude them");
         } else if self.dry_run {
-            changes.deleted = gone.iter().map(|listed| listed.name).collect();
+            changes.deleted = gone.iter().map(Listed::to_name).collect();
         } else {
             let prospects = Prospects::default();
-            for some in gone.chunks(DELETIONS_A_LISTING) {
-                changes.deleted.extend(delete(session, &client, some, &lookout, &prospects, &mut codes)?);
+            for some in gone.chunks(WRITES_A_LISTING) {
+                for listed in delete(session, &client, some, &lookout, &prospects, &mut codes)? {
+                    last.note_gone(&listed)?;
+                    changes.deleted.push(listed.to_name());
+                }
             }
         }
         // A pipe that is no longer read counts as success, and must not hide a failure.
         let reported = self.report(changes);
+        codes.extend(doubts);
         exit::summary(&codes, total).and(reported)
     }
 
@@ -242,13 +284,51 @@ impl Sync {
         Ok(())
     }
 
-    /// The documents that have no file.
-    fn gone<'a>(&self, prefix: &'a str, present: &Present, listing: &'a Listing) -> Result<Vec<Listed<'a>>> {
-        let (kept, gone): (Vec<_>, Vec<_>) =
-            listing.starting_with(prefix).filter(|it| !it.is_text).partition(|it| present.keeps(it.name));
+    /// Takes out of `gone` what lies on a drive that is `away`, and what somebody has corrected. Names those and the `conflicts`,
+    /// and returns a code for each.
+    fn spare(
+        &self,
+        prefix: &str,
+        gone: &mut Vec<Listed>,
+        conflicts: &[Name],
+        last: &LastSync,
+        away: &BTreeMap<&str, usize>,
+    ) -> Vec<Code> {
+        let mut codes = Vec::new();
+        if self.delete && !self.delete_most {
+            for (folder, count) in away {
+                let path = shown(&self.folder.join(folder));
+                eprintln!(
+                    "lanternfold: {path} may be a drive that is not mounted, so its documents ({count}) are not deleted. If you mean it, add --delete-most"
+                );
+            }
+            let is_away =
+                |it: &mut Listed| drives::folders_above(&it.name[prefix.len()..]).any(|it| away.contains_key(it));
+            codes.extend(gone.extract_if(.., is_away).map(|_| Code::BadInput));
+        }
+        let corrected = gone.extract_if(.., |listed| !self.overwrite && last.is_corrected(listed) == Some(true));
+        let corrected = corrected.map(|listed| (listed.name, "its file is gone"));
+        let mut conflicts =
+            Vec::from_iter(conflicts.iter().map(|it| (it.as_str(), "its file differs")).chain(corrected));
+        conflicts.sort_unstable();
+        for (name, file) in &conflicts {
+            eprintln!(
+                "lanternfold: conflict: {name:?} was changed in the library, and {file}; both are left as they are"
+            );
+            codes.push(Code::Blocked);
+        }
+        if !conflicts.is_empty() {
+            eprintln!(
+                "To keep the library's version, `get` it into the folder. To let the folder win, `rm` the document, or for all of them add --overwrite."
+            );
+        }
+        codes
+    }
+
+    /// Fails if so much of the library is `gone` from the folder that this may be the wrong one.
+    fn check_share(&self, prefix: &str, gone: &[Listed], kept: usize, is_empty: bool, listing: &Listing) -> Result<()> {
         let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * gone.len()).count() < 2 * gone.len();
-        let is_most =
-            is_most_of_all || gone.len() > kept.len().max(FEW) || present.files.is_empty() && !gone.is_empty();
+        let is_most = is_most_of_all || gone.len() > kept.max(FEW) || is_empty && !gone.is_empty();
         // `Acme Inc.` may have been meant as a folder, and also begins `Acme Inc. v. Doe/`.
         let is_open_ended = !prefix.is_empty() && !prefix.ends_with(['/', '-', '_', ':']);
         let doubt = if let Some(first) = gone.first().filter(|_| is_open_ended) {
@@ -260,7 +340,7 @@ impl Sync {
             is_most.then(|| format!(
                 "this would delete {} of {} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
                 gone.len(),
-                gone.len() + kept.len(),
+                gone.len() + kept,
                 self.folder.display()
             ))
         };
@@ -268,10 +348,10 @@ impl Sync {
             require!(self.dry_run, "nothing was changed: {why}");
             eprintln!("lanternfold: {why}");
         }
-        Ok(gone)
+        Ok(())
     }
 
-    fn report(&self, Changes { added, replaced, deleted, unchanged }: Changes) -> Result<()> {
+    fn report(&self, Changes { added, replaced, deleted, unchanged, .. }: Changes) -> Result<()> {
         let mut lists = [("added", added), ("replaced", replaced), ("deleted", deleted)];
         let [added, replaced, deleted] = lists.each_ref().map(|(_, names)| names.len());
         if self.json {
@@ -280,14 +360,16 @@ impl Sync {
             );
         }
         lists.iter_mut().for_each(|(_, names)| names.sort_unstable());
-        print(lists.iter().flat_map(|(verb, names)| names.iter().map(move |name| format!("{verb}\t{name}"))))?;
+        print(
+            lists.iter().flat_map(|(verb, names)| names.iter().map(move |name| format!("{verb}\t{}", name.as_str()))),
+        )?;
         let tried = if self.dry_run { "Nothing was done. It would be: " } else { "" };
         eprintln!("{tried}{added} added, {replaced} replaced, {deleted} deleted, {unchanged} unchanged.");
         Ok(())
     }
 }
 
-/// Deletes those that nobody has written since they were listed and whose files are still gone, and returns their names.
+/// Deletes those that nobody has written since they were listed and whose files are still gone, and returns them.
 fn delete<'a>(
     session: &Session,
     client: &Client,
@@ -295,7 +377,7 @@ fn delete<'a>(
     lookout: &Lookout,
     prospects: &Prospects,
     codes: &mut Vec<Code>,
-) -> Result<Vec<&'a str>> {
+) -> Result<Vec<Listed<'a>>> {
     let (now, at_once, mut deleted) = (listing(client)?, window(session)?.writes, Vec::new());
     let (client, (receipts, to_settle)) = (client.having_seen(now.snapshot()), watch::channel(Stored::default()));
     let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old) && !lookout.is_back(old.name));
@@ -304,15 +386,15 @@ fn delete<'a>(
         anyhow::Ok(prospects.in_turn(async || prospects.check().map(|()| client.delete(name.clone()))?.await).await?)
     };
     let delete_all = async {
-        let outcomes = futures::stream::iter(untouched).map(async |listed| (listed.name, delete(listed.name).await));
+        let outcomes = futures::stream::iter(untouched).map(async |listed| (listed, delete(listed.name).await));
         let mut outcomes = outcomes.buffer_unordered(at_once);
-        while let Some((name, outcome)) = outcomes.next().await {
+        while let Some((listed, outcome)) = outcomes.next().await {
             match outcome {
                 Ok(receipt) => {
-                    deleted.push(name);
+                    deleted.push(*listed);
                     Stored::note(&receipts, receipt.snapshot);
                 }
-                Err(error) => codes.push(complain(name.as_ref(), &error)),
+                Err(error) => codes.push(complain(listed.name.as_ref(), &error)),
             }
         }
         drop(receipts);

@@ -11,7 +11,7 @@ use crate::User;
 impl User {
     /// The counts of those added, replaced, deleted and unchanged.
     #[track_caller]
-    fn sync(&self, arguments: &[&str]) -> [u64; 4] {
+    pub fn sync(&self, arguments: &[&str]) -> [u64; 4] {
         let counts = self.run(&[&["sync", "in", "--json"], arguments].concat()).json();
         ["added", "replaced", "deleted", "unchanged"].map(|count| counts[count].as_u64().unwrap())
     }
@@ -21,7 +21,7 @@ impl User {
     }
 
     /// Leaves it no other detail.
-    fn retitle(&self, name: &str, title: &str) {
+    pub fn retitle(&self, name: &str, title: &str) {
         let details = Details::new(&Fields { title: Some(title.into()), ..Fields::default() }).unwrap();
         self.as_a_program(async |client| {
             assert!(client.describe(name.parse().unwrap(), details).await.unwrap().existed)
@@ -79,7 +79,8 @@ fn a_change_of_the_same_length_is_noticed_in_the_folder_and_in_the_library() {
 
     user.write("a.txt", "Remanded.");
     user.run(&["put", "a.txt", "--state", "other"]).succeeds();
-    assert_eq!(user.sync(&[]), [0, 1, 0, 0]);
+    user.run(&["sync", "in"]).fails(4, &["conflict", "a.txt"]);
+    assert_eq!(user.sync(&["--overwrite"]), [0, 1, 0, 0]);
     assert_eq!(user.run(&["get", "a.txt"]).bytes(), b"Reversed.");
 
     user.write("list.csv", "name,title\na.txt,Ash v. Elm\n");
@@ -310,7 +311,8 @@ fn output_that_cannot_be_written_neither_stops_it_nor_hides_a_failure_and_no_nam
     assert!(user.command(&["sync", "in", "--delete-most"]).stderr(full).output().unwrap().status.success());
     assert_eq!(user.run(&["ls"]).lines(), ["empty.txt"]);
 
-    ["in/a.txt", "in/b\x1b[2K\n"].iter().for_each(|name| user.write(name, "Affirmed."));
+    user.write("in/a.txt", "Affirmed.");
+    std::os::unix::fs::symlink("nowhere", user.path("in/b\x1b[2K\n")).unwrap();
     let closed = std::io::pipe().unwrap().1;
     crate::Ran(user.command(&["sync", "in"]).stdout(closed).output().unwrap()).fails(2, &[r"in/b\u{1b}[2K\n: "]);
 }

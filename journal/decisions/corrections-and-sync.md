@@ -1,0 +1,40 @@
+# What a folder may overwrite, and where a member's write goes
+
+## The problem
+
+A review made within the project lost or leaked documents by plain use. `sync` replaced a correction with the folder's old file, and a renamed folder lost its typed details.
+An inner drive that was not mounted had its 200 documents deleted. A recycle bin was published, and so was a memo whose writer forgot `--collection`.
+
+## Telling a correction
+
+A name keeps its serial until its bytes change, so a device can tell by noting a serial for each name. The question was what to do with a name that it has no note of.
+
+| Option | Why, or why not |
+| --- | --- |
+| Use the ledger of uploads, which is by serial | It has no names, so it cannot tell a corrected document from a stranger's when deleting. And `put` of a folder writes it too, so a correction from the same device would pass for the sync's own |
+| Replace only what this device stored | The simplest, and it covers a lost state folder. But the first sync after an `import`, or on a new machine, would call every changed file a conflict, and `--delete` could clear nothing out |
+| **Notes by name for each prefix, begun from the library as the first sync finds it** | Chosen. After that a missing note makes a conflict, so a torn file costs no correction |
+
+What stays open: a device's first sync, and the first after a declared loss, lets the folder win. Only the log knows who wrote a name, and a writer cannot read it.
+An earlier release's ledger is read for its serials that are no longer listed: whatever is newer than the oldest of those, and not in it, counts as a correction.
+
+Each put also says which snapshot it was decided on, so a correction that comes during the run is safe. A librarian looks back over 32,768 writes, so the listing is renewed every 10,000.
+Whether an unknown document has the file's bytes is asked of the librarian, by a put that no snapshot satisfies: the same bytes are left alone, and any others are refused.
+
+Notes are appended as receipts come. That is also what lets a stopped run go on.
+
+## Moves and drives
+
+The ledger's hash had the name in it, which would have taken a hash for every pair of a gone and a new file. It is now of the bytes alone. A document that it lacks is retrieved, if it has typed details and a new file has its length.
+
+A guard on every folder that loses all its files would stop each closing of a matter. A folder counts as a drive if it lay on another device at an earlier sync, or if it is there but bare, as a place for mounting is, and had over ten files.
+A small drive that a device has never seen mounted is missed.
+
+Leaving out every hidden folder would be a simpler rule than a list of recycle bins. But the worst of them are not hidden, and people's hidden folders would have dropped out of libraries.
+
+## A member's writes
+
+The rule is in the client's write, which every interface passes through. A check of the device's keys alone misses somebody who has just joined, and a refresh before each write costs everybody a pin.
+A write already asks a librarian for its status, which has the roster's version. So only a device that is behind fetches the roster and its keys. It may miss a change of the last second, or of the last ten while it writes without a pause.
+
+Cost: none of this was timed. An unchanged folder takes one more small file of notes, and one look at each inner folder.
