@@ -34,7 +34,17 @@ def colleague(episodes: Episodes) -> None:
     for number in range(3000):  # so that reading it takes a moment
         (folder / "matters" / str(number)).mkdir(parents=True)
     sleep(4)  # a file that is newer is read again in any case
-    words = [PROGRAM, "sync", str(folder), "--prefix", folder.name, "--delete", "--everybody", "--profile", str(library.writer)]
+    words = [
+        PROGRAM,
+        "sync",
+        str(folder),
+        "--prefix",
+        folder.name,
+        "--delete",
+        "--everybody",
+        "--profile",
+        str(library.writer),
+    ]
     words += ["--state", str(library.work / "colleague")]
     got: dict[str, object] = {"first run": run(*words, timeout=PATIENCE).returncode}
     for old, new in ("a", "c"), ("b", "a"), ("c", "b"):

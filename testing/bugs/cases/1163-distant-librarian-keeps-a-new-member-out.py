@@ -28,6 +28,8 @@ print(
     "put:",
     holder("ada").put("note.txt", "A note.", *HOUSING).code,
 )
-print("her put for everybody, by the same librarian:", must(holder("ada").put("ruling.txt", "Affirmed.", "--everybody")))
+print(
+    "her put for everybody, by the same librarian:", must(holder("ada").put("ruling.txt", "Affirmed.", "--everybody"))
+)
 codes = [ran.code for ran in reads]
 verdict(6 not in codes, "a member to read with every node up", f"exit codes {codes}, the first {reads[0]}")

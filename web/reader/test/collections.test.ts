@@ -119,7 +119,11 @@ test("a write goes to the collection that it names, whichever is chosen then or 
   await writer.put("form", noise(10), own);
   assert.deepEqual(await outcomes(), ["found", "missing"]);
   assert.ok((await writer.describe("form", { title: "Ours" }, own)).existed);
-  for (const write of [() => writer.put("form", noise(10)), () => writer.describe("form", {}), () => writer.delete("form")])
+  for (const write of [
+    () => writer.put("form", noise(10)),
+    () => writer.describe("form", {}),
+    () => writer.delete("form"),
+  ])
     await assert.rejects(write, { kind: "input" });
   await writer.choose(null);
   await Promise.all([writer.put("form", noise(10)), writer.choose("A")]);
