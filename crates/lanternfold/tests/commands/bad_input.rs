@@ -9,9 +9,10 @@ fn a_document_over_the_limit_is_named_with_its_size_and_the_rest_of_its_folder_u
     let user = User::with_library(0);
     user.write("folder/a", "first");
     std::fs::File::create(user.path("folder/huge")).unwrap().set_len(1024 * SLOT_BYTES as u64 + 1).unwrap();
-    user.write("folder/tab\there", "a name that cannot be");
+    user.write(&format!("folder/{}", vec!["x".repeat(250); 5].join("/")), "a name that cannot be");
     user.write("folder/z", "last");
-    user.run(&["put", "folder"]).fails(2, &["huge", "268435457", "268435456", "control", "Stored 2", "2 of 4 failed"]);
+    user.run(&["put", "folder"])
+        .fails(2, &["huge", "268435457", "268435456", "limit is 1024", "Stored 2", "2 of 4 failed"]);
     assert_eq!(user.run(&["ls"]).lines(), ["a", "z"]);
 
     user.run(&["put", "folder/huge", "--name", "a"]).fails(2, &["268435457", "268435456"]);
