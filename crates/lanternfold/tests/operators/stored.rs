@@ -229,3 +229,15 @@ fn known_bug_1062_a_restore_keeps_the_revocations_if_the_provider_has_moved() {
     let new = roster_in(&mut shell, "again");
     assert!(new.revoked.contains(&new.web.sign_in.unwrap().person("eve")), "she can sign in");
 }
+
+#[test]
+fn a_device_that_synced_with_that_program_leaves_the_corrections_since_then() {
+    let (_turn, mut shell) = running();
+    shell.run(
+        "echo Fixed. >fix; for n in 1 2; do as clerk put fix --name orders/order-$n.txt --everybody; done
+        rm orders/order-{2,3}.txt; echo Amended. >orders/order-4.txt",
+    );
+    let sync = "--profile clerk.toml --state devices/clerk sync orders --prefix orders/ --everybody --delete";
+    shell.refuses(sync, 4, "1 replaced, 1 deleted, 136 unchanged");
+    shell.run("for n in 1 2; do as ada get orders/order-$n.txt | cmp - fix; done");
+}
