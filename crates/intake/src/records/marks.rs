@@ -29,7 +29,9 @@ pub fn around_values(heading: &Heading, rows: &[u8]) -> Option<&'static str> {
     let lines = Vec::from_iter(lines.take(WEIGHED_LINES).map(cells));
     // From a double quote on, a line may lie within a value.
     let plain = lines.iter().take_while(|cells| !cells.iter().any(|cell| cell.starts_with('"'))).count();
-    let fits = |at: usize| lines.get(at).is_none_or(|cells| heading.fits(cells.len()));
+    let is_a_row =
+        |cells: &Vec<String>| heading.fits(cells.len()) && cells[heading.columns.len()..].concat().is_empty();
+    let fits = |at: usize| lines.get(at).is_none_or(is_a_row);
 
     let found = MARKS.into_iter().find(|&(_, open, close)| {
         let encloses = |cell: &str| cell.strip_prefix(open).is_some_and(|rest| rest.ends_with(close));
