@@ -231,8 +231,8 @@ fn known_bug_1062_a_restore_keeps_the_revocations_if_the_provider_has_moved() {
 }
 
 #[test]
-fn a_device_that_synced_with_that_program_leaves_the_corrections_since_then() {
-    let (_turn, mut shell) = running();
+fn a_device_that_synced_with_ff512f66_leaves_the_corrections_since_then() {
+    let (_turn, mut shell) = running(&OF_FF512F66);
     shell.run(
         "echo Fixed. >fix; for n in 1 2; do as clerk put fix --name orders/order-$n.txt --everybody; done
         rm orders/order-{2,3}.txt; echo Amended. >orders/order-4.txt",
