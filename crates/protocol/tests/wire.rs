@@ -63,7 +63,10 @@ fn requests_keep_their_bytes() {
         ),
         (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00*3"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),
-        (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "13 dd*16 01 03 616263 01"),
+        (
+            Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true, look_up: vec!["d".into()] }.into(),
+            "13 dd*16 01 03 616263 01 01 01 64",
+        ),
         (GetCatchUp { after: 9, part: 2 }.into(), "15 09 02"),
         (Settle(300).into(), "14 ac02"),
         (GetProof { snapshot: 300, is_settled: false, with_manifests: true }.into(), "1a ac02 00 01"),

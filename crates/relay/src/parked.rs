@@ -20,6 +20,8 @@ pub struct Parked(Mutex<BTreeMap<(AccountId, ParkingId), Set>>);
 
 struct Set {
     sealed: Vec<Bytes>,
+    /// The queries of the look-up that comes first, if there is one. `None` once they have been asked for.
+    look_up: Option<Vec<Bytes>>,
     /// Only a set for ranges is kept after it has been aimed.
     aim: Bytes,
     /// How many ranges it has then served.
@@ -29,14 +31,16 @@ struct Set {
 }
 
 impl Parked {
-    pub fn keep(&self, account: &Arc<Account>, id: ParkingId, sealed: &[Bytes], aim: &[u8]) -> Result<(), Refusal> {
-        let memory = account.keep(sealed.iter().map(Bytes::len).sum::<usize>() + aim.len() + OVERHEAD_BYTES)?;
+    /// Keeps the queries of a retrieval, and any of its look-up.
+    pub fn keep(&self, account: &Arc<Account>, id: ParkingId, both: [&[Bytes]; 2], aim: &[u8]) -> Result<(), Refusal> {
+        let bytes: usize = both.into_iter().flatten().map(Bytes::len).sum();
+        let memory = vec![account.keep(bytes + aim.len() + OVERHEAD_BYTES)?];
         // Copies, since a part of a request keeps the whole of its buffer alive.
-        let sealed = sealed.iter().map(|query| Bytes::copy_from_slice(query)).collect();
-        let aim = Bytes::copy_from_slice(aim);
+        let [sealed, look_up] = both.map(|set| set.iter().map(|query| Bytes::copy_from_slice(query)).collect());
+        let (look_up, aim) = (Some(look_up), Bytes::copy_from_slice(aim));
         self.0
             .lock()
-            .insert((account.id(), id), Set { sealed, aim, uses: 1, wanted_at: Instant::now(), memory: vec![memory] });
+            .insert((account.id(), id), Set { sealed, look_up, aim, uses: 1, wanted_at: Instant::now(), memory });
         Ok(())
     }
 
@@ -50,6 +54,7 @@ impl Parked {
         let (mut sets, now) = (self.0.lock(), Instant::now());
         let empty = || Set {
             sealed: vec![Bytes::new(); shares],
+            look_up: Some(Vec::new()),
             aim: Bytes::new(),
             uses: 0,
             wanted_at: now,
@@ -62,9 +67,17 @@ impl Parked {
         Ok(())
     }
 
-    /// Keeps a set for longer. Returns whether it is here.
+    /// Keeps a set for longer. Returns whether all of it is here: a copy of its reader must not aim any part again.
     pub fn renew(&self, account: &Account, id: ParkingId) -> bool {
-        self.0.lock().get_mut(&(account.id(), id)).map(|set| set.wanted_at = Instant::now()).is_some()
+        let mut sets = self.0.lock();
+        let whole = sets.get_mut(&(account.id(), id)).filter(|set| set.look_up.is_some());
+        whole.map(|set| set.wanted_at = Instant::now()).is_some()
+    }
+
+    /// The rest of the set stays for the retrieval that follows.
+    pub fn take_look_up(&self, account: &Account, id: ParkingId) -> Result<Vec<Bytes>, Refusal> {
+        let look_up = self.0.lock().get_mut(&(account.id(), id)).and_then(|set| set.look_up.take());
+        look_up.filter(|sealed| !sealed.is_empty()).ok_or(Refusal::Missing)
     }
 
     pub fn take(&self, account: &Account, id: ParkingId) -> Result<Vec<Bytes>, Refusal> {

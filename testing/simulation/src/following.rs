@@ -352,8 +352,9 @@ fn a_relay_keeps_a_bounded_number_of_sets_for_a_reader_and_for_nobody_else_and_n
         let relay = || Peer::new(library.machine("relay-0").node(), library.network_at_rate(Role::Reader, 8).1);
         let (greedy, other) = (relay(), relay());
         let sealed = vec![Bytes::from(vec![1; 5000]); library.shape.scheme.servers];
-        let park =
-            async |relay: &Peer, id| relay.call(Prepare { id: [id; 16], sealed: sealed.clone(), warm_up: false }).await;
+        let park = async |relay: &Peer, id| {
+            relay.call(Prepare { id: [id; 16], sealed: sealed.clone(), warm_up: false, look_up: Vec::new() }).await
+        };
         let has =
             async |relay: &Peer, id| relay.call(GetNews { after: 1, parked: Some([id; 16]) }).await.unwrap().is_parked;
         let mut kept = 0;

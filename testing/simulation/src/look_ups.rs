@@ -1,10 +1,11 @@
 //! In a large library a reader holds no names. It looks each one up, and what it then sends depends on nothing that it found.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use lanternfold_client::{Client, Error, Name, Options};
 use lanternfold_protocol::catalog::Manifest;
@@ -12,6 +13,7 @@ use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::{LookUp, Span};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -30,13 +32,18 @@ struct Watched {
     client: Client,
     sent: Arc<Mutex<Vec<(Instant, Span, usize)>>>,
     spoils_look_ups: Arc<AtomicBool>,
+    /// Each `Prepare` and `Retrieve`.
+    queries: Arc<Mutex<Vec<Request>>>,
 }
 
 impl Watched {
     async fn open(load: &Load) -> Self {
         let (sent, spoils_look_ups) = <(Arc<Mutex<Vec<_>>>, Arc<AtomicBool>)>::default();
         let (notes, spoils) = (sent.clone(), spoils_look_ups.clone());
+        let queries = Arc::<Mutex<Vec<_>>>::default();
+        let calls = queries.clone();
         let client = tapped_with(load, Options::default(), move |_, request, reply| {
+            calls.lock().extend(matches!(request, Request::Prepare(_) | Request::Retrieve(_)).then(|| request.clone()));
             let Request::Retrieve(Retrieve { span, aim, .. }) = request else { return reply };
             notes.lock().push((Instant::now(), span, aim.len()));
             let damage = u8::from(matches!(span, Span::Directory(_)) && spoils.load(Relaxed));
@@ -50,7 +57,22 @@ impl Watched {
             .boxed()
         });
         client.refresh().await.unwrap();
-        Self { client, sent, spoils_look_ups }
+        Self { client, sent, spoils_look_ups, queries }
+    }
+
+    /// The call's sets of queries, each with whether the relay had it already.
+    async fn parked<T>(&self, call: impl Future<Output = T>) -> (T, Vec<(Span, bool)>) {
+        let (outcome, sent, _) = self.watch(call).await;
+        let sets = Vec::from_iter(self.queries.lock().iter().filter_map(|request| match request {
+            Request::Retrieve(Retrieve { span, queries, .. }) => Some((*span, matches!(queries, Queries::Parked(_)))),
+            _ => None,
+        }));
+        (outcome, sets[sets.len() - sent.len()..].to_vec())
+    }
+
+    fn prepared(&self) -> Vec<Prepare> {
+        let prepare = |request: &Request| if let Request::Prepare(it) = request { Some(it.clone()) } else { None };
+        self.queries.lock().iter().filter_map(prepare).collect()
     }
 
     /// Also returns when each set left, with its span and its size, and last when the call returned.
@@ -98,6 +120,81 @@ fn a_retrieval_sends_the_same_whether_its_name_was_found_missing_or_forged() {
             assert!(matches!(forged, Err(Error::Verification(_))), "{forged:?}");
             assert_eq!(shapes(&again), shapes(&sent));
         }
+    });
+}
+
+const BOTH_AHEAD: [(Span, bool); 2] = [(LOOK_UP, true), (Span::Documents, true)];
+
+#[test]
+fn a_look_ups_queries_go_ahead_and_are_replaced_alike_whatever_it_found() {
+    holds(large_from(0), async |load| {
+        let reader = Watched::open(load).await;
+        let reads =
+            [(load.name(0), false), (name(0), false), (load.name(0), true), (name(0), true), (load.name(1), false)];
+        for (done, (name, is_spoiled)) in reads.into_iter().enumerate() {
+            reader.spoils_look_ups.store(is_spoiled, Relaxed);
+            let (outcome, sets) = reader.parked(reader.client.get(&name)).await;
+            assert_eq!((outcome.is_err(), &sets[..], reader.prepared().len()), (is_spoiled, &BOTH_AHEAD[..], done + 1));
+        }
+        let sets = BTreeSet::from_iter(reader.prepared().into_iter().map(|prepare| prepare.look_up));
+        assert_eq!(sets.len(), 5, "none serves twice");
+    });
+}
+
+#[test]
+fn a_look_ups_queries_are_prepared_anew_when_the_directory_outgrows_them() {
+    holds(large_from(201), async |load| {
+        let (reader, writer) = (Watched::open(load).await, load.person(Role::Writer).client);
+        assert_eq!(reader.parked(reader.client.get(&load.name(0))).await.1, [(Span::Documents, true)]);
+        assert!(reader.prepared()[0].look_up.is_empty());
+        let mut lengths = BTreeSet::new();
+        for numbers in [0..2, 2..600] {
+            sleep(2 * SECOND).await;
+            put_many(&writer, numbers, 1).await;
+            let (found, sets) = reader.parked(reader.client.get(&name(1))).await;
+            assert_eq!((found.unwrap().bytes, &sets[..]), (Some(vec![1; 20]), &BOTH_AHEAD[..]));
+            lengths.insert(reader.prepared().last().unwrap().look_up[0].len());
+        }
+        assert_eq!(lengths.len(), 2);
+    });
+}
+
+#[test]
+fn a_relay_that_has_lost_a_look_ups_queries_is_sent_the_same_with_the_same_aim() {
+    holds(large_from(0), async |load| {
+        let sent = Arc::new(Mutex::new(Vec::new()));
+        let notes = sent.clone();
+        let client = tapped_with(load, Options::default(), move |_, request, reply| {
+            let Request::Retrieve(Retrieve { span: LOOK_UP, queries, aim, .. }) = request else { return reply };
+            notes.lock().push(aim);
+            if matches!(queries, Queries::Parked(_)) { ready(Err(Refusal::Missing)).boxed() } else { reply }
+        });
+        client.refresh().await.unwrap();
+        sleep(2 * SECOND).await;
+        let found = client.get(&load.name(0)).await.unwrap();
+        assert!(found.bytes.is_some() && found.course.sent_ahead);
+        assert!(matches!(&sent.lock()[..], [first, second] if first == second));
+    });
+}
+
+/// A copy of a reader learns from this that the other has aimed them.
+#[test]
+fn a_relay_gives_a_look_ups_queries_out_once_and_then_says_that_it_lacks_the_set() {
+    holds(large_from(0), async |load| {
+        let library = &load.library;
+        let relay = Peer::new(library.machine("relay-0").node(), library.network_at_rate(Role::Reader, 8).1);
+        let (id, sealed) = ([1; 16], vec![bytes::Bytes::from(vec![1; 200]); library.shape.scheme.servers]);
+        relay.call(Prepare { id, sealed: sealed.clone(), warm_up: false, look_up: sealed }).await.unwrap();
+        let news = async || relay.call(GetNews { after: 1, parked: Some(id) }).await.unwrap();
+        let News { head, is_parked, .. } = news().await;
+        let lacks = async |span| {
+            let (queries, aim, axes) = (Queries::Parked(id), Default::default(), Default::default());
+            let outcome = relay.call(Retrieve { head, queries, aim, span, axes, time_left_ms: 4000 }).await;
+            outcome.err() == Some(Refusal::Missing)
+        };
+        assert!(is_parked && !lacks(LOOK_UP).await);
+        assert!(!news().await.is_parked && lacks(LOOK_UP).await);
+        assert!(!lacks(Span::Documents).await && lacks(Span::Documents).await);
     });
 }
 
@@ -209,7 +306,7 @@ fn a_trickle_of_writes_has_only_as_many_commits_as_there_is_news() {
             sleep(SECOND / 10 * number).await;
             writer.put(name(number as usize), "Noted.").await.map(|receipt| receipt.snapshot)
         };
-        let snapshots = std::collections::BTreeSet::from_iter(try_join_all((0..50).map(put)).await.unwrap());
+        let snapshots = BTreeSet::from_iter(try_join_all((0..50).map(put)).await.unwrap());
         assert!((8..=12).contains(&snapshots.len()), "{snapshots:?}");
     });
 }

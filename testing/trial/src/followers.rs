@@ -175,7 +175,7 @@ impl Follower {
         self.snapshot = self.snapshot.max(news.head.number());
         if !news.is_parked {
             let id = rand::random();
-            relay.call(Prepare { id, sealed: self.sealed.to_vec(), warm_up: is_new }).await?;
+            relay.call(Prepare { id, sealed: self.sealed.to_vec(), warm_up: is_new, look_up: Vec::new() }).await?;
             self.parked = Some(id);
         }
         Ok(())

@@ -17,6 +17,7 @@ use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_
 use lanternfold_protocol::catalog::MAX_EXPANSION;
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::KEY_PERIOD;
 use lanternfold_protocol::trust::{OpeningKey, Role, Roster, SealingKey, Signed, SigningKey};
 use lanternfold_scheme::{Scheme, Settings};
@@ -317,7 +318,7 @@ impl Stage {
                     Some((&ask.sealed, &ask.aim, ask.span, ask.axes))
                 }
                 Request::Retrieve(Retrieve { queries, aim, span, axes, .. }) => {
-                    Some((sealed_of(queries, share, events)?, aim, *span, *axes))
+                    Some((sealed_of(queries, *span, share, events)?, aim, *span, *axes))
                 }
                 _ => None,
             });
@@ -375,13 +376,15 @@ impl Stage {
 }
 
 /// One share's query of a retrieval, which may have come ahead of it.
-fn sealed_of<'a>(queries: &'a Queries, share: usize, events: &'a [Event]) -> Option<&'a Bytes> {
+fn sealed_of<'a>(queries: &'a Queries, span: Span, share: usize, events: &'a [Event]) -> Option<&'a Bytes> {
     match queries {
         Queries::Enclosed(sealed) | Queries::ToKeep(_, sealed) => sealed.get(share),
         // They came with an earlier range.
         Queries::Kept(_) => None,
         Queries::Parked(id) => events.iter().find_map(|event| match event.request()? {
-            Request::Prepare(prepare) if prepare.id == *id => prepare.sealed.get(share),
+            Request::Prepare(prepare) if prepare.id == *id => {
+                if matches!(span, Span::Directory(_)) { &prepare.look_up } else { &prepare.sealed }.get(share)
+            }
             Request::Park(part) if part.id == *id => part.sealed.get(share.checked_sub(part.first.into())?),
             _ => None,
         }),

@@ -104,7 +104,10 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
         (Park { id: [0; 16], first: 0, sealed: Vec::new() }.into(), &[Reader, Writer, Admin]),
-        (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),
+        (
+            Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false, look_up: Vec::new() }.into(),
+            &[Reader, Writer, Admin],
+        ),
     ]
 }
 

@@ -32,6 +32,7 @@ fn neither_a_look_up_nor_a_stale_hint_tells_two_targets_apart() {
         silent(&[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound, StaleAndFreshHint], &[Healthy]);
         silent(&[HintsOfMissingAndPresent], &[Healthy]);
         silent(&[PresentAndMissing, FourForShortAndLong], &[SixDown]);
+        silent(&[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound], &[OpenReader]);
         silent(&[FirstAndLastBucket], &[RelayAimsAtBucketFiller]);
     });
 }
