@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use lanternfold_net::gather::history::Update;
-use lanternfold_protocol::catalog::{CodedDirectory, Directory, Fork, Index, Part, PublicCatalog, Summary};
+use lanternfold_protocol::catalog::{
+    BucketQueries, CodedDirectory, Directory, Fork, Index, Part, PublicCatalog, Summary,
+};
 use lanternfold_protocol::messages::Ask;
 use lanternfold_protocol::timing::QUEUE_WAIT;
 use lanternfold_protocol::{Refusal, offload};
@@ -64,9 +66,10 @@ impl Server {
         let place = timeout(QUEUE_WAIT, self.look_ups.clone().acquire_owned()).await.map_err(|_| Refusal::Busy)?;
         let answer = move || {
             let _place = place;
-            let answers = queries.iter().map(|query| Ok(directory.answer(&scheme, &scheme.expand(query, stripes)?)));
-            let answers = answers.collect::<Result<Vec<_>, _>>()?;
-            Ok(span.scheme(&scheme).side_by_side(&scheme.for_buckets(1), &answers, Vec::new()))
+            let coefficients = queries.iter().map(|query| scheme.expand(query, stripes)).collect::<Result<_, _>>()?;
+            let job = Arc::new(BucketQueries::new(&scheme, directory, coefficients));
+            (0..scheme.lanes).for_each(|lane| _ = BucketQueries::scan(&scheme, lane, std::slice::from_ref(&job)));
+            Ok(Arc::into_inner(job).expect("it was not shared").into_totals())
         };
         offload(answer).await.map_err(invalid)
     }

@@ -8,6 +8,7 @@
 mod bucket;
 mod coded;
 mod guide;
+mod pass;
 mod updates;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::bucket::{Bucket, Fact};
 pub use self::coded::CodedDirectory;
 pub use self::guide::{DirectoryChanges, Guide, Whereabouts};
+pub use self::pass::BucketQueries;
 use self::updates::Update;
 pub use self::updates::{Tally, Updates};
 use crate::catalog::wide::RowChanges;

@@ -48,7 +48,9 @@ pub use certificate::{Certificate, Vote};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use date::{Date, DateError, DateHabits};
 pub use details::{Details, DetailsError, EarlierDetails, Fields, Heading};
-pub use directory::{CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Tally, Updates, Whereabouts};
+pub use directory::{
+    BucketQueries, CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Tally, Updates, Whereabouts,
+};
 pub use filling::{Bulk, Filling};
 pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};

@@ -1,3 +1,4 @@
+use lanternfold_field::mul;
 use lanternfold_scheme::{OfWidth, Settings};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -29,18 +30,20 @@ fn commit(directory: &mut Directory, moves: impl Iterator<Item = (u64, Option<u3
     commit
 }
 
-fn coded(directory: &Directory) -> Vec<CodedDirectory> {
-    (0..scheme().servers).map(|share| CodedDirectory::new(directory, share, None)).collect()
+fn coded(directory: &Directory) -> Vec<Arc<CodedDirectory>> {
+    (0..scheme().servers).map(|share| CodedDirectory::new(directory, share, None).into()).collect()
 }
 
 /// By a private retrieval from all the shares.
-fn fetch(shares: &[CodedDirectory], bucket: Slot) -> Vec<u8> {
+fn fetch(shares: &[Arc<CodedDirectory>], bucket: Slot) -> Vec<u8> {
     let (scheme, narrow, stripes) = (scheme(), scheme().for_buckets(1), shares[0].stripes());
     let (queries, pads) = scheme.prepare(stripes, &mut fresh::generator());
     let aim = scheme.aim(pads, bucket);
-    let sum = |(share, coded): (usize, &CodedDirectory)| {
+    let sum = |(share, coded): (usize, &Arc<CodedDirectory>)| {
         let query = scheme.finish(share, &queries[share], &aim, stripes).unwrap();
-        let totals = coded.answer(&scheme, &scheme.expand(&query, stripes).unwrap());
+        let alone = [BucketQueries::new(&scheme, coded.clone(), vec![scheme.expand(&query, stripes).unwrap()]).into()];
+        (0..scheme.lanes).for_each(|lane| _ = BucketQueries::scan(&scheme, lane, &alone));
+        let [totals] = alone.map(|queries| Arc::into_inner(queries).unwrap().into_totals());
         let lanes = totals.chunks(narrow.answer_bytes()).map(<[u8]>::to_vec);
         lanes.reduce(|sum, lane| sum.iter().zip(lane).map(|(a, b)| a ^ b).collect()).unwrap()
     };
@@ -63,7 +66,7 @@ fn look_ups_follow_a_model_through_splits_moves_and_deletions() {
         guide.apply(&commit(&mut directory, changes.iter().map(|&(name, to)| (key(name).short(), to))));
         model.extend(changes);
         for (share, coded) in shares.iter_mut().enumerate() {
-            *coded = CodedDirectory::new(&directory, share, Some((&before, coded)));
+            *coded = CodedDirectory::new(&directory, share, Some((&before, coded))).into();
         }
         for name in (0..20).map(|_| rng.random_range(0..4000)) {
             let (bucket, expected) = (guide.bucket_of(&key(name)), model.get(&name).copied().flatten());
@@ -76,6 +79,89 @@ fn look_ups_follow_a_model_through_splits_moves_and_deletions() {
     assert_eq!(directory.names as usize, model.values().flatten().count());
     assert!(guide.is_large() && guide.stripes(&scheme) > 2);
     assert_eq!(encode(&Directory::parse(&[directory.to_bytes().into()]).unwrap().guide()), encode(&guide));
+}
+
+/// The lanes of each stripe's piece with its proof laid out in full, coded from the plain directory.
+fn laid_out(directory: &Directory, share: usize) -> Vec<Vec<Vec<u8>>> {
+    let (scheme, tree) = (&directory.sizing.scheme, directory.tree());
+    let piece = |(number, stripe): (usize, &Arc<Buckets>)| {
+        let mut coded = vec![0; scheme.bucket_bytes()];
+        (0..).zip(&stripe.seats).for_each(|(seat, bucket)| scheme.add_seat(share, seat, bucket.bytes(), &mut coded));
+        let sibling = |height: usize| tree[height].get((number >> height) ^ 1).copied().unwrap_or_default();
+        let hashes = stripe.leaves(scheme).into_iter().chain((0..Scheme::DIRECTORY_HEIGHT).map(sibling));
+        let mut proof = Vec::from_iter(hashes.flat_map(|hash| hash.0));
+        proof.resize(scheme.bucket_proof_bytes(), 0);
+        let lanes = coded.chunks(coded.len() / scheme.lanes).zip(proof.chunks(proof.len() / scheme.lanes));
+        lanes.map(|(bucket, proof)| [bucket, proof].concat()).collect()
+    };
+    directory.stripes.iter().enumerate().map(piece).collect()
+}
+
+/// What [`BucketQueries::into_totals`] should give, one byte at a time.
+fn plain_product(pieces: &[Vec<Vec<u8>>], queries: &[Vec<Vec<u8>>]) -> Vec<u8> {
+    let total = |lane: usize, coefficients: &[u8], column: usize| {
+        pieces
+            .iter()
+            .zip(coefficients)
+            .fold(0, |sum, (piece, &coefficient)| sum ^ mul(coefficient, piece[lane][column]))
+    };
+    let mut totals = Vec::new();
+    for (lane, columns) in pieces[0].iter().map(Vec::len).enumerate() {
+        queries.iter().for_each(|query| totals.extend((0..columns).map(|column| total(lane, &query[lane], column))));
+    }
+    totals
+}
+
+#[test]
+fn batches_give_the_plain_product_whatever_their_snapshots_and_whoever_joins_or_leaves() {
+    let few = Settings { servers: 12, seats: 5, colluders: 1, silent: 2, lanes: 3, ..*scheme() };
+    for (seed, scheme) in [(1, scheme()), (2, few.try_into().unwrap())] {
+        let (mut rng, slots) = (StdRng::seed_from_u64(seed), (0..4000).map(|name| (key(name).short(), Slot(name))));
+        let mut directory = Directory::founding(Sizing { scheme, large_from: 0 }, slots, std::iter::empty());
+        let mut snapshots = vec![(Arc::new(CodedDirectory::new(&directory, 3, None)), laid_out(&directory, 3))];
+        let (mut under_way, mut checked, mut left) = (Vec::<(Arc<BucketQueries>, Vec<u8>, usize)>::new(), 0, 0);
+        for step in 0..240 {
+            if step % 8 == 0 {
+                let (before, names) = (directory.clone(), if step % 48 == 0 { 2500 } else { 2 });
+                commit(&mut directory, (0..names).map(|_| (key(rng.random()).short(), Some(7))));
+                let coded = CodedDirectory::new(&directory, 3, Some((&before, &snapshots.last().unwrap().0)));
+                snapshots.push((coded.into(), laid_out(&directory, 3)));
+            }
+            for _ in 0..rng.random_range(0..3) {
+                let (coded, pieces) = &snapshots[rng.random_range(snapshots.len().saturating_sub(3)..snapshots.len())];
+                let (count, stripes) =
+                    (if rng.random_bool(0.1) { 24 } else { 2 }, pieces.len() + rng.random_range(0..3));
+                let mut lane = |_| Vec::from_iter((0..stripes).map(|_| rng.random::<u8>()));
+                let queries = Vec::from_iter((0..count).map(|_| Vec::from_iter((0..scheme.lanes).map(&mut lane))));
+                let expected = plain_product(pieces, &queries);
+                under_way.push((BucketQueries::new(&scheme, coded.clone(), queries).into(), expected, step));
+            }
+            left += under_way.extract_if(.., |_| rng.random_bool(0.04)).count();
+            let batch = Vec::from_iter(under_way.iter().map(|(queries, ..)| queries.clone()));
+            BucketQueries::scan(&scheme, step % scheme.lanes, &batch);
+            drop(batch);
+            for (queries, expected, _) in under_way.extract_if(.., |(.., joined)| step + 1 == *joined + scheme.lanes) {
+                assert!(Arc::into_inner(queries).unwrap().into_totals() == expected, "seed {seed}, step {step}");
+                checked += 1;
+            }
+        }
+        assert!(checked > 100 && left > 10 && directory.stripes.len() > 2 * snapshots[0].1.len());
+    }
+}
+
+#[test]
+fn a_batch_reads_once_what_its_snapshots_have_in_common() {
+    let (scheme, mut directory) = (scheme(), founded(40_000, 0));
+    let (before, old) = (directory.clone(), Arc::new(CodedDirectory::new(&directory, 0, None)));
+    commit(&mut directory, [(key(1).short(), Some(9))].into_iter());
+    let new = Arc::new(CodedDirectory::new(&directory, 0, Some((&before, &old))));
+    let read = |directories: &[&Arc<CodedDirectory>]| {
+        let query = || vec![vec![vec![1; old.stripes()]; scheme.lanes]];
+        let batch = directories.iter().map(|&directory| BucketQueries::new(&scheme, directory.clone(), query()).into());
+        BucketQueries::scan(&scheme, 0, &Vec::from_iter(batch))
+    };
+    // The piece that changed, and the one that was coded anew in its turn.
+    assert_eq!(read(&[&old, &new, &old, &new]), read(&[&old]) / old.stripes() * (old.stripes() + 2));
 }
 
 #[test]
