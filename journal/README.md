@@ -39,6 +39,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [query-shape](decisions/query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
 | [wide-rows](decisions/wide-rows.md) | How is a document of 256 MiB fetched with one set of queries, while plain reads skip it? |
 | [look-ups](decisions/look-ups.md) | How does a device find a name among ten million, without holding any? |
+| [batched-look-ups](decisions/batched-look-ups.md) | Why did a look-up take three times its two round trips, and what does it cost a server? |
 | [search-without-a-listing](decisions/search-without-a-listing.md) | How is such a library searched, and why does its ranking miss the aim? |
 | [details-of-that-version](decisions/details-of-that-version.md) | How does a large library keep a replaced document from showing its old title? |
 | [sealed-documents](decisions/sealed-documents.md) | What is sealed, by whom, and what could servers still have guessed? |

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p lanternfold-server --example look_ups -- NAMES THREADS SECONDS RATE...`
 //!
-//! Each rate runs on idle threads, and then on threads that another region keeps busy. The processor time is that of the
+//! Each rate runs on idle threads, and then on threads that another region keeps busy. `us each` is the time of the
 //! scanner's threads. Every answer is compared with what the same look-up gives by itself.
 
 use std::sync::Arc;
