@@ -312,7 +312,6 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2233 | [A folder that was away for one run stopped every later sync](bugs/bug-2233-a-folder-that-was-away-once-stopped-every-sync.md) | Partly fixed |
 | 2241 | [Repeated look-ups swamped a slow name server](bugs/bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Partly fixed |
 | 2250 | [A declared loss revives a purged document](bugs/bug-2250-a-declared-loss-revives-a-purged-document.md) | Partly fixed |
-| 2251 | [`sync --delete` leaves a long PDF without its text](bugs/bug-2251-sync-leaves-a-long-pdf-without-its-text.md) | Open |
 | 2252 | [A `give-up` puts off other versions' expiry](bugs/bug-2252-a-give-up-puts-off-other-versions-expiry.md) | Open |
 | 2253 | [A long read that begins again leaves its relay](bugs/bug-2253-a-long-read-that-begins-again-leaves-its-relay.md) | Open |
 
@@ -874,6 +873,7 @@ and [the old changelog](changes-until-4d0bcc67.md) has the fixes as a user saw t
 | 2230 | [A sync that was written as the guide says was refused](bugs/bug-2230-a-documented-exclude-was-refused.md) | Fixed |
 | 2231 | [`put backup/*` published an export's `older/`](bugs/bug-2231-a-shells-star-published-older.md) | Fixed |
 | 2232 | [An `--exclude` that lapsed deleted the documents that it had spared](bugs/bug-2232-a-lapsed-exclude-deleted-what-it-spared.md) | Fixed |
+| 2251 | [`sync --delete` leaves a long PDF without its text](bugs/bug-2251-sync-leaves-a-long-pdf-without-its-text.md) | Fixed |
 | 2254 | [A read failed verification while servers dropped a head](bugs/bug-2254-a-dropped-head-passed-for-a-forgery.md) | Fixed |
 | 2255 | [A library founded from an export let purged bytes back in](bugs/bug-2255-an-export-forgot-purged-bytes.md) | Fixed |
 

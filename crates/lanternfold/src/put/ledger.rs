@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use lanternfold_client::vetting::Caution;
 use lanternfold_client::{Client, Details, EarlierDetails, Listed, Listing, Name, Wanted};
 use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::trust::Digest;
@@ -40,6 +41,8 @@ struct Known {
     content: Content,
     /// Of the file that had it.
     stamp: Option<Digest>,
+    /// Whether it is long, and another document has had the name of its text. It is sent again once that name is free.
+    awaits_text: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -90,8 +93,9 @@ impl Ledger {
         let endorsed = client.members().roster.endorsement.map_or(0, |it| it.since);
         let mut ledger =
             Self { journal, by_serial: HashMap::new(), receipts: HashMap::new(), endorsed, has_news: false };
-        let earlier =
-            |(serial, (hash, stamp))| Note::Known(serial, Known { content: Content::NameAndBytes(hash), stamp });
+        let earlier = |(serial, (hash, stamp))| {
+            Note::Known(serial, Known { content: Content::NameAndBytes(hash), stamp, awaits_text: false })
+        };
         let is_new = notes.is_none();
         for note in if let Some(notes) = notes {
             notes
@@ -132,7 +136,15 @@ impl Ledger {
         // Only a writer may ask, and a reader's run is a dry one.
         let names = uploads.iter().filter(|it| it.is_same && client.can_write()).map(|it| it.name.clone()).collect();
         let unheld = online(client.not_held(names, listing.snapshot()))??;
-        Ok(uploads.extract_if(.., |it| it.is_same && !unheld.contains(&it.name)).map(|it| it.name).collect())
+        let is_done =
+            |it: &mut Upload| it.is_same && !unheld.contains(&it.name) && !self.may_get_its_text(&it.name, listing);
+        Ok(uploads.extract_if(.., is_done).map(|it| it.name).collect())
+    }
+
+    fn may_get_its_text(&self, name: &Name, listing: &Listing) -> bool {
+        let known = listing.get(name.as_str()).and_then(|listed| self.by_serial.get(&listed.serial));
+        known.is_some_and(|it| it.awaits_text)
+            && name.of_text().is_some_and(|text| listing.get(text.as_str()).is_none())
     }
 
     /// Notes a file that goes in chunks, if its document's stub shows that to be the same. The name that it retrieves is no
@@ -142,7 +154,10 @@ impl Ledger {
         (upload.path.is_file() && !self.knows(&listed)).then_some(())?;
         let delivery = client.steps().fetch(Wanted::new(&upload.name, Class::Plain)).await.ok()?;
         let bytes = std::fs::read(&upload.path).ok().filter(|bytes| delivery.is_stub_of(bytes))?;
-        self.by_serial.insert(listed.serial, Known { content: Content::Bytes(Digest::of(&bytes)), stamp: None });
+        self.by_serial.insert(
+            listed.serial,
+            Known { content: Content::Bytes(Digest::of(&bytes)), stamp: None, awaits_text: false },
+        );
         self.has_news = true;
         Some(())
     }
@@ -173,7 +188,7 @@ impl Ledger {
 
     /// As soon as its receipt has come.
     pub(super) fn note(&mut self, upload: &Upload, sent: &Sent, before: &Listing) {
-        let known = Known { content: Content::Bytes(sent.content), stamp: sent.look.stamp() };
+        let known = Known { content: Content::Bytes(sent.content), stamp: sent.look.stamp(), awaits_text: false };
         let last_serial = sent.last_serial.max(before.last_serial());
         let receipt = Receipt { known, snapshot: sent.snapshot, endorsed: self.endorsed, last_serial };
         self.receipts.insert(key_of(upload.name.as_str()), receipt);
@@ -190,6 +205,12 @@ impl Ledger {
             // With a later one, somebody has written over our document.
             let receipt = receipt.filter(|it| listed.serial <= it.last_serial);
             self.by_serial.extend(receipt.map(|it| (listed.serial, it.known)));
+        }
+        let is_displaced = |it: &Listed| it.parts > 1 && Caution::of_displaced_text(&it.to_name(), listing).is_some();
+        for listed in listing.iter().filter(is_displaced) {
+            if let Some(known) = self.by_serial.get_mut(&listed.serial).filter(|it| !it.awaits_text) {
+                (known.awaits_text, self.has_news) = (true, true);
+            }
         }
     }
 
