@@ -35,7 +35,8 @@ What the cores do is not in the trace. The benchmark reads that from the kernel,
 
 The thread that writes took 67 µs and 117 bytes for each line of a server, over 10,799 lines, and 122 µs and 1.6 KB for each of a relay's 300. That was the kernel's count for the thread, in `bench/caseworkers small` on a busy machine.
 At 600 reads a second a server writes 150 lines, which is a hundredth of one core. We had guessed a thousandth. It wakes and opens the file for every line, which lets an operator delete that at any moment, and batching would save too little to give that up.
-On the retrieval's own path a step is one reading of the clock, and for the other three quarters one test. The effect on the wait was not measured by itself. In a comparison the new build is the one that traces, so any cost counts against it.
+On the retrieval's own path a step is one reading of the clock, and for the other three quarters one test. We could not measure an effect on the wait: on four crowded cores, two turns each gave medians of 651 and 453 ms without it, and 477 and 798 with it.
+In a comparison the new build is the one that traces, so any cost counts against it.
 
 It is off by default all the same, since a node otherwise keeps no record of when single reads took place.
 
