@@ -28,7 +28,7 @@ The minutes are **predictions**, from playing that record through the packing wi
 
 ## What was chosen
 
-- **A job is charged 1.6 times the processor time that it was recorded to use,** and may run on as many cores as before, so its nodes have as many threads. That factor is a guess that a first run must confirm.
+- **A job is charged 1.6 times the processor time that it was recorded to use,** and may run on as many cores as before, so its nodes have as many threads. That factor is a guess. In one trial on 12 cores, which other tests and compilers also used, 74 jobs passed. They took 1.5 times as long as recorded, and 1.05 times the processor time.
 - **Tests under load, comparisons of traffic and cases that read a clock keep cores of their own.** The machine is divided between the two kinds by the work that waits.
 - **Python loads the library that the usual build makes.** The wheel compiled the client a second time.
 - **A case that misses its moment sets its scene again,** and fails if it gets no verdict in 8 tries. A verdict is never repeated. On busy cores, 13 such cases missed once in 27 tries.
