@@ -215,3 +215,18 @@ async fn packs_keep_no_piece_alive_and_a_piece_outlives_its_scan() {
     drop(scan);
     assert!(kept.resident.read() == kept.plain);
 }
+
+/// A server takes such a handle under its inventory's lock, and reads it afterwards.
+#[tokio::test]
+async fn bytes_can_be_read_after_their_piece_has_gone_and_its_slot_was_given_away() {
+    let mut shard = Shard::new(5, 0);
+    shard.grow(96, |_| WIDEST);
+    shard.commit(1);
+    let handles = Vec::from_iter(shard.view.pieces().map(|piece| (piece.resident.clone(), piece.plain.clone())));
+    shard.write(5, WIDEST);
+    shard.commit(1);
+    assert!(handles[5].0.read() == handles[5].1, "a slot that was written again");
+    shard.view.resize(0);
+    shard.commit(1);
+    assert!(handles.iter().all(|(resident, plain)| resident.read() == plain), "a pack that was dropped");
+}

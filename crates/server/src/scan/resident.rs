@@ -1,6 +1,6 @@
 //! A piece's bytes in memory, wherever the scan has put them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,6 +14,12 @@ pub struct Resident {
     length: usize,
     /// Locked while a pack is read, so that the slot is not given to another piece meanwhile.
     home: Arc<Mutex<Home>>,
+}
+
+/// Reaches the bytes for as long as any copy of their [`Resident`] lasts, which may be longer than the piece does.
+pub(crate) struct WeakResident {
+    length: usize,
+    home: Weak<Mutex<Home>>,
 }
 
 enum Home {
@@ -44,9 +50,16 @@ impl Resident {
         *self.home.lock() = Home::Packed(packs.clone(), slot);
     }
 
-    /// After this, the piece does not depend on what `slot` holds.
-    pub(crate) fn move_out_of(&self, packs: &Arc<Packs>, slot: Slot) {
-        let mut home = self.home.lock();
+    pub(crate) fn downgrade(&self) -> WeakResident {
+        WeakResident { length: self.length, home: Arc::downgrade(&self.home) }
+    }
+}
+
+impl WeakResident {
+    /// After this, nobody depends on what `slot` holds.
+    pub fn move_out_of(&self, packs: &Arc<Packs>, slot: Slot) {
+        let Some(home) = self.home.upgrade() else { return };
+        let mut home = home.lock();
         if matches!(&*home, Home::Packed(own, at) if Arc::ptr_eq(own, packs) && *at == slot) {
             *home = Home::Loose(home.read(self.length));
         }

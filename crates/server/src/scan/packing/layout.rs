@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use lanternfold_field::packed::{COLUMNS, ROWS};
 
 use super::Slot;
+use crate::scan::resident::WeakResident;
 use crate::scan::shape::Shape;
 use crate::scan::view::identity;
 use crate::scan::{Scannable, View};
@@ -30,16 +31,17 @@ struct Pack<P> {
     rows: [Option<Member<P>>; ROWS],
 }
 
-struct Member<P> {
+pub(super) struct Member<P> {
     stripe: usize,
     /// Weak, since views decide how long a piece lasts. It still keeps its identity from passing to another.
     piece: Weak<P>,
+    pub bytes: WeakResident,
     width: usize,
 }
 
 /// A bounded step towards a view.
 pub(super) struct Round<P> {
-    pub leaving: Vec<(Slot, Weak<P>)>,
+    pub leaving: Vec<(Slot, Member<P>)>,
     pub arriving: Vec<(Slot, Arc<P>)>,
     /// The numbers and widths of new packs.
     pub made: Vec<(usize, usize)>,
@@ -78,7 +80,7 @@ impl<P: Scannable> Layout<P> {
         let outdated = self.members().filter(|&(_, stripe, piece)| identity(view.get(stripe)) != piece);
         for slot in Vec::from_iter(outdated.map(|(slot, ..)| slot).take(most_packs * ROWS)) {
             let row = self.packs[slot / ROWS].as_mut().and_then(|pack| pack.rows[slot % ROWS].take());
-            round.leaving.extend(row.map(|member| (slot, member.piece)));
+            round.leaving.extend(row.map(|member| (slot, member)));
         }
         let mut loose = self.loose(view);
         self.fill_gaps(&mut loose, most_packs * ROWS, &mut round);
@@ -93,7 +95,8 @@ impl<P: Scannable> Layout<P> {
         self.members().filter(|&(_, stripe, _)| stripe < view.stripes()).for_each(|(_, it, _)| has_slot[it] = true);
         let member = |stripe: usize| {
             let piece = view.get(stripe).filter(|_| !has_slot[stripe])?;
-            Some(Member { stripe, piece: Arc::downgrade(piece), width: self.shape.width_of(piece.lanes().length())? })
+            let width = self.shape.width_of(piece.lanes().length())?;
+            Some(Member { stripe, piece: Arc::downgrade(piece), bytes: piece.lanes().downgrade(), width })
         };
         let mut loose = Vec::from_iter((0..view.stripes()).filter_map(member));
         loose.sort_by_key(|member| Reverse(member.width));
@@ -139,7 +142,7 @@ impl<P: Scannable> Layout<P> {
             let is_too_empty = |pack: &mut Pack<P>| !fills(pack.rows.iter().flatten(), pack.width, FILL_TO_KEEP);
             let Some(pack) = place.take_if(|pack| round.dropped.len() < most && is_too_empty(pack)) else { continue };
             let not_yet_there = Vec::from_iter(round.arriving.extract_if(.., |(slot, _)| *slot / ROWS == number));
-            let members = (number * ROWS..).zip(pack.rows).filter_map(|(slot, row)| Some((slot, row?.piece)));
+            let members = (number * ROWS..).zip(pack.rows).filter_map(|(slot, row)| Some((slot, row?)));
             round.leaving.extend(members.filter(|(slot, _)| not_yet_there.iter().all(|(other, _)| other != slot)));
             round.dropped.push(number);
         }

@@ -134,9 +134,7 @@ impl<P: Scannable> Packer<P> {
 
     /// The four steps. The layout is already as it will be after them.
     fn carry_out(&self, work: &mut Work<P>, slots_before: usize, round: Round<P>) {
-        for (slot, piece) in &round.leaving {
-            piece.upgrade().inspect(|piece| piece.lanes().move_out_of(&self.packs, *slot));
-        }
+        round.leaving.iter().for_each(|(slot, member)| member.bytes.move_out_of(&self.packs, *slot));
         let arriving = BTreeSet::from_iter(round.arriving.iter().map(|(slot, _)| *slot));
         let staying = work.layout.members().filter(|(slot, ..)| !arriving.contains(slot));
         let meanwhile = self.give_out(Table::new(slots_before.max(work.layout.slots()), staying));
