@@ -37,7 +37,7 @@ in it have gone, which by calculation peaks at 1.7 times the shard. So loose pie
 | Of random widths | 16,416 | 1.02 | 1.18 |
 
 **Damage.** The scrub reads each piece back out of its pack and compares it with the file, as it did with the plain copy. A flipped bit belongs to exactly one row, so it is found within the same hour.
-A slot that a piece leaves is zeroed, so nothing of a purged document stays there.
+A slot that a piece leaves is zeroed, so nothing of a purged document stays in a pack. Memory that is freed is not wiped, as before.
 
 **One scanner.** The blocks of the text's index had a second set of threads, look-ups ran on the runtime's blocking threads, and each of a worker's holdings had threads for every core. Now each is a *circle* on one set
 of threads, which share their time by fair queueing. What other circles take counts in a circle's expected turn, and so in the server's load. Long reads, repair and staging do not run there yet.
@@ -50,10 +50,12 @@ The [table of the peak](../measurements/where-the-time-goes.md) has what casewor
 
 - After a start the shard is scanned loose for 2 to 5 s, in small pages, until one thread has packed it.
 - A piece that a peer asks for, or that a patch is applied to, is read back in about 0.3 ms, where a copy took 0.02. That no longer happens under the inventory's lock.
-- A shard that lacks pieces is not packed until it is whole, since it answers nothing until then.
+- A shard that lacks pieces packs no new ones until it is whole, since it answers nothing until then. It does give up those that no snapshot has any more.
 - The processor's scan beside a graphics card stays loose, because the card reads the pieces as they are.
 
 ## Wrong guesses
 
 - We expected the hard part to be keeping old snapshots right. It was the memory during the first packing.
+- We took a piece's bytes to be unused once the piece had gone. A review made within the project found that a handle on them can last longer, and then read another piece's slot.
+- We let packs change only towards a whole view. So a server that was catching up kept all its outdated pieces beside the new ones, which could double its memory.
 - The first test on real processes saw no packing at all. Its nodes were run by the trial's own program, which keeps no log.

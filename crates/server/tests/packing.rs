@@ -230,3 +230,27 @@ async fn bytes_can_be_read_after_their_piece_has_gone_and_its_slot_was_given_awa
     shard.commit(1);
     assert!(handles.iter().all(|(resident, plain)| resident.read() == plain), "a pack that was dropped");
 }
+
+/// As in a server that has been away, and has no whole view until it has fetched what was written meanwhile.
+#[tokio::test]
+async fn packs_give_up_dropped_pieces_without_a_new_view() {
+    for threads in [0, 2] {
+        let mut shard = Shard::new(6, threads);
+        shard.grow(6 * 96, |_| WIDEST);
+        shard.commit(1);
+        shard.settle().await;
+        (0..6 * 96).filter(|stripe| stripe % 3 != 0).for_each(|stripe| shard.view.set(stripe, None));
+        shard.retained = [Arc::new(shard.view.clone())].into();
+        // The packer's thread may not have ended yet.
+        let freed = async {
+            while shard.scan.packing().bytes > shard.settle().await {
+                shard.scan.forget_dropped();
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), freed).await.expect("the packs shrink");
+        shard.settle().await;
+        assert_eq!(shard.scan.packing().pieces, 2 * 96);
+        shard.check().await;
+    }
+}

@@ -50,6 +50,8 @@ pub struct State {
     pub works_for: Option<PublicKey>,
     pub worker: Option<Arc<Worker>>,
     pub scans_wrongly: bool,
+    /// Of the view that its own scan was last told to prepare.
+    pub prepared_stripes: usize,
     pub cannot_store_rosters: bool,
     /// What a librarian is told at its start.
     pub memory_kib: Option<u64>,

@@ -42,7 +42,12 @@ impl<P: Scannable> Scan<P> for Timed<P> {
     }
 
     fn prepare(&self, view: Arc<View<P>>) {
+        self.machine.state.lock().prepared_stripes = view.stripes();
         self.scanner.prepare(view);
+    }
+
+    fn forget_dropped(&self) {
+        self.scanner.forget_dropped();
     }
 
     fn threads(&self) -> Scanner {

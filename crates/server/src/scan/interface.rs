@@ -16,6 +16,9 @@ pub trait Scan<P>: Send + Sync {
     /// Says that queries will soon name `view`, so that the scan can lay its pieces out. It does not wait for that.
     fn prepare(&self, _view: Arc<View<P>>) {}
 
+    /// Lets go of its copies of pieces that no view has any more. That is for while there is no whole view to prepare.
+    fn forget_dropped(&self) {}
+
     /// Where queries go instead of to [`Self::answer_into`], while other machines do the work. A scan says so before it has
     /// the shard [left on disk](super::Shard), and until that is back in memory.
     fn elsewhere(self: Arc<Self>) -> Option<Arc<dyn Elsewhere<P>>> {

@@ -85,6 +85,10 @@ impl<P: Scannable> Scan<P> for RegionScan<P> {
         self.circle.pass().packer.follow(view, self.scanner.threads() > 0);
     }
 
+    fn forget_dropped(&self) {
+        self.circle.pass().packer.forget_dropped(self.scanner.threads() > 0);
+    }
+
     fn expected_turn(&self) -> Duration {
         self.circle.expected_turn()
     }

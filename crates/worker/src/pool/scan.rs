@@ -34,6 +34,10 @@ impl<P: Piece> Scan<P> for Pool<P> {
         }
     }
 
+    fn forget_dropped(&self) {
+        self.own.forget_dropped();
+    }
+
     fn elsewhere(self: Arc<Self>) -> Option<Arc<dyn Elsewhere<P>>> {
         let is_in_use = self.state.lock().is_in_use;
         is_in_use.then_some(self)

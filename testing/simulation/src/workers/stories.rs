@@ -118,6 +118,18 @@ fn a_server_goes_from_no_workers_to_many_and_back_and_fails_no_read() {
 }
 
 #[test]
+fn a_server_that_takes_the_scan_back_prepares_its_shard_though_nothing_is_written() {
+    holds_once(shape(), async |load| {
+        let (server, _) = needed_server(load, 1, 1).await;
+        assert_eq!(server.state.lock().prepared_stripes, 0);
+        list(&server, &[], 0);
+        soon_settled(&server).await;
+        sleep(SECOND).await;
+        assert!(server.state.lock().prepared_stripes > 0);
+    });
+}
+
+#[test]
 fn with_none_to_spare_the_others_take_over_a_lost_workers_part() {
     holds_once(shape(), async |load| {
         let (server, workers) = needed_server(load, 3, 3).await;

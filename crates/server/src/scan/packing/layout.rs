@@ -73,6 +73,16 @@ impl<P: Scannable> Layout<P> {
         rows.filter_map(|(slot, row)| row.as_ref().map(|member| (slot, member.stripe, member.piece.as_ptr().addr())))
     }
 
+    /// The members that still exist, unless all do.
+    pub fn survivors(&self) -> Option<View<P>> {
+        let members = || self.packs.iter().flatten().flat_map(|pack| pack.rows.iter().flatten());
+        members().find(|member| member.piece.strong_count() == 0)?;
+        let mut view = View::default();
+        view.resize(members().map(|member| member.stripe + 1).max()?);
+        members().for_each(|member| view.set(member.stripe, member.piece.upgrade()));
+        Some(view)
+    }
+
     /// Decides a round and takes it as done, unless nothing is left to do.
     pub fn next_round(&mut self, view: &View<P>) -> Option<Round<P>> {
         let most_packs = (view.stripes().max(self.slots()) / ROWS / ROUNDS).max(FEW_PACKS);

@@ -112,6 +112,13 @@ impl<P: Scannable> Packer<P> {
         }
     }
 
+    /// Follows what is left of the packed pieces, unless a view is being followed already.
+    pub fn forget_dropped(self: &Arc<Self>, on_a_thread: bool) {
+        let is_idle = self.goal.lock().view.is_none();
+        let survivors = self.work.try_lock().filter(|_| is_idle).and_then(|work| work.layout.survivors());
+        survivors.into_iter().for_each(|view| self.follow(Arc::new(view), on_a_thread));
+    }
+
     fn reach_goal(&self) {
         let (mut work, mut made) = (self.work.lock(), 0);
         loop {
