@@ -78,7 +78,8 @@ one query. On Zen 3 the packed product is quicker than the old order at each of 
 and reading back are written once, as plain loops over words. Compiled for AVX-512, `write_block` went from 207 to 115 and `read_row` for every row from 356 to 126.
 Writing eight rows at a time across the block, and not tile by tile, had already halved the first.
 
-**Picks in no order.** Blocks whose picks are not a run have their coefficients gathered first, 16 bytes at a time. At a batch of 96 with
+**Picks in no order** were built and then deleted, since the server puts a query's coefficients into slot order once. They are at the tag `tried/packed-picks`.
+Blocks whose picks were not a run had their coefficients gathered first, 16 bytes at a time. At a batch of 96 with
 GFNI, gaps cost 5% and a shuffle 21%. They cost 9% and 46% while the gathered bytes were added up in memory and not in a register.
 
 **The cost elsewhere.** A large product over plain rows now packs each tile and runs the same loop, so its own cutting, picking and order are gone.
@@ -124,5 +125,5 @@ Prefetching into L2 was not kept, because on Zen 5 the prototype was slower with
 ## How it is checked
 
 `tests/packed.rs` compares every kernel with the plain product at every batch to 257, and on seeded shapes with ragged rows, narrow and wide
-blocks, skipped rows and picks in any order. It also reads back what it wrote. Four of five deliberate faults failed a test. The
-fifth took a skipped row for the start of a run, and now has a test of its own.
+blocks, and blocks in any order. It also reads back what it wrote. Four of five deliberate faults failed a test. The
+fifth was in the picking, which has since been deleted.

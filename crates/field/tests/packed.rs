@@ -1,8 +1,8 @@
 //! Packed rows with every kernel this processor can run, against the plain product.
 
 use lanternfold_field::Kernel;
-use lanternfold_field::packed::{COLUMNS, Coefficients, ROWS, SKIPPED, block_bytes};
-use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use lanternfold_field::packed::{COLUMNS, Coefficients, ROWS, block_bytes};
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
 /// A block's memory, which starts on a cache line and is full of rubbish at first.
 struct Block {
@@ -51,36 +51,26 @@ fn resized(row: &[u8], len: usize) -> Vec<u8> {
     row.iter().copied().chain(std::iter::repeat(0)).take(len).collect()
 }
 
-/// A run, a run with strangers in it, rising with gaps, or in any order; and in half of the cases some are skipped.
-fn picks(rng: &mut StdRng, rows: usize) -> Vec<u32> {
-    let (density, first) = ([1.0, 1.0, 0.9, 0.4, 0.03][rng.random_range(0..5)], rng.random_range(0..70));
-    let mut picks: Vec<u32> = (first..).filter(|_| rng.random_bool(density)).take(rows).collect();
-    let (strangers, skipped) =
-        ([0.0, 0.0, 0.02][rng.random_range(0..3)], [0.0, 0.0, 0.01, 0.7][rng.random_range(0..4)]);
-    if rng.random_bool(0.2) {
-        picks.shuffle(rng);
+/// In order with gaps, or anywhere.
+fn starts(rng: &mut StdRng, blocks: usize) -> Vec<usize> {
+    if rng.random_bool(0.5) {
+        return (0..).step_by(ROWS).filter(|_| rng.random_bool(0.7)).take(blocks).collect();
     }
-    for pick in &mut picks {
-        if rng.random_bool(skipped) {
-            *pick = SKIPPED;
-        } else if rng.random_bool(strangers) {
-            *pick = rng.random_range(0..rows as u32);
-        }
-    }
-    picks
+    (0..blocks).map(|_| rng.random_range(0..blocks * ROWS)).collect()
 }
 
-fn check(rng: &mut StdRng, widths: &[usize], picks: &[u32], outputs: usize, width: usize) {
+fn check(rng: &mut StdRng, widths: &[usize], starts: &[usize], outputs: usize, width: usize) {
     let rows: Vec<_> = widths.iter().map(|&width| ragged(rng, ROWS, width)).collect();
-    // The lists end with the last pick.
-    let reach = picks.iter().map(|pick| pick.wrapping_add(1)).max().unwrap_or(0);
-    let lists: Vec<_> = (0..outputs).map(|_| random(rng, reach as usize)).collect();
-    let coefficient = |list: &[u8], pick| if pick == SKIPPED { 0 } else { list[pick as usize] };
-    let matrix: Vec<u8> = lists.iter().flat_map(|list| picks.iter().map(|&pick| coefficient(list, pick))).collect();
+    // The lists end with the last coefficient that is used.
+    let reach = starts.iter().max().map_or(0, |start| start + ROWS);
+    let lists: Vec<_> = (0..outputs).map(|_| random(rng, reach)).collect();
+    let matrix: Vec<u8> =
+        lists.iter().flat_map(|list| starts.iter().flat_map(|&start| &list[start..][..ROWS])).copied().collect();
     // A few inputs at a time, which is too few for any step in planes.
     let mut expected = vec![vec![0; width]; outputs];
     for (first, rows) in (0..).step_by(32).zip(rows.iter().flat_map(|rows| rows.chunks(32))) {
-        let matrix: Vec<u8> = matrix.chunks(picks.len()).flat_map(|list| &list[first..][..32]).copied().collect();
+        let matrix: Vec<u8> =
+            matrix.chunks(starts.len() * ROWS).flat_map(|list| &list[first..][..32]).copied().collect();
         let inputs: Vec<&[u8]> = rows.iter().map(|row| &row[..row.len().min(width)]).collect();
         lanternfold_field::multiply_add(&matrix, &inputs, &mut slices_mut(&mut expected));
     }
@@ -88,7 +78,7 @@ fn check(rng: &mut StdRng, widths: &[usize], picks: &[u32], outputs: usize, widt
         let blocks: Vec<_> = widths.iter().zip(&rows).map(|(&width, rows)| Block::new(kernel, width, rows)).collect();
         let blocks: Vec<_> = blocks.iter().map(Block::bytes).collect();
         let mut sums = vec![vec![0x5A; width]; outputs];
-        let coefficients = Coefficients { lists: &slices(&lists), picks };
+        let coefficients = Coefficients { lists: &slices(&lists), starts };
         kernel.multiply_packed_into(&coefficients, &blocks, &mut slices_mut(&mut sums));
         assert!(sums == expected, "{kernel}: blocks of {widths:?}, {outputs} outputs of {width} bytes");
     }
@@ -133,8 +123,8 @@ fn empty_rows_are_zeros_and_a_prefix_is_a_narrower_block() {
 fn the_packed_product_is_the_plain_one_at_every_batch_size() {
     let mut rng = StdRng::seed_from_u64(3);
     for outputs in 0..=257 {
-        let picks = picks(&mut rng, 2 * ROWS);
-        check(&mut rng, &[200, 128], &picks, outputs, 200);
+        let starts = starts(&mut rng, 2);
+        check(&mut rng, &[200, 128], &starts, outputs, 200);
     }
 }
 
@@ -145,42 +135,22 @@ fn the_packed_product_is_the_plain_one_on_odd_shapes() {
         let (width, blocks) = (rng.random_range(0..700), rng.random_range(0..[4, 30][round % 2]));
         let widths: Vec<_> =
             (0..blocks).map(|_| if rng.random_bool(0.3) { rng.random_range(0..900) } else { width }).collect();
-        let (picks, outputs) = (picks(&mut rng, blocks * ROWS), rng.random_range(1..[5, 20, 70][round % 3]));
-        check(&mut rng, &widths, &picks, outputs, width);
+        let (starts, outputs) = (starts(&mut rng, blocks), rng.random_range(1..[5, 20, 70][round % 3]));
+        check(&mut rng, &widths, &starts, outputs, width);
     }
 }
 
 #[test]
 fn the_packed_product_is_the_plain_one_when_sums_outgrow_the_cache() {
     let mut rng = StdRng::seed_from_u64(5);
-    let picks: Vec<u32> = (0..14 * ROWS as u32).collect();
-    check(&mut rng, &[5632; 14], &picks, 250, 5632);
+    let starts: Vec<usize> = (0..14).map(|block| block * ROWS).collect();
+    check(&mut rng, &[5632; 14], &starts, 250, 5632);
 }
 
 #[test]
-fn lists_may_be_far_shorter_than_a_block() {
-    let mut rng = StdRng::seed_from_u64(7);
-    for length in 1..40 {
-        let picks: Vec<u32> = (0..ROWS).map(|_| rng.random_range(0..length)).collect();
-        check(&mut rng, &[128], &picks, length as usize, 128);
-    }
-}
-
-#[test]
-fn skipped_rows_need_no_coefficients() {
-    check(&mut StdRng::seed_from_u64(6), &[128; 2], &[SKIPPED; 2 * ROWS], 9, 100);
-}
-
-#[test]
-fn a_skipped_row_does_not_start_a_run() {
-    let picks: Vec<u32> = [SKIPPED].into_iter().chain(0..ROWS as u32 - 1).collect();
-    check(&mut StdRng::seed_from_u64(8), &[128], &picks, 9, 100);
-}
-
-#[test]
-#[should_panic(expected = "each output has a list with every pick")]
-fn a_pick_beyond_a_list_is_refused() {
+#[should_panic(expected = "each output has a list that reaches every block")]
+fn a_block_beyond_a_list_is_refused() {
     let block = Block::new(Kernel::chosen(), 1, &[]);
-    let coefficients = Coefficients { lists: &[&[0; 7]], picks: &[7; ROWS] };
+    let coefficients = Coefficients { lists: &[&[0; ROWS + 6]], starts: &[7] };
     lanternfold_field::packed::multiply_into(&coefficients, &[block.bytes()], &mut [&mut [0]]);
 }

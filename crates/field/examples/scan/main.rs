@@ -17,7 +17,6 @@
 //! | `plain` | The product over rows that lie piece after piece |
 //! | `packed` | The product over packed rows |
 //! | `cached` | The same, reading one block again and again |
-//! | `gaps`, `shuffled` | As `packed`, when the picks rise with gaps or are in no order |
 //! | `pack`, `unpack`, `rows` | `write_block`, `read_block`, and `read_row` for every row |
 //!
 //! A variant may name a kernel, as in `avx2/packed`. Variants take turns of about a unit, since a shared
@@ -31,7 +30,7 @@ use std::{hint::black_box, thread};
 use lanternfold_field::packed::{COLUMNS, Coefficients, ROWS, block_bytes};
 use lanternfold_field::{Kernel, mul};
 use memmap2::MmapMut;
-use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 mod multiplier;
 
@@ -124,23 +123,17 @@ struct Shard {
     band: usize,
     /// The largest batch.
     most: usize,
-    /// By lane and then by query, each with room for gaps.
+    /// By lane and then by query.
     lists: MmapMut,
-    run: Vec<u32>,
-    gaps: Vec<u32>,
-    shuffled: Vec<u32>,
+    starts: Vec<usize>,
 }
 
 impl Shard {
     fn new(stripes: usize, band: usize, most: usize) -> Self {
-        let (stripes, mut rng) = (stripes.next_multiple_of(ROWS), SmallRng::seed_from_u64(0));
-        let run: Vec<u32> = (0..stripes as u32).collect();
-        let gaps = run.iter().map(|pick| 2 * pick + rng.random_range(0..2)).collect();
-        let mut shuffled = run.clone();
-        shuffled.shuffle(&mut rng);
-        let (bytes, lists) =
-            (random_bytes(stripes * LANES * LANE_BYTES), random_bytes(LANES * most * (2 * stripes + 7)));
-        Self { bytes, stripes, band: band.next_multiple_of(COLUMNS), most, lists, run, gaps, shuffled }
+        let stripes = stripes.next_multiple_of(ROWS);
+        let starts = (0..stripes).step_by(ROWS).collect();
+        let (bytes, lists) = (random_bytes(stripes * LANES * LANE_BYTES), random_bytes(LANES * most * (stripes + 7)));
+        Self { bytes, stripes, band: band.next_multiple_of(COLUMNS), most, lists, starts }
     }
 
     fn units(&self) -> usize {
@@ -162,16 +155,20 @@ impl Shard {
         let packed = &self.bytes[unit * self.unit_bytes()..][..self.unit_bytes()];
         let blocks: Vec<&[u8]> = packed.chunks(block_bytes(band)).collect();
         let lists_of_lane = &self.lists[lane * self.lists.len() / LANES..];
-        let lists: Vec<&[u8]> = lists_of_lane.chunks(2 * self.stripes + 7).take(batch).collect();
+        let lists: Vec<&[u8]> = lists_of_lane.chunks(self.stripes + 7).take(batch).collect();
         let (block, sums) = room.split_at_mut(block_bytes(band));
         let mut sums: Vec<&mut [u8]> = sums.chunks_mut(band).collect();
-        let mut multiply = |picks: &[u32], blocks: &[&[u8]]| {
-            kernel.multiply_packed_into(&Coefficients { lists: &lists, picks }, blocks, &mut sums[..batch]);
+        let mut multiply = |blocks: &[&[u8]]| {
+            kernel.multiply_packed_into(
+                &Coefficients { lists: &lists, starts: &self.starts },
+                blocks,
+                &mut sums[..batch],
+            );
             if check {
                 let mut column = vec![[0]; self.stripes];
                 (0..self.stripes).for_each(|row| kernel.read_row(blocks[row / ROWS], row % ROWS, &mut column[row]));
                 for (list, sum) in lists.iter().zip(&sums) {
-                    let terms = picks.iter().zip(&column).map(|(&pick, &[byte])| mul(list[pick as usize], byte));
+                    let terms = list.iter().zip(&column).map(|(&factor, &[byte])| mul(factor, byte));
                     assert_eq!(terms.fold(0, |a, b| a ^ b), sum[0], "a wrong answer");
                 }
             }
@@ -180,10 +177,8 @@ impl Shard {
             "read" => _ = black_box(packed.iter().fold(0, |sum, byte| sum ^ byte)),
             "multiplier" => multiplier::run(kernel, packed.len() * batch.next_multiple_of(8)),
             "plain" => kernel.multiply_add(&lists_of_lane[..batch * self.stripes], &rows(), &mut sums[..batch]),
-            "packed" => multiply(&self.run, &blocks),
-            "cached" => multiply(&self.run, &vec![blocks[0]; blocks.len()]),
-            "gaps" => multiply(&self.gaps, &blocks),
-            "shuffled" => multiply(&self.shuffled, &blocks),
+            "packed" => multiply(&blocks),
+            "cached" => multiply(&vec![blocks[0]; blocks.len()]),
             "pack" => rows().chunks(ROWS).for_each(|rows| kernel.write_block(block, rows)),
             "unpack" => blocks.iter().for_each(|block| kernel.read_block(block, &mut sums[..ROWS])),
             "rows" => (0..self.stripes).for_each(|row| kernel.read_row(blocks[row / ROWS], row % ROWS, sums[0])),

@@ -6,7 +6,7 @@
 //! memory, which must start on a cache line. The order inside a tile may change with any release: never store or send
 //! a block.
 //!
-//! The work depends on lengths and picks alone, never on the values of rows or coefficients.
+//! The work depends on lengths and places alone, never on the values of rows or coefficients.
 
 pub(crate) mod layout;
 
@@ -18,17 +18,20 @@ use crate::avx2::{self, Narrow, Wide};
 pub const ROWS: usize = 96;
 /// Columns in a tile.
 pub const COLUMNS: usize = 128;
-/// The pick of a row that counts for nothing, whatever bytes it has.
-pub const SKIPPED: u32 = u32::MAX;
 
 /// One coefficient for each output and row, left in the lists where the caller has them.
 #[derive(Clone, Copy, Debug)]
 pub struct Coefficients<'a> {
     /// One for each output.
     pub lists: &'a [&'a [u8]],
-    /// [`ROWS`] for each block: row `r` of output `o` takes `lists[o][picks[r]]`, unless the pick is [`SKIPPED`]. A block
-    /// whose picks are consecutive is quickest.
-    pub picks: &'a [u32],
+    /// One for each block: row `r` of block `b` takes `lists[o][starts[b] + r]` in output `o`.
+    pub starts: &'a [usize],
+}
+
+impl<'a> Coefficients<'a> {
+    pub(crate) fn of(&self, block: usize, output: usize) -> &'a [u8; ROWS] {
+        self.lists[output][self.starts[block]..].first_chunk().expect("every list reaches every block")
+    }
 }
 
 /// The size of a block whose rows have up to `width` bytes.
@@ -105,18 +108,16 @@ impl Kernel {
 
     /// See [`multiply_into`].
     pub fn multiply_packed_into(self, coefficients: &Coefficients, blocks: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        let Coefficients { lists, picks } = *coefficients;
-        assert_eq!(picks.len(), blocks.len() * ROWS, "one pick for each row");
+        let Coefficients { lists, starts } = *coefficients;
+        assert_eq!(starts.len(), blocks.len(), "one start for each block");
         assert!(blocks.iter().all(|block| width(block) == 0 || block.as_ptr().addr() % 64 == 0), "blocks are aligned");
         let Some(width) = outputs.first().map(|output| output.len()).filter(|&width| width > 0) else { return };
         assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
-        // `SKIPPED` wraps to zero.
-        let reach = picks.iter().map(|pick| pick.wrapping_add(1)).max().unwrap_or(0) as usize;
-        if reach == 0 {
+        let Some(reach) = starts.iter().max().map(|start| start + ROWS) else {
             return outputs.iter_mut().for_each(|output| output.fill(0));
-        }
+        };
         let whole = lists.len() == outputs.len() && lists.iter().all(|list| list.len() >= reach);
-        assert!(whole, "each output has a list with every pick");
+        assert!(whole, "each output has a list that reaches every block");
         match self {
             #[cfg(target_arch = "x86_64")]
             Self::Gfni => crate::gfni::multiply_packed(coefficients, blocks, outputs),
@@ -133,12 +134,11 @@ impl Kernel {
         outputs.iter_mut().for_each(|output| output.fill(0));
         let mut bytes = vec![0; ROWS * outputs[0].len()];
         let mut rows: Vec<&mut [u8]> = bytes.chunks_mut(outputs[0].len()).collect();
-        for (block, picks) in blocks.iter().zip(coefficients.picks.chunks(ROWS)) {
+        for (nth, block) in blocks.iter().enumerate() {
             self.read_block(block, &mut rows);
-            let counted = || picks.iter().zip(&rows).filter(|&(&pick, _)| pick != SKIPPED);
-            let inputs: Vec<&[u8]> = counted().map(|(_, row)| &row[..]).collect();
-            let matrix = coefficients.lists.iter().flat_map(|list| counted().map(|(&pick, _)| list[pick as usize]));
-            self.multiply_add(&matrix.collect::<Vec<u8>>(), &inputs, outputs);
+            let inputs: Vec<&[u8]> = rows.iter().map(|row| &row[..]).collect();
+            let matrix: Vec<u8> = (0..outputs.len()).flat_map(|output| *coefficients.of(nth, output)).collect();
+            self.multiply_add(&matrix, &inputs, outputs);
         }
     }
 }

@@ -11,7 +11,6 @@
 //! The [`Steps`] differ by instruction set, and [`product`] takes them in one order.
 
 mod order;
-mod picks;
 mod rows;
 
 use std::arch::asm;
@@ -23,7 +22,7 @@ pub use rows::{Ahead, Packed};
 use crate::Kernel;
 use crate::identity::TOUR;
 pub use crate::packed::layout::EIGHTS;
-use crate::packed::{COLUMNS, Coefficients, ROWS, SKIPPED};
+use crate::packed::{COLUMNS, Coefficients, ROWS};
 use crate::unroll::{add_some, each};
 
 /// Outputs whose sums share their bytes.
@@ -78,13 +77,15 @@ pub fn pay(inputs: usize, width: usize) -> bool {
 ///
 /// # Safety
 ///
-/// The processor must have AVX2 and the instructions of `S`.
+/// The processor must have the instructions of `S`.
 pub unsafe fn plain_product<S: Steps>(kernel: Kernel, matrix: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    let lists = Vec::from_iter(matrix.chunks(inputs.len()));
-    let mut picks = Vec::from_iter(0..inputs.len() as u32);
-    picks.resize(inputs.len().next_multiple_of(ROWS), SKIPPED);
+    // The last block's missing rows are zeros, so any coefficients will do for them: the next output's, or padding.
+    let (count, reach) = (inputs.len(), inputs.len().next_multiple_of(ROWS));
+    let padded = [matrix, &[0; ROWS]].concat();
+    let lists = Vec::from_iter((0..outputs.len()).map(|output| &padded[output * count..][..reach]));
+    let starts = Vec::from_iter((0..reach).step_by(ROWS));
     // SAFETY: the caller vouches for the instructions.
-    unsafe { product::<S, _>(&Coefficients { lists: &lists, picks: &picks }, Plain(kernel, inputs), outputs) }
+    unsafe { product::<S, _>(&Coefficients { lists: &lists, starts: &starts }, Plain(kernel, inputs), outputs) }
 }
 
 /// Starts a cache line on its way to the L1 cache. Any address will do.

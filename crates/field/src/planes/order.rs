@@ -5,7 +5,6 @@
 
 use std::{cell::RefCell, ops::Range};
 
-use super::picks::Picked;
 use super::rows::Rows;
 use super::{Line, Steps, prefetch};
 use crate::packed::{COLUMNS, Coefficients};
@@ -17,20 +16,14 @@ const L2_BYTES: usize = 300 << 10;
 /// So few blocks are quicker as one slab, because then no sums wait for another.
 const ONLY_SLAB_BLOCKS: usize = 12;
 
-#[derive(Default)]
-struct Room {
-    lines: Vec<Line>,
-    gathered: Vec<u8>,
-}
-
 /// Adds the product to outputs that are not empty, or replaces them, as `R` has it.
 ///
 /// # Safety
 ///
-/// The processor must have AVX2 and the instructions of `S`.
+/// The processor must have the instructions of `S`.
 pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, outputs: &mut [&mut [u8]]) {
     // Kept so that a call costs no page faults.
-    thread_local!(static ROOM: RefCell<Room> = RefCell::default());
+    thread_local!(static ROOM: RefCell<Vec<Line>> = RefCell::default());
 
     let (batch, blocks, tiles) = (outputs.len(), rows.blocks(), outputs[0].len().div_ceil(COLUMNS));
     let (matrix_lines, sum_lines) = (S::matrix_lines(batch), S::sum_lines(batch));
@@ -47,17 +40,15 @@ pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, o
     let order = slabs.clone().flat_map(|(band, slab)| band.flat_map(move |tile| slab.clone().map(move |b| (b, tile))));
     let mut ahead = order.filter(|&(block, tile)| rows.has(block, tile)).skip(1);
 
-    ROOM.with_borrow_mut(|Room { lines, gathered }| {
-        // SAFETY: the caller vouches for the instructions.
-        let picked = unsafe { Picked::new(coefficients, gathered) };
+    ROOM.with_borrow_mut(|lines| {
         lines.resize(lines.len().max(depth * matrix_lines + unfinished * sum_lines), Line([0; 64]));
         let (matrices, sums) = lines.split_at_mut(depth * matrix_lines);
         let mut lists = Vec::with_capacity(batch);
         for (band, slab) in slabs {
             for (block, matrices) in slab.clone().zip(matrices.chunks_exact_mut(matrix_lines)) {
                 lists.clear();
-                lists.extend((0..batch).map(|output| picked.of(block, output)));
-                // SAFETY: as above.
+                lists.extend((0..batch).map(|output| coefficients.of(block, output)));
+                // SAFETY: the caller vouches for the instructions.
                 unsafe { S::prepare(&lists, matrices) };
             }
             for (across, tile) in band.clone().enumerate() {
@@ -68,7 +59,9 @@ pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, o
                 for (down, block) in slab.clone().enumerate() {
                     // The next slab's coefficients are prefetched in shares, and so are the outputs.
                     if block + depth < blocks {
-                        for list in share(batch, across, band.len()).map(|output| picked.of(block + depth, output)) {
+                        for list in
+                            share(batch, across, band.len()).map(|output| coefficients.of(block + depth, output))
+                        {
                             [0, 64].into_iter().for_each(|at| prefetch(&list[at]));
                         }
                     }

@@ -93,12 +93,12 @@ impl Packs {
     pub fn multiply(&self, unit: usize, lists: &[&[u8]], sums: &mut [&mut [u8]]) -> usize {
         let reach = lists.iter().map(|list| list.len() / ROWS).min().unwrap_or(0);
         let all = self.units[unit].read();
-        let (mut picks, mut blocks) = (Vec::with_capacity(reach * ROWS), Vec::with_capacity(reach));
+        let (mut starts, mut blocks) = (Vec::with_capacity(reach), Vec::with_capacity(reach));
         for (pack, block) in (0..reach).zip(all.iter()).filter_map(|(pack, block)| Some((pack, block.as_ref()?))) {
-            picks.extend((pack * ROWS) as u32..((pack + 1) * ROWS) as u32);
+            starts.push(pack * ROWS);
             blocks.push(&block[..]);
         }
-        packed::multiply_into(&Coefficients { lists, picks: &picks }, &blocks, sums);
+        packed::multiply_into(&Coefficients { lists, starts: &starts }, &blocks, sums);
         blocks.iter().map(|block| block.len()).sum()
     }
 }
