@@ -180,3 +180,34 @@ fn changes<P: Scannable>(round: &Round<P>) -> Vec<(usize, Change)> {
     changes.extend(packs.into_iter().map(|(pack, rows)| (pack, Change::Replace(rows.into_iter().collect()))));
     changes
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scan::Resident;
+
+    struct Piece(Resident);
+
+    impl Scannable for Piece {
+        fn lanes(&self) -> &Resident {
+            &self.0
+        }
+    }
+
+    /// No sum shows either.
+    #[test]
+    fn a_packed_piece_is_held_once_and_leaves_nothing_in_its_slot() {
+        let packer = Arc::new(Packer::new(Shape::new(1, 256, 0)));
+        let mut view = View::from_iter((0..ROWS).map(|_| Arc::new(Piece(Resident::new(&[7; 256])))));
+        let loose = view.get(5).unwrap().0.read();
+        packer.follow(Arc::new(view.clone()), false);
+        assert_ne!(view.get(5).unwrap().0.read().as_ptr(), loose.as_ptr());
+
+        let slot = packer.table().stripes.iter().position(|&stripe| stripe == 5).unwrap();
+        view.set(5, None);
+        packer.follow(Arc::new(view), false);
+        let mut left = [1; 256];
+        packer.packs.read(slot, &mut left);
+        assert_eq!(left, [0; 256]);
+    }
+}
