@@ -254,3 +254,22 @@ async fn packs_give_up_dropped_pieces_without_a_new_view() {
         shard.check().await;
     }
 }
+
+/// As when a thief's commit puts a document's stripe among the blocks, at a server whose workers hold the documents.
+#[test]
+fn a_piece_that_was_left_on_disk_is_passed_over() {
+    struct Perhaps(Option<Resident>);
+    impl Scannable for Perhaps {
+        fn lanes(&self) -> &Resident {
+            self.0.as_ref().unwrap()
+        }
+
+        fn is_in_memory(&self) -> bool {
+            self.0.is_some()
+        }
+    }
+    let scan = RegionScan::new(&Scanner::new(0), LANES, WIDEST);
+    let piece = |stripe| Arc::new(Perhaps((stripe != 7).then(|| Resident::new(&[1; LANES * WIDEST]))));
+    scan.prepare(Arc::new((0..97).map(piece).collect()));
+    assert_eq!(scan.packing().pieces, 96);
+}

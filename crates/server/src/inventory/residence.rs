@@ -142,4 +142,8 @@ impl Scannable for LocalPiece {
     fn lanes(&self) -> &Resident {
         &self.resident.get().expect("a view is scanned here only once all of it is in memory").1
     }
+
+    fn is_in_memory(&self) -> bool {
+        self.resident.get().is_some()
+    }
 }

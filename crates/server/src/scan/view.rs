@@ -9,6 +9,11 @@ const BLOCK: usize = 1024;
 pub trait Scannable: Send + Sync + 'static {
     /// The lanes end to end, all of one width. Whatever lies beyond that width counts as zeros.
     fn lanes(&self) -> &Resident;
+
+    /// If not, it has no lanes to give. It is then never packed, and no query may name a view that has it.
+    fn is_in_memory(&self) -> bool {
+        true
+    }
 }
 
 /// A shard at one snapshot: the piece of each stripe. Views share what they have in common, so a copy is cheap.

@@ -104,7 +104,7 @@ impl<P: Scannable> Layout<P> {
         let mut has_slot = vec![false; view.stripes()];
         self.members().filter(|&(_, stripe, _)| stripe < view.stripes()).for_each(|(_, it, _)| has_slot[it] = true);
         let member = |stripe: usize| {
-            let piece = view.get(stripe).filter(|_| !has_slot[stripe])?;
+            let piece = view.get(stripe).filter(|piece| !has_slot[stripe] && piece.is_in_memory())?;
             let width = self.shape.width_of(piece.lanes().length())?;
             Some(Member { stripe, piece: Arc::downgrade(piece), bytes: piece.lanes().downgrade(), width })
         };
