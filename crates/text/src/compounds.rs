@@ -5,13 +5,13 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::statutes;
+use crate::sums::MULTIPLES;
 use crate::words::{self, APOSTROPHES, Word};
 
 /// With the number that follows, each names one thing.
 const NUMBERED: [&str; 10] = ["rule", "title", "tit", "article", "art", "chapter", "ch", "part", "regulation", "amend"];
 /// So do these, with a section.
 const WITH_SECTIONS: [&str; 3] = ["code", "law", "act"];
-const MULTIPLES: [&str; 4] = ["thousand", "million", "billion", "trillion"];
 /// They part two words, even without a space.
 const PARTING: [&str; 6] = ["—", "--", "…", "..", ";", ","];
 

@@ -17,6 +17,11 @@ impl Term {
         Self::of("§", number)
     }
 
+    /// The documents that have this [sum of money](crate::sums).
+    pub fn sum(key: &str) -> Self {
+        Self::of("¤", key)
+    }
+
     /// The documents that hold this citation.
     pub fn citation(key: &str) -> Self {
         Self::of("#", key)

@@ -97,6 +97,9 @@ pub struct Shelf {
     /// Whether a sign of no width parts its words. Those where none does end with a [`crate::READING`].
     #[serde(skip)]
     pub parts_at_unseen: bool,
+    /// Whether sums of money have lists of their own.
+    #[serde(skip)]
+    pub has_sums: bool,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -213,6 +216,7 @@ impl Header {
                     strangers,
                     has_prints,
                     parts_at_unseen,
+                    has_sums: reading.first() >= Some(&crate::READING_OF_SUMS),
                     ..shelf
                 });
             }

@@ -34,6 +34,7 @@ mod rank;
 mod readings;
 mod records;
 mod statutes;
+mod sums;
 mod text;
 mod words;
 
@@ -57,7 +58,9 @@ pub use words::without_unseen;
 /// Changes with anything after which a reader would misread the blocks, the stemmer too.
 pub const FORMAT: u8 = 8;
 /// Rises with that, and whenever files are read or cut into words otherwise. An indexer then reads them all anew.
-pub const READING: u8 = 9;
+pub const READING: u8 = 10;
+/// The first that gave sums of money their lists.
+const READING_OF_SUMS: u8 = 10;
 /// An index of this format is still searched, until an indexer has made it anew.
 const FORMER_FORMAT: u8 = 7;
 

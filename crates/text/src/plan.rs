@@ -53,7 +53,9 @@ impl SearchPlan {
     pub fn new(shelves: Vec<Shelf>, question: &Question, room: usize) -> Self {
         let is_former = shelves.iter().any(|shelf| shelf.is_former);
         let parts_at_unseen = shelves.iter().any(|shelf| shelf.parts_at_unseen);
-        let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen).unwrap_or(&question.needs);
+        let lacks_sums = shelves.iter().any(|shelf| !shelf.has_sums);
+        let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen);
+        let asked = asked.or(question.needs_without_sums.as_ref().filter(|_| lacks_sums)).unwrap_or(&question.needs);
         let untold = asked.iter().filter(|need| is_former && need.kind == Kind::FormerPair(None));
         let doubts_phrase = untold.clone().any(|need| need.compound.is_none());
         let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });

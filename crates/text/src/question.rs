@@ -8,7 +8,7 @@ use crate::citations::{Citation, Cited, find_citations, find_typed_citations};
 use crate::compounds::{Piece, compounds};
 use crate::hashes::{self, Run, Term, former_pair};
 use crate::readings::Readings;
-use crate::{statutes, words};
+use crate::{statutes, sums, words};
 
 /// What is typed beyond this is left out.
 const MOST_CHARACTERS: usize = 1000;
@@ -27,6 +27,8 @@ pub struct Question {
     pub(crate) needs: Vec<Need>,
     /// What takes their place [where signs of no width part words](crate::Shelf::parts_at_unseen), if it has any.
     pub(crate) parted_needs: Option<Vec<Need>>,
+    /// Likewise where [sums of money have no lists](crate::Shelf::has_sums).
+    pub(crate) needs_without_sums: Option<Vec<Need>>,
     pub(crate) not_understood: Vec<String>,
     /// How the rest of too long a text begins, and whether that is within a phrase.
     pub(crate) rest: Option<(String, bool)>,
@@ -126,15 +128,19 @@ impl Question {
             let start = String::from_iter(rest.trim_start().chars().take(40));
             (format!("all from “{start}” on"), text.matches(QUOTATION_MARKS).count() % 2 == 1)
         });
-        let mut needs = Vec::new();
-        for (at, run) in text.split(QUOTATION_MARKS).enumerate() {
-            add_run(&mut needs, run, at % 2 == 1);
-        }
+        let read = |text: &str, has_sums| {
+            let mut needs = Vec::new();
+            for (at, run) in text.split(QUOTATION_MARKS).enumerate() {
+                add_run(&mut needs, run, at % 2 == 1, has_sums);
+            }
+            Self::of(needs)
+        };
         let is_unknown = |cited: &Cited| !cited.citations().all(Citation::is_known);
         let not_understood = find_typed_citations(text).into_iter().filter(is_unknown).map(|cited| cited.written);
         let parted_needs =
-            text.contains(words::is_unseen).then(|| Self::typed(&text.replace(words::is_unseen, " ")).needs);
-        Self { parted_needs, not_understood: not_understood.collect(), rest, ..Self::of(needs) }
+            text.contains(words::is_unseen).then(|| read(&text.replace(words::is_unseen, " "), false).needs);
+        let needs_without_sums = text.contains(sums::CURRENCIES).then(|| read(text, false).needs);
+        Self { parted_needs, needs_without_sums, not_understood: not_understood.collect(), rest, ..read(text, true) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
@@ -185,12 +191,12 @@ impl Question {
                 None => needs.push(new),
             }
         }
-        Self { needs, parted_needs: None, not_understood: Vec::new(), rest: None }
+        Self { needs, parted_needs: None, needs_without_sums: None, not_understood: Vec::new(), rest: None }
     }
 }
 
 /// Adds the needs of the text within one pair of quotation marks, or between two, each with its order of importance.
-fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
+fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool, has_sums: bool) {
     let scored = if is_quoted { Kind::Quoted } else { Kind::Word };
     let mut known = Vec::new();
     for cited in find_typed_citations(run) {
@@ -220,6 +226,12 @@ fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
     let written = words::split(run);
     let readings = Readings::new(&written);
     let sections = statutes::sections(&written, |at| readings.after(at));
+    for at in (0..written.len()).filter(|_| has_sums && !is_quoted) {
+        let Some((key, last)) = sums::at(&written, at).pop() else { continue };
+        let range = written[at].range.start..written[last].range.end;
+        needs.push(wish(3, Kind::Word(Term::sum(&key)), &run[range.clone()]));
+        known.push(range);
+    }
     // A raised mark in a pasted passage is no word of it.
     let pieces = readings.likeliest().filter(|(at, _)| !written[*at].is_raised).map(|(at, reading)| Piece {
         text: reading.text,

@@ -15,7 +15,7 @@ use crate::garbled::is_garbled;
 use crate::hashes::{self, Run, Term};
 use crate::mentions::{self, Mention};
 use crate::readings::{Reading, Readings};
-use crate::{statutes, words};
+use crate::{statutes, sums, words};
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
 const LEAST_WORDS_A_PAGE: usize = 30;
@@ -200,6 +200,12 @@ impl Terms {
         for at in sections.into_iter().filter(|at| own.contains(at) && !graph[*at].is_empty()) {
             *self.counts.entry(Term::section(&words[at].text)).or_default() += 1;
             self.pairs.insert(Run::section(&words[at].text).hash());
+        }
+        for (key, _) in own.clone().filter(|&at| !graph[at].is_empty()).flat_map(|at| sums::at(&words, at)) {
+            self.is_cut |= self.counts.len() >= 2 * self.most_stems;
+            if self.counts.len() < 2 * self.most_stems {
+                *self.counts.entry(Term::sum(&key)).or_default() += 1;
+            }
         }
         let (volume, mentions) = mentions::read(text, &within, &words, readings.seams());
         self.volume = self.volume.take().or(volume);

@@ -3,7 +3,7 @@
 
 mod support;
 
-use lanternfold_text::{Case, Document, EVERYBODY, Layout, Question, Scratch, Text};
+use lanternfold_text::{Case, Document, EVERYBODY, Layout, Question, Scratch, SearchPlan, Text};
 
 use self::support::{ALL_KEYS, Index, Texts, builder};
 
@@ -130,9 +130,27 @@ fn with_too_few_blocks_such_a_word_is_named_as_left_out_and_matches_nothing_wron
 }
 
 #[test]
-#[should_panic = "the index has no signs"]
 fn sums_are_told_from_other_numbers() {
     let texts = ["A fine of $500.", "See 500 U.S. 20.", "A fine of $500,000.", "A fine of $2,500,000."];
     let library = Library::of(texts);
-    assert_eq!(["$500", "$500,000"].map(|it| library.matches(it)), [[texts[0]], [texts[2]]], "the index has no signs");
+    assert_eq!(["$500", "$500,000"].map(|it| library.matches(it)), [[texts[0]], [texts[2]]]);
+    let texts = [
+        "Pay $5000.",
+        "Pay $5,000.00 now.",
+        "Pay $ 5,000.3 Nobody did.",
+        "Pay $5,000.30.",
+        "Pay $5 million.",
+        "Pay $5.",
+    ];
+    let library = Library::of(texts);
+    assert_eq!(["$5,000", "$5", "$5 million"].map(|it| library.matches(it).len()), [3, 1, 1]);
+}
+
+#[test]
+fn an_index_without_lists_of_sums_is_asked_for_their_digits() {
+    let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "75 of 1,000."]);
+    let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
+    shelves[0].has_sums = false;
+    let found = index.rank(&SearchPlan::new(shelves, &Question::typed("$75,000"), 16)).unwrap().found;
+    assert_eq!(Vec::from_iter(found.iter().filter(|it| it.doubt.is_none()).map(|it| it.number)), [0, 1]);
 }

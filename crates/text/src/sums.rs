@@ -1,0 +1,32 @@
+//! Sums of money. Their words alone would not tell `$500` from page 500, or from `$500,000`.
+
+use crate::words::Word;
+
+pub const MULTIPLES: [&str; 4] = ["thousand", "million", "billion", "trillion"];
+pub const CURRENCIES: [char; 4] = ['$', '€', '£', '¥'];
+/// Of three digits each.
+const MOST_GROUPS: usize = 6;
+
+/// Each way to read the sum that begins here, the likeliest last: its key, and the place of its last word. `$5000`, `$5,000`
+/// and `$5,000.00` have one key.
+pub fn at(words: &[Word], first: usize) -> Vec<(String, usize)> {
+    let is_digits = |word: &Word| !word.is_raised && word.text.bytes().all(|byte| byte.is_ascii_digit());
+    let currency = words[first].before.trim_end().chars().next_back().filter(|sign| CURRENCIES.contains(sign));
+    let Some(currency) = currency.filter(|_| is_digits(&words[first])) else { return Vec::new() };
+    let is_group = |word: &&Word| word.before == "," && word.text.len() == 3 && is_digits(word);
+    let mut last = first + words[first + 1..].iter().take(MOST_GROUPS).take_while(is_group).count();
+    let mut key = String::from(currency) + &String::from_iter(words[first..=last].iter().map(|word| &*word.text));
+    let mut readings = Vec::new();
+    if let Some(cents) = words.get(last + 1).filter(|word| word.before == "." && is_digits(word)) {
+        // In `$500.12 The` they may be a footnote's mark.
+        let may_be_mark = cents.gap.trim().is_empty() && words.get(last + 2).is_none_or(Word::is_capitalised);
+        readings.extend(may_be_mark.then(|| (key.clone(), last)));
+        key += format!(".{}", cents.text).trim_end_matches('0').trim_end_matches('.');
+        last += 1;
+    }
+    if let Some(word) = words.get(last + 1).filter(|it| it.before.trim().is_empty() && MULTIPLES.contains(&&*it.text)) {
+        (key, last) = (key + &word.text, last + 1);
+    }
+    readings.push((key, last));
+    readings
+}
