@@ -29,4 +29,4 @@ Where a compound begins is a guess only if it has spaces (`compounds.rs`): a num
 | `$5,000` | 9 | 6 | `$5,000,000`, `5,000 times` |
 | `$500` | 56 | 7 | `500 U. S. 20` |
 
-**Sums** stayed wrong, as the table shows, since no run holds the `$` or knows where a number ends. So each sum now has a list, as each section has (`sums.rs`). The format is the same, but an indexer must read the documents anew, and until then a sum is asked for as above. All 15 sums of the 38 questions then match as the scan does, but for `$500 million` and `$100 million`, which the scan took for `$500` and `$100`.
+**Sums** stayed wrong, as the table shows, since no run holds the `$` or knows where a number ends. So each sum now has a list, as each section has (`sums.rs`). The format is the same, but an indexer must read the documents anew, and until then a sum is asked for as above, and gives only near misses. All 15 sums of the 38 questions then match as the scan does, but for `$500 million` and `$100 million`, which the scan took for `$500` and `$100`.

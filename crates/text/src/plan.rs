@@ -58,6 +58,8 @@ impl SearchPlan {
         let asked = asked.or(question.needs_without_sums.as_ref().filter(|_| lacks_sums)).unwrap_or(&question.needs);
         let untold = asked.iter().filter(|need| is_former && need.kind == Kind::FormerPair(None));
         let doubts_phrase = untold.clone().any(|need| need.compound.is_none());
+        // Its digits alone do not show that a document has a sum.
+        let bare_sums = asked.iter().filter(|need| need.label.starts_with(crate::sums::CURRENCIES));
         let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
         let wanted = asked.iter().filter_map(in_format).collect_vec();
         let pages_of = |kind: Kind| {
@@ -79,7 +81,7 @@ impl SearchPlan {
             is_partial,
             not_understood,
             doubts_phrase,
-            doubted: untold.filter_map(|need| need.compound).collect(),
+            doubted: untold.chain(bare_sums).filter_map(|need| need.compound).collect(),
             outdated_lists,
             misses_citers,
             parties,

@@ -285,8 +285,9 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     let section = pieces.iter().position(|piece| piece.is_section);
     let list = |piece: &Piece| Kind::Word(if piece.is_section { Term::section(&piece.text) } else { stem(piece) });
     needs.extend(section.map(|at| wish(4, Kind::Bare(stem(&pieces[at])), &*pieces[at].text)));
-    let sign = if pieces[0].is_section { "§" } else { "" };
-    if let [word] = pieces {
+    let currency = sums::currency(pieces[0].written[0]);
+    let sign = String::from_iter(currency.or(pieces[0].is_section.then_some('§')));
+    if let ([word], None) = (pieces, currency) {
         return needs.push(wish(order_of(word), list(word), format!("{sign}{}", word.text)));
     }
 
@@ -298,7 +299,9 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     for (at, piece) in pieces.iter().enumerate() {
         own.push(wish(if leader == Some(at) { 2 } else { 5 }, list(piece), ""));
     }
-    add_phrase(&mut own, &run);
+    if run.len() > 1 {
+        add_phrase(&mut own, &run);
+    }
     // What it cannot do without gets its blocks together, as one word does.
     let compound = Some(hashes::print(label.to_lowercase().as_bytes()));
     for (order, need) in own {

@@ -7,12 +7,19 @@ pub const CURRENCIES: [char; 4] = ['$', '€', '£', '¥'];
 /// Of three digits each.
 const MOST_GROUPS: usize = 6;
 
+/// The sign of the sum that this word begins.
+pub fn currency(word: &Word) -> Option<char> {
+    word.before.trim_end().chars().next_back().filter(|sign| CURRENCIES.contains(sign) && is_digits(word))
+}
+
+fn is_digits(word: &Word) -> bool {
+    !word.is_raised && word.text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
 /// Each way to read the sum that begins here, the likeliest last: its key, and the place of its last word. `$5000`, `$5,000`
 /// and `$5,000.00` have one key.
 pub fn at(words: &[Word], first: usize) -> Vec<(String, usize)> {
-    let is_digits = |word: &Word| !word.is_raised && word.text.bytes().all(|byte| byte.is_ascii_digit());
-    let currency = words[first].before.trim_end().chars().next_back().filter(|sign| CURRENCIES.contains(sign));
-    let Some(currency) = currency.filter(|_| is_digits(&words[first])) else { return Vec::new() };
+    let Some(currency) = currency(&words[first]) else { return Vec::new() };
     let is_group = |word: &&Word| word.before == "," && word.text.len() == 3 && is_digits(word);
     let mut last = first + words[first + 1..].iter().take(MOST_GROUPS).take_while(is_group).count();
     let mut key = String::from(currency) + &String::from_iter(words[first..=last].iter().map(|word| &*word.text));

@@ -147,10 +147,15 @@ fn sums_are_told_from_other_numbers() {
 }
 
 #[test]
-fn an_index_without_lists_of_sums_is_asked_for_their_digits() {
-    let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "75 of 1,000."]);
+fn an_index_without_lists_of_sums_gives_their_digits_as_near_misses() {
+    let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "See 500 U.S. 20."]);
     let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
     shelves[0].has_sums = false;
-    let found = index.rank(&SearchPlan::new(shelves, &Question::typed("$75,000"), 16)).unwrap().found;
-    assert_eq!(Vec::from_iter(found.iter().filter(|it| it.doubt.is_none()).map(|it| it.number)), [0, 1]);
+    let search = |typed| {
+        let found = index.rank(&SearchPlan::new(shelves.clone(), &Question::typed(typed), 16)).unwrap().found;
+        Vec::from_iter(found.iter().map(|it| (it.number, it.doubt.is_none())))
+    };
+    assert_eq!(search("$75,000"), [(0, false), (1, false)]);
+    assert_eq!(search("$500 people"), [(1, true), (2, false)]);
+    assert_eq!(search("75,000"), [(0, true), (1, true)]);
 }
