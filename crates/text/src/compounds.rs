@@ -38,6 +38,10 @@ impl Piece<'_> {
         self.text.starts_with(|first: char| first.is_ascii_digit())
     }
 
+    pub fn is_of_a_sum(&self) -> bool {
+        self.is_number() || MULTIPLES.contains(&&*self.text)
+    }
+
     fn is_roman(&self) -> bool {
         self.text.bytes().all(|letter| b"ivx".contains(&letter))
     }
@@ -63,7 +67,8 @@ impl Piece<'_> {
     }
 }
 
-/// Cuts them into what is meant as one, without the `section` of `section 1983` and the `s` of `tenant's`.
+/// Cuts them into what is meant as one, without the `section` of `section 1983`, the `No.` of a docket, an `et seq.` and the
+/// `s` of `tenant's`.
 pub fn compounds<'a>(pieces: &'a [Piece<'a>]) -> Vec<&'a [Piece<'a>]> {
     let mut all = Vec::<Range<usize>>::new();
     let mut end = 0;
@@ -75,8 +80,8 @@ pub fn compounds<'a>(pieces: &'a [Piece<'a>]) -> Vec<&'a [Piece<'a>]> {
     }
     let trimmed = |mut compound: &'a [Piece<'a>]| {
         if let [word, number, ..] = compound
-            && number.is_section
-            && statutes::SECTION.contains(&&*word.text)
+            && (number.is_section && statutes::SECTION.contains(&&*word.text)
+                || compound.len() > 2 && number.is_number() && ["no", "nos"].contains(&&*word.text))
         {
             compound = &compound[1..];
         }
@@ -85,6 +90,8 @@ pub fn compounds<'a>(pieces: &'a [Piece<'a>]) -> Vec<&'a [Piece<'a>]> {
             _ => compound,
         }
     };
+    let is_et_seq = |at: usize| at > 0 && pieces[at..].iter().map(|piece| &*piece.text).take(2).eq(["et", "seq"]);
+    all.retain(|range| range.len() > 1 || !is_et_seq(range.start) && !is_et_seq(range.start.saturating_sub(1)));
     all.into_iter().map(|range| trimmed(&pieces[range])).collect()
 }
 

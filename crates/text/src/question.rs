@@ -226,10 +226,16 @@ fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool, has_sums: bool) {
     let written = words::split(run);
     let readings = Readings::new(&written);
     let sections = statutes::sections(&written, |at| readings.after(at));
-    for at in (0..written.len()).filter(|_| has_sums && !is_quoted) {
+    for at in (0..written.len()).filter(|_| has_sums) {
         let Some((key, last)) = sums::at(&written, at).pop() else { continue };
+        // In a phrase, and in `$500/month`, the words beside it tell it from other numbers.
+        let goes_on =
+            written.get(last + 1).is_some_and(|next| ["/", "-"].contains(&next.before) && next.number().is_none());
+        if goes_on || is_quoted && last + 1 - at < written.len() {
+            continue;
+        }
         let range = written[at].range.start..written[last].range.end;
-        needs.push(wish(3, Kind::Word(Term::sum(&key)), &run[range.clone()]));
+        needs.push(wish(if is_quoted { 1 } else { 3 }, scored(Term::sum(&key)), &run[range.clone()]));
         known.push(range);
     }
     // A raised mark in a pasted passage is no word of it.
@@ -285,7 +291,7 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     let section = pieces.iter().position(|piece| piece.is_section);
     let list = |piece: &Piece| Kind::Word(if piece.is_section { Term::section(&piece.text) } else { stem(piece) });
     needs.extend(section.map(|at| wish(4, Kind::Bare(stem(&pieces[at])), &*pieces[at].text)));
-    let currency = sums::currency(pieces[0].written[0]);
+    let currency = sums::currency(pieces[0].written[0]).filter(|_| pieces.iter().all(Piece::is_of_a_sum));
     let sign = String::from_iter(currency.or(pieces[0].is_section.then_some('§')));
     if let ([word], None) = (pieces, currency) {
         return needs.push(wish(order_of(word), list(word), format!("{sign}{}", word.text)));

@@ -24,14 +24,19 @@ pub fn at(words: &[Word], first: usize) -> Vec<(String, usize)> {
     let mut last = first + words[first + 1..].iter().take(MOST_GROUPS).take_while(is_group).count();
     let mut key = String::from(currency) + &String::from_iter(words[first..=last].iter().map(|word| &*word.text));
     let mut readings = Vec::new();
-    if let Some(cents) = words.get(last + 1).filter(|word| word.before == "." && is_digits(word)) {
-        // In `$500.12 The` they may be a footnote's mark.
-        let may_be_mark = cents.gap.trim().is_empty() && words.get(last + 2).is_none_or(Word::is_capitalised);
+    // Also that of `$1.5M`.
+    let is_fraction = |word: &Word| !word.is_raised && word.text.starts_with(|first: char| first.is_ascii_digit());
+    if let Some(cents) = words.get(last + 1).filter(|word| word.before == "." && is_fraction(word)) {
+        // In `$500.12 The` they may be a footnote's mark. Two that end a line are cents, as in a table.
+        let (next, ends_line) = (words.get(last + 2), last + 2 == words.len() || cents.gap.contains('\n'));
+        let ends_sentence = cents.gap.trim().is_empty() && next.is_none_or(Word::is_capitalised);
+        let may_be_mark = is_digits(cents) && ends_sentence && !(ends_line && cents.text.len() == 2);
         readings.extend(may_be_mark.then(|| (key.clone(), last)));
         key += format!(".{}", cents.text).trim_end_matches('0').trim_end_matches('.');
         last += 1;
     }
-    if let Some(word) = words.get(last + 1).filter(|it| it.before.trim().is_empty() && MULTIPLES.contains(&&*it.text)) {
+    let is_multiple = |word: &&Word| ["", "-"].contains(&word.before.trim()) && MULTIPLES.contains(&&*word.text);
+    if let Some(word) = words.get(last + 1).filter(is_multiple) {
         (key, last) = (key + &word.text, last + 1);
     }
     readings.push((key, last));

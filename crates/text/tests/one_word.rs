@@ -147,6 +147,21 @@ fn sums_are_told_from_other_numbers() {
 }
 
 #[test]
+fn neither_what_is_beside_such_a_word_nor_a_part_of_it_decides() {
+    for [typed, whole, other] in [
+        ["No. 20-1199", "Nos. 20–1199 and 21–707.", "No. 20-1198, at 1199."],
+        ["42 U.S.C. § 12101 et seq.", "See 42 U.S.C. § 12101.", "See 29 U.S.C. § 701 et seq."],
+        ["$1,250", "Rent $1,250.00", "Rent $1,250.50\nDeposit $9"],
+        ["$2.5 million", "A $2.5-million award.", "A $2.5-billion award."],
+        ["$1.5M", "It cost $1.5M.", "It cost $1."],
+        ["$500/month", "She paid $500/month.", "Last month she left."],
+        ["\"$500\"", "A fine of $500.", "See 500 U.S. 20."],
+    ] {
+        assert_eq!(Library::of([whole, other]).matches(typed), [whole], "{typed}");
+    }
+}
+
+#[test]
 fn an_index_without_lists_of_sums_gives_their_digits_as_near_misses() {
     let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "See 500 U.S. 20."]);
     let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
