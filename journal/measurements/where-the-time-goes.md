@@ -76,3 +76,11 @@ We also guessed that quick servers crowd their neighbours on the same host, and 
 
 The checker found no violation in the first sitting's 227,160 operations on these two libraries. Its third library, of ten million documents (the run `ten`), is void: the bench began by the clock while one server was still making its shard,
 so 7 were out, and one generator's history was not fetched. In the second sitting's overload, 3 of 231,087 operations were refused with the false reason that too few servers were available.
+
+## With the packed shard
+
+### The questions
+
+1. What do caseworkers gain from the packed shard, against `ff512f66` on the same machines, and where does their time go now? One machine has no slow servers, and cannot hold the peak's 320 cores.
+2. How far is a pass from the memory's and the multiplier's limits on the servers' own processors, while all 40 scan at once? Ours have none of that kind.
+3. How many reads a second does the library now answer with 6 paused?
