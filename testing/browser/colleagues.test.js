@@ -142,6 +142,36 @@ test("that holds after a reload, and in another tab for a saved copy, though the
   await sees(page, "#batch-count", "2 of 2 changes acknowledged");
 });
 
+test("who has opened and replaced a document does not replace a colleague's later version of it", async () => {
+  await dan.put("bond.txt", "the first");
+  const page = await claraFinds("bond.txt");
+  await read(page, "bond.txt", "the first");
+  await click(page, "Add or delete");
+  await replace(page, "bond.txt", file("bond-1.txt", "Clara's"));
+  await newest(page, "Replaced. Acknowledged");
+  await dan.put("bond.txt", "Dan's own");
+  await findAfresh(page, "bond");
+  await replace(page, "bond.txt", file("bond-2.txt", "Clara's second"));
+  await newest(page, "has been changed since you looked");
+  assert.equal(await dan.get("bond.txt"), "Dan's own");
+  await click(page, "Replace it");
+  await newest(page, "Replaced. Acknowledged");
+});
+
+test("the tab keeps the same snapshot for its later changes whether or not an opening found anything", async () => {
+  await dan.put("plea.txt", "A plea.");
+  const kept = [];
+  for (const [name, shown] of [["plea.txt", "A plea."], ["no-plea.txt", "not in the library"]]) {
+    const page = await claraFinds("plea.txt");
+    await page.evaluate((name) => void (location.hash = `#document=${name}`), name);
+    await sees(page, "main", shown);
+    const stored = await page.evaluate(() => Object.entries(sessionStorage));
+    kept.push(stored.filter(([key]) => key.startsWith("lanternfold opened")).map(([, snapshot]) => snapshot));
+  }
+  assert.equal(kept[0].length, 1);
+  assert.deepEqual(kept[1], kept[0]);
+});
+
 test("a deletion asks the same of the library whichever document was opened, in this visit and after a reload", async () => {
   for (const name of ["lien.txt", "deed.txt"]) await dan.put(name, `The ${name}`);
   const [pages, asked] = [[], []];

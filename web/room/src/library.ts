@@ -159,6 +159,11 @@ export class Library {
     return this.overview.catalog?.snapshot ?? 0;
   }
 
+  /** No retrieval is of an earlier snapshot. Unlike `listedAt`, it does not lag by the size of the chosen collection. */
+  get fetchedAt() {
+    return this.#fetched ?? 0;
+  }
+
   /** As of the last call to the library. */
   isMember(collection: Collection) {
     return collection === null || this.about.collections.includes(collection.normalize());

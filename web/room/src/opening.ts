@@ -86,6 +86,7 @@ export interface Opened extends Place {
 
 export class Openings {
   onChange = () => {};
+  onAsked = () => {};
   onOpened: (opened: Opened, isSaved: boolean) => void = () => {};
   onCitation: OnCitation = () => {};
   #library: Library;
@@ -181,6 +182,7 @@ export class Openings {
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
     await Promise.all([this.#viewer, this.#deskNoted]);
     if (signal.aborted) return;
+    this.onAsked();
     opening.outcome = this.#library.retrieve(choice, slots, slots === 1 && Boolean(choice.text));
     await this.#present(opening, signal);
   }

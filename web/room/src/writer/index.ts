@@ -24,6 +24,7 @@ const MOST_NAMED = 5;
 export function startWriter(library: Library, session: Session, viewer: Promise<Viewer>, openings: Openings) {
   const [questions, destinationNow] = [new Questions(library, openings), startDestination(library)];
   const opened = new OpenedVersions(library);
+  openings.onAsked = () => opened.noteAsked();
   openings.onOpened = (version, isSaved) => opened.note(version, isSaved);
   const batch = new Batch(library, viewer, questions, opened);
   questions.onObstacle = (subject, words) => batch.remark(subject, words);

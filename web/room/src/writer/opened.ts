@@ -17,7 +17,7 @@ const PREFIX = "lanternfold opened ";
 export class OpenedVersions {
   #library: Library;
   /** `null` if it can only have been in another visit, and has changed since. */
-  #last = new Map<string, Opened | null>();
+  #last = new Map<string, Omit<Opened, keyof Place> | null>();
   /** The snapshots of this person's changes at each place, and whether other visits no longer count there. */
   #own = new Map<string, { snapshots: number[]; isSettled: boolean }>();
   /** The keys that this visit has stored. */
@@ -27,17 +27,22 @@ export class OpenedVersions {
     this.#library = library;
   }
 
+  /** For every retrieval, or a later change would tell the librarian whether one had found something to show. */
+  noteAsked() {
+    withStorage(() => this.#keep(sessionStorage, this.#library.fetchedAt));
+  }
+
   note(opened: Opened, isSaved: boolean) {
     this.#last.set(keyOf(opened), opened);
-    if (!this.#library.canWrite) return;
     // No later start of `lanternfold open` could find or remove what outlasts the tab.
-    withStorage(() => this.#keep(isSaved && !this.#library.overview.command ? localStorage : sessionStorage, opened));
+    if (isSaved && !this.#library.overview.command) withStorage(() => this.#keep(localStorage, opened.snapshot));
   }
 
   noteOwn(place: Place, snapshot: number, isOfBytes: boolean) {
     const { snapshots = [], isSettled = false } = this.#own.get(keyOf(place)) ?? {};
     this.#own.set(keyOf(place), { snapshots: [...snapshots, snapshot], isSettled: isSettled || isOfBytes });
-    if (isOfBytes) this.#last.delete(keyOf(place));
+    // She may go on editing the file that she has just stored.
+    if (isOfBytes && this.#last.has(keyOf(place))) this.#last.set(keyOf(place), { snapshot, isText: false });
   }
 
   /** The library has refused a change, perhaps for the snapshot of `asOfOtherVisits`. From now on this visit decides. */
@@ -67,7 +72,8 @@ export class OpenedVersions {
     return snapshot < held.snapshot ? { ...held, snapshot } : held;
   }
 
-  #keep(storage: Storage, { snapshot }: Opened) {
+  #keep(storage: Storage, snapshot: number) {
+    if (!this.#library.canWrite) return;
     if (!this.#kept.has(storage)) this.#kept.set(storage, PREFIX + Date.now());
     const key = this.#kept.get(storage)!;
     storage.setItem(key, `${Math.min(snapshot, Number(storage.getItem(key) ?? Infinity))}`);
