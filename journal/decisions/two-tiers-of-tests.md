@@ -18,6 +18,7 @@ The minutes are **predictions**, from playing that record through the packing wi
 | The simulation fills idle time instead of holding 12 cores. The long tier also takes the variants, and 12 slow cases whose bug has another test | 6.3 | 12.5 | 7.1 | 25.9 |
 | The largest job goes first, by cores times seconds, and not the longest | 6.3 | 12.6 | 6.0 | 24.9 |
 | Six cases of migration return to the gate, on stored samples | 6.3 | 12.8 | 6.0 | 25.1 |
+| So do 34 of the 40 variants | 6.3 | 13.3 | 6.0 | 25.6 |
 
 | Not chosen | Why |
 | --- | --- |
@@ -39,9 +40,11 @@ The minutes are **predictions**, from playing that record through the packing wi
 
 - A review had estimated 19 minutes for this plan. It gave the tests of real processes 8 minutes, in which 32 cores could do their 14,000 s of work only if 90% busy.
 - We took the record's processor time for the truth. It lacks nodes that nobody waits for: 143 tests of the commands showed 4 s each, and many only 1, where starting 40 servers takes 3. So no job is charged for less than a library costs.
+- We took the variants for repetitions. A review made within the project found that most reach a part of a fix that nothing else does, such as the writer's half of bug 1440.
 - Ten servers were to save 5 minutes. The cases that plainly do not depend on their number are the cheap ones. The others' bugs were shown with 40 servers and with writes that settle, which a pilot's do not, so they keep both.
 
 ## What it costs
 
 A change can land that breaks the package, the card's build, Firefox alone, or a seed beyond the first fifth, until somebody runs the long tier.
+The upgrade under load, and [bug 1408](../bugs/bug-1408-the-guides-upgrade-stranded-a-library.md), need the planted build and have no check in the gate. Liars and librarians that crash at each step have one only in the simulation.
 Five cases of migration still run the earlier program, and so are only there. The gate has another case or test of each one's fix.

@@ -20,16 +20,13 @@ TIMES = 3
 
 
 def in_the_gate() -> list[Job]:
-    return [_job(case) for case in _cases() if not _is_long(case)]
+    return [_job(case, *words) for case in _cases() for words in _ways(case) if not _is_long(case, *words)]
 
 
 def in_the_long_tier(with_the_earlier_program: bool) -> Iterator[Job]:
     for case in (case for case in _cases() if _needs_the_earlier_program(case) == with_the_earlier_program):
-        if case.stem in LISTS["by_timing"]:
-            yield _job(case, f"--times={TIMES}")
-        elif _is_long(case):
-            yield _job(case)
-        yield from (_job(case, word) for word in LISTS["variants"].get(case.stem, []))
+        times = [f"--times={TIMES}"] * (case.stem in LISTS["by_timing"])
+        yield from (_job(case, *words, *times) for words in _ways(case) if _is_long(case, *words))
         if re.search(r"\bCONTROL\b|[\"']control[\"']|try_files", case.read_text()):
             yield _job(case, "control")
 
@@ -38,12 +35,17 @@ def _cases() -> list[Path]:
     return [case for case in sorted((BUGS / "cases").iterdir()) if case.is_file() and case.stem not in LISTS["by_hand"]]
 
 
+def _ways(case: Path) -> list[list[str]]:
+    return [[], *([word] for word in LISTS["variants"].get(case.stem, []))]
+
+
 def _needs_the_earlier_program(case: Path) -> bool:
     return bool(re.search(r"import .*\bOLD\b", case.read_text()))
 
 
-def _is_long(case: Path) -> bool:
-    return _needs_the_earlier_program(case) or any(case.stem in LISTS[kind] for kind in ("always", "by_timing", "long"))
+def _is_long(case: Path, *words: str) -> bool:
+    is_open = case.stem in LISTS["always"] + LISTS["by_timing"]
+    return is_open or _needs_the_earlier_program(case) or " ".join([case.stem, *words]) in LISTS["long"]
 
 
 def _job(case: Path, *words: str) -> Job:

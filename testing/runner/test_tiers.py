@@ -7,11 +7,12 @@ import cases
 
 
 class Tiers(unittest.TestCase):
-    def test_every_case_runs_in_one_tier_or_by_hand(self):
+    def test_every_case_and_variant_runs_in_one_tier_or_by_hand(self):
         jobs = [*cases.in_the_gate(), *cases.in_the_long_tier(False), *cases.in_the_long_tier(True)]
-        plain = [job.name.split()[1] for job in jobs if len(job.name.split()) == 2 or "--times" in job.name]
+        run = [job.name.removeprefix("bug ").split(" --times")[0] for job in jobs if not job.name.endswith(" control")]
         files = [file.stem for file in (cases.BUGS / "cases").iterdir() if file.is_file()]
-        self.assertCountEqual(plain + cases.LISTS["by_hand"], files)
+        variants = [f"{case} {word}" for case, words in cases.LISTS["variants"].items() for word in words]
+        self.assertCountEqual(run + cases.LISTS["by_hand"], files + variants)
 
     def test_a_slow_case_names_a_test_that_exists_and_is_not_ignored(self):
         for case, test in cases.LISTS["long"].items():
