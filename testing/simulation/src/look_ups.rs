@@ -11,6 +11,7 @@ use lanternfold_client::{Client, Error, Name, Options};
 use lanternfold_protocol::catalog::Manifest;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::{LookUp, Span};
+use lanternfold_protocol::timing::NEWS_PAUSE;
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Peer, Refusal};
@@ -174,6 +175,40 @@ fn a_relay_that_has_lost_a_look_ups_queries_is_sent_the_same_with_the_same_aim()
         let found = client.get(&load.name(0)).await.unwrap();
         assert!(found.bytes.is_some() && found.course.sent_ahead);
         assert!(matches!(&sent.lock()[..], [first, second] if first == second));
+    });
+}
+
+/// A relay could answer one copy's look-up and spoil the other's. Their aims with one set would differ by the document's slot.
+#[test]
+fn a_reader_that_may_have_been_copied_during_its_look_up_aims_a_new_set() {
+    holds(large_from(0), async |load| {
+        let (calls, has_looked_up) = <(Arc<Mutex<Vec<_>>>, AtomicBool)>::default();
+        let notes = calls.clone();
+        let client = tapped_with(load, Options::default(), move |_, request, reply| {
+            notes.lock().push(request.clone());
+            match request {
+                Request::Retrieve(Retrieve { span: LOOK_UP, .. }) => {
+                    has_looked_up.store(true, Relaxed);
+                    sleep(NEWS_PAUSE + ROUND_TRIP).then(|()| reply).boxed()
+                }
+                Request::GetNews(_) if has_looked_up.load(Relaxed) => ready(Err(Refusal::Broken)).boxed(),
+                _ => reply,
+            }
+        });
+        client.refresh().await.unwrap();
+        sleep(2 * SECOND).await;
+        assert!(client.get(&load.name(0)).await.unwrap().bytes.is_some());
+        let (mut ahead, mut sets) = (Vec::new(), Vec::new());
+        for call in calls.lock().drain(..) {
+            match call {
+                Request::Prepare(prepare) => ahead.push(prepare.sealed),
+                Request::Retrieve(Retrieve { span, queries, .. }) => {
+                    sets.push((span, matches!(queries, Queries::Enclosed(sealed) if !ahead.contains(&sealed))));
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(sets, [(LOOK_UP, false), (Span::Documents, true)], "whether each was new");
     });
 }
 
