@@ -39,9 +39,10 @@ test("after a revocation, devices go on reading, and a writer believes no receip
   await library.put("ruling", bytes);
   const { reader: writer, relays, librarians } = await library.reader("writer");
   // A writer asks for the roster beside its write. This one is told only once the thief has given its receipt.
+  // The thief does not let on that there is a newer one, or the writer would fetch it first and send nothing.
   const receipted = new Promise<void>((resolve) => {
     librarians[0].conduct = {
-      GetStatus: async (it) => it.reply({ ...(await it.honest()), state: "ready", reaches_servers: true }),
+      GetStatus: async (it) => it.reply({ ...(await it.honest()), state: "ready", reaches_servers: true, roster: 1 }),
       Write: (it) => resolve(it.reply({ snapshot: 9, existed: false })),
     };
   });
