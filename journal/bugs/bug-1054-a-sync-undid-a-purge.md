@@ -15,7 +15,10 @@ The marks outlast that, since what is stored deliberately is often a redacted co
 | A new field of the archive | It changes the stored format |
 | **The list of versions that each volume of the log has, and that was always empty** | Nodes already carry it along. A log from an export or an earlier release is read once for its names |
 
-**Tests.** `a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founded_from_an_export`, that of `archiving/purges.rs`, and `sync-undoes-a-purge.py`.
+A later review replaced a document with a slip, purged it and renamed its folder. Only the slip was marked, so the original came back. A purge now also marks the name's 32 newest kept versions, which it erases anyway.
+The price is that an innocent earlier version, such as a blank form, is left out of folders too, with a word.
+
+**Tests.** `a_purge_keeps_out_the_bytes_that_a_slip_had_replaced`, `a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founded_from_an_export`, that of `archiving/purges.rs`, and `sync-undoes-a-purge.py`.
 
 **Cost.** 34 bytes of the catalog for each purge, and one more hash of each document of a folder. Whoever has the staff's key can test a guess at a purged document's whole bytes.
 Each run sends the file again before it is refused. One of over 4 MiB then lies on the servers for the ten minutes that any abandoned upload does, under a key that they never get.

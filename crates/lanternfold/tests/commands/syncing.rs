@@ -301,6 +301,25 @@ fn a_purged_document_comes_back_only_by_itself_even_in_a_library_that_was_founde
 }
 
 #[test]
+fn a_purge_keeps_out_the_bytes_that_a_slip_had_replaced() {
+    let user = User::with_library(0);
+    user.write("in/open/sealed.txt", "The child's address.");
+    user.sync(&[]);
+    for slip in ["Sealed.", "Sealed by order."] {
+        user.write("slip", slip);
+        user.run(&["put", "slip", "--name", "open/sealed.txt"]).succeeds();
+    }
+    let profile = lanternfold_client::Profile::load(user.library("admin.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = lanternfold_client::Client::open(&profile, lanternfold_client::Options::forgetful()).unwrap();
+        client.admin().purge("open/sealed.txt".parse().unwrap()).await.unwrap();
+    });
+    fs::rename(user.path("in/open"), user.path("in/closed")).unwrap();
+    user.run(&["sync", "in"]).fails(0, &["sealed.txt", "left out", "purged"]);
+    assert!(user.run(&["ls"]).lines().is_empty());
+}
+
+#[test]
 fn output_that_cannot_be_written_neither_stops_it_nor_hides_a_failure_and_no_name_steers_the_terminal() {
     let user = User::with_library(0);
     user.write("in/gone.txt", "Vacated.");

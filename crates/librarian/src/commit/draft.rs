@@ -3,10 +3,10 @@
 //! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
 //! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, NameTag, Person, Shelf, Splice, WriteId};
+use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Name, NameTag, Person, Splice, WriteId};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::trust::{Digest, Seen};
@@ -17,7 +17,7 @@ use super::reuse::Reuse;
 use crate::archiving::{Archivist, Deeds};
 use crate::delivery::Parcel;
 use crate::losses::Losses;
-use crate::seating::{Edit, SeatingPlan, content_marks};
+use crate::seating::{Edit, Put, SeatingPlan, content_marks};
 use crate::stripes::{self, Sources, StripeCache};
 use crate::subject::Subject;
 use crate::{checkpoints, text_index, wide};
@@ -242,12 +242,12 @@ impl<'a> Draft<'a> {
         seen: Option<Seen>,
     ) -> Result<bool, Refusal> {
         self.check_purges(barred_by, name).await?;
-        let (content, earlier) = match edit {
-            Edit::Purge(earlier) => (self.last_content_of(name).await, &earlier[..]),
-            _ => (None, &[][..]),
+        let (contents, earlier) = match edit {
+            Edit::Purge(earlier) => (self.contents_of(name).await, &earlier[..]),
+            _ => (Vec::new(), &[][..]),
         };
         // To have stored the purged bytes again is no change that could stand in the way.
-        let seen = seen.filter(|_| content.is_none_or(|mark| !earlier.contains(&mark)));
+        let seen = seen.filter(|_| contents.last().copied().flatten().is_none_or(|mark| !earlier.contains(&mark)));
         if matches!(edit, Edit::Put(put) if put.is_reseal)
             && let Some(old) = self.plan.standing(name).filter(|old| self.deeds.is_short_of_room_for(old))
             && self.has_its_row_to_itself(old.tag(), name).await
@@ -255,7 +255,7 @@ impl<'a> Draft<'a> {
             self.deeds.unshared.insert(name.clone());
         }
         let existed = self.deeds.write(&mut self.plan, by, name, edit, seen)?;
-        content.iter().chain(earlier).for_each(|&mark| self.deeds.purges.note(mark));
+        contents.iter().flatten().chain(earlier).for_each(|&mark| self.deeds.purges.note(mark));
         if !barred_by.is_empty() {
             self.deeds.purges.keep_what_was_read();
         }
@@ -297,21 +297,30 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// The mark of the document that a name has, or else of its newest version. A purge goes on if that cannot be read.
-    async fn last_content_of(&mut self, name: &Name) -> Option<NameTag> {
-        let (seating, archive) = (&self.parent.seating, self.parent.seating.catalog.archive());
-        let last = match self.plan.standing(name) {
-            Some(standing) => standing,
-            None => {
-                let tag = NameTag::of(&self.keyring, name, false);
-                let mut versions = archive.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions);
-                let entry = versions.rfind(|kept| kept.tag == tag)?.entry;
-                self.archivist.fetch(self.members, &self.keyring, archive, [entry].into()).await.remove(&entry)?.ok()?
-            }
-        };
-        let document = last.occupants().next()?;
+    /// The marks of a name's newest versions, and last that of the document that it has. A folder may still have any of them,
+    /// as when a slip has taken the document's place. A purge goes on if one cannot be read.
+    async fn contents_of(&mut self, name: &Name) -> Vec<Option<NameTag>> {
+        let archive = self.parent.seating.catalog.archive();
+        let tag = NameTag::of(&self.keyring, name, false);
+        let entries = BTreeSet::from_iter(archive.versions().filter(|kept| kept.tag == tag).map(|kept| kept.entry));
+        let mut unread = BTreeSet::from_iter(entries.into_iter().rev().take(MOST_VERSIONS_COMPARED));
+        let mut versions = BTreeMap::new();
+        while !unread.is_empty() {
+            versions.extend(self.archivist.fetch(self.members, &self.keyring, archive, unread.clone()).await);
+            unread.retain(|entry| !versions.contains_key(entry));
+        }
+        let mut marks = Vec::new();
+        for version in versions.into_values().map(Result::ok).chain(self.plan.standing(name).map(Some)) {
+            marks.push(self.mark_of(version).await);
+        }
+        marks
+    }
+
+    async fn mark_of(&mut self, version: Option<Put>) -> Option<NameTag> {
+        let (seating, version) = (&self.parent.seating, version?);
+        let document = version.occupants().next()?;
         self.sources.read(self.members, seating, self.stripe_cache, vec![document]).await.ok()?;
-        content_marks(&seating.scheme, &self.keyring, name, &self.sources.document_of(document)?.bytes)
+        content_marks(&seating.scheme, &self.keyring, version.name(), &self.sources.document_of(document)?.bytes)
             .map(|[mark, _]| mark)
     }
 
