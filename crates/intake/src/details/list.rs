@@ -51,6 +51,9 @@ pub enum ListError {
         "it has no heading with a column `name` or `file`; the columns may be separated by commas, semicolons, tabs or bars"
     )]
     NoHeading,
+    /// These marks would become a part of its details.
+    #[error("it has {0} around its values, and only double quotes are read so; save it with those, or as JSON")]
+    OtherQuotes(&'static str),
     /// It is not JSON.
     #[error(transparent)]
     Json(#[from] serde_json::Error),

@@ -9,7 +9,7 @@ use regex::Regex;
 use serde_json::{Map, Value};
 
 use super::{EntryError, ListError};
-use crate::records::has_a_stray_quote;
+use crate::records::{around_details, has_a_stray_quote};
 
 pub const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A title, notes and empty rows may stand above the heading.
@@ -165,6 +165,12 @@ fn add_entries(
         // Some programs end every row with a separator. In one row alone, it comes of a separator within a value.
         let fewest = own.iter().map(|(_, cells, _)| cells.len()).min().filter(|_| own.len() > 1);
         let titled = &headings[..headings.iter().rposition(|heading| !heading.is_empty()).map_or(0, |last| last + 1)];
+        for (at, _) in headings.iter().enumerate().filter(|(_, heading)| Column::headed(heading).is_some()) {
+            let cells = own.iter().filter_map(|(_, cells, _)| Some(cells.get(at)?.as_str()));
+            if let Some(marks) = around_details(&Vec::from_iter(cells)) {
+                return Err(ListError::OtherQuotes(marks));
+            }
+        }
         let table = entries.len();
         for (line, cells, written) in own {
             let place = Place { entry: entries.len() + 1, line: Some(lines_above + line), table };

@@ -151,3 +151,15 @@ fn a_title_that_begins_with_a_quoted_word_does_not_lose_its_quotes() {
     let why = details_from("name\ttitle\nsub/Ibáñez.txt\t\"Kit\" Oak v. Elm\n").unwrap_err();
     assert!(why.starts_with("line 2 (entry 1): a value begins with a double quote"), "{why}");
 }
+
+#[test]
+fn a_list_with_other_marks_around_its_values_is_refused_and_a_quoted_title_is_not() {
+    let read = |[one, other]: [&str; 2]| details_from(format!("name,title\nsub/Ibáñez.txt,{one}\nb.txt,{other}\n"));
+    for (titles, marks) in [(["`Ash v. Elm`", "NULL"], "backticks"), (["'Ash v. Elm'", "'In re Oak'"], "single quotes")]
+    {
+        assert!(read(titles).unwrap_err().contains(marks), "{titles:?}");
+    }
+    for titles in [["'Kit'", "In re Oak"], ["“On Rent”", "“On Repairs”"]] {
+        assert_eq!(read(titles).unwrap().title.as_deref(), Some(titles[0]));
+    }
+}

@@ -25,6 +25,7 @@ pub(crate) use self::cells::has_a_stray_quote;
 use self::entries::Entries;
 use self::input::Input;
 pub use self::layout::Layout;
+pub(crate) use self::marks::around_details;
 use crate::details::EntryError;
 use crate::details::dates::DateOrders;
 

@@ -342,6 +342,7 @@ fn a_table_with_other_marks_around_its_values_is_refused_whole_and_one_with_such
     for rows in [
         "@1@,@Affirmed.@\n",
         "1,@Affirmed.@\n2,@Reversed.@\n",
+        "1,@Affirmed.@\n2,NULL\n3,\\N\n4,@Reversed.@\n",
         "1,Affirmed.\n2,@Dismissed.\nCosts are awarded.@\n",
         "1,Affirmed.\n2,@Dismissed, with costs.@\n",
         "@1@,@He said,\n\"No.\"\nand left.@\n",
@@ -354,6 +355,7 @@ fn a_table_with_other_marks_around_its_values_is_refused_whole_and_one_with_such
             assert!(records(table.as_bytes(), Some(Quoting::None)).is_ok());
         }
     }
+    assert!(records(&b"id,text\n1,`He said no.\n\"Really,\" she said.`\n2,`Affirmed.`\n"[..], None).is_err());
     let table = "id,text\n1,'Not guilty.'\n2,'Tis so\n3,`ls` lists\n4,the tenants'\n5,\"a\n`b\nc`\"\n";
     assert_eq!(read(table), ["1='Not guilty.'", "2='Tis so", "3=`ls` lists", "4=the tenants'", "5=a\n`b\nc`"]);
 }
