@@ -16,6 +16,8 @@ A name keeps its serial until its bytes change, so a device can tell by noting a
 | **Notes by name for each prefix, begun from the library as the first sync finds it** | Chosen. After that a missing note makes a conflict, so a torn file costs no correction |
 
 What stays open: a device's first sync, and the first after a declared loss, lets the folder win. Only the log knows who wrote a name, and a writer cannot read it.
+A review narrowed that in two ways. Typed details were part of what a first sync took as it found it, so a later edit of the file dropped them, also after an upgrade. A sync types none, so they now always count as a correction.
+And `sync top/m --prefix m` overwrote what `sync top` had just called a conflict. A first sync now begins from the notes of the device's other prefixes.
 An earlier release's ledger is read for its serials that are no longer listed: whatever is newer than the oldest of those, and not in it, counts as a correction.
 
 Each put also says which snapshot it was decided on, so a correction that comes during the run is safe. A librarian looks back over 32,768 writes, so the listing is renewed every 10,000.

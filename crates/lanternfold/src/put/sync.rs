@@ -175,7 +175,10 @@ impl Sync {
         let moves = moves::find(&client, &ledger, &before, &absent, is_deleting, &mut uploads)?;
         let vanished = absent.iter().filter(|it| !moves.contains_key(it.name)).map(|it| &it.name[put.prefix.len()..]);
         let away = drives::away(&self.folder, &last.drives, vanished);
-        drives.extend(away.keys().map(|folder| key_of(folder)).filter(|folder| last.drives.contains(folder)));
+        let inner =
+            HashSet::<&str>::from_iter(kept.iter().flat_map(|it| drives::folders_above(&it.name[put.prefix.len()..])));
+        let unseen = inner.into_iter().filter(|folder| is_excluded(&put.excluded, folder.as_ref()));
+        drives.extend(away.keys().copied().chain(unseen).map(key_of).filter(|folder| last.drives.contains(folder)));
         last.set_drives(drives);
         last.save()?;
 

@@ -140,3 +140,17 @@ fn details_go_with_a_file_that_is_moved_on_this_device_or_on_a_new_one() {
     assert_eq!(user.sync(&["--delete", "--state", "new"]), [2, 0, 2, 3]);
     assert_titles([("z closed 24-117/form", "24-117/form"), ("intake", "24-118/form"), ("exhibit", "scan")]);
 }
+
+#[test]
+fn a_first_sync_leaves_typed_details_and_what_a_sync_of_another_prefix_has_noted() {
+    let user = user();
+    ["m/fixed", "m/plain", "m/retitled"].iter().for_each(|name| user.write(&format!("top/{name}"), "First."));
+    user.run(&["sync", "top"]).succeeds();
+    user.write("fix", "Corrected.");
+    user.run(&["put", "fix", "--name", "m/fixed"]).succeeds();
+    user.retitle("m/retitled", "Ash v. Elm");
+    ["fixed", "plain", "retitled"].iter().for_each(|name| user.write(&format!("in/{name}"), "Edited."));
+    assert_eq!(conflicts(&user, &["--prefix", "m"]), ["m/fixed", "m/retitled"]);
+    assert_eq!(user.run(&["get", "m/plain"]).bytes(), b"Edited.");
+    assert_eq!(conflicts(&user, &["--prefix", "m", "--state", "new", "--exclude", "fixed"]), ["m/retitled"]);
+}

@@ -50,6 +50,25 @@ fn the_documents_of_an_inner_drive_that_is_away_stay_and_others_go() {
 }
 
 #[test]
+fn a_drive_is_known_however_its_accents_are_spelled_and_after_a_run_that_excluded_it() {
+    let (user, drive) = (User::with_library(0), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (bare, scans) = ("in/Pen\u{303}a", "in/Mun\u{303}oz");
+    for (folder, count) in [("in/letters", 15), (bare, 11)] {
+        (0..count).for_each(|number| user.write(&format!("{folder}/{number}"), format!("{folder} {number}")));
+    }
+    ["one", "two"].iter().for_each(|name| fs::write(drive.path().join(name), name).unwrap());
+    symlink(drive.path(), user.path(scans)).unwrap();
+    user.sync(&[]);
+    fs::remove_file(drive.path().join("one")).unwrap();
+    assert_eq!(user.sync(&["--delete"]), [0, 0, 1, 27]);
+
+    user.sync(&["--exclude", "Muñoz"]);
+    [bare, scans].iter().for_each(|folder| fs::remove_dir_all(user.path(folder)).unwrap());
+    fs::create_dir(user.path(bare)).unwrap();
+    user.run(&["sync", "in", "--delete"]).fails(2, &["Peña may be", "Muñoz may be", "0 deleted"]);
+}
+
+#[test]
 fn a_name_that_only_a_disk_allows_is_made_readable_and_can_be_excluded() {
     let user = User::with_library(0);
     for folder in [&b"Ib\xe1\xf1ez"[..], b"a\tb"] {

@@ -1,9 +1,10 @@
 //! How a sync left each name under its prefix, so that the next can tell what people have changed in the library since.
 //!
-//! A device's first sync of a prefix takes the library as it finds it. From then on, a note that is missing makes a conflict,
-//! and never an overwrite.
+//! A device's first sync of a prefix takes the bytes as it finds them, of each name that its other syncs have no note of. From
+//! then on, a note that is missing makes a conflict, and never an overwrite.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
 use anyhow::Result;
 use lanternfold_client::{Client, Details, Listed, Listing};
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::put::journal::Journal;
 use crate::put::ledger::{earlier_notes, key_of, path_of};
 use crate::session::Session;
+
+const KIND: &str = "synced";
 
 pub struct LastSync {
     /// A dry run has none.
@@ -34,14 +37,8 @@ enum Note {
 struct Left {
     /// The name has the sync's bytes for as long as it is listed with no higher serial.
     last_serial: u64,
-    /// The typed details that are no correction.
+    /// The typed details that may go, since another name has them now.
     details: Option<Digest>,
-}
-
-impl Left {
-    fn as_it_is(listed: &Listed) -> Self {
-        Self { last_serial: listed.serial, details: typed_details(listed) }
-    }
 }
 
 /// A sync types none, and the librarian only guesses.
@@ -50,9 +47,29 @@ pub fn typed_details(listed: &Listed) -> Option<Digest> {
     (typed != Details::default()).then(|| Digest::of(&encode(&typed)))
 }
 
+/// By the notes of this collection's other prefixes. A sync of an inner or an outer folder has the same names.
+fn last_serials_beside(own: &Path) -> Result<HashMap<Digest, u64>> {
+    let collection = |path: &Path| Some(path.file_name()?.to_str()?.strip_prefix(KIND)?.rsplit_once('-')?.1.to_owned());
+    let mut serials = HashMap::<Digest, u64>::new();
+    for file in own.with_file_name("").read_dir().into_iter().flatten() {
+        let path = file?.path();
+        if collection(&path) != collection(own) {
+            continue;
+        }
+        for note in Journal::open(path)?.1.into_iter().flatten() {
+            if let Note::Name(name, left) = note {
+                let last = serials.entry(name).or_default();
+                *last = left.last_serial.max(*last);
+            }
+        }
+    }
+    Ok(serials)
+}
+
 impl LastSync {
     pub fn open(session: &Session, client: &Client, prefix: &str, listing: &Listing, is_dry: bool) -> Result<Self> {
-        let (journal, notes) = Journal::open(path_of(&format!("synced-{}", key_of(prefix)), session, client)?)?;
+        let path = path_of(&format!("{KIND}-{}", key_of(prefix)), session, client)?;
+        let (journal, notes) = Journal::open(path.clone())?;
         let (names, drives) = Default::default();
         let mut last = Self { journal: (!is_dry).then_some(journal), names, drives, has_news: false };
         let Some(notes) = notes else {
@@ -61,10 +78,12 @@ impl LastSync {
             let mut displaced = HashSet::<u64>::from_iter(earlier.keys().copied());
             listing.iter().for_each(|listed| _ = displaced.remove(&listed.serial));
             let oldest = displaced.into_iter().min().unwrap_or(u64::MAX);
+            let noted = last_serials_beside(&path)?;
             for listed in listing.starting_with(prefix) {
                 let is_in_doubt = listed.serial > oldest && !earlier.contains_key(&listed.serial);
-                last.names
-                    .insert(key_of(listed.name), if is_in_doubt { Left::default() } else { Left::as_it_is(&listed) });
+                let key = key_of(listed.name);
+                let last_serial = noted.get(&key).copied().unwrap_or(if is_in_doubt { 0 } else { listed.serial });
+                last.names.insert(key, Left { last_serial, details: None });
             }
             last.has_news = true;
             last.save()?;
@@ -96,7 +115,7 @@ impl LastSync {
 
     /// For a document that may go as it is: another name has its bytes and details now, or it has just been deleted.
     pub fn note_gone(&mut self, listed: &Listed) -> Result<()> {
-        self.note(key_of(listed.name), Left::as_it_is(listed))
+        self.note(key_of(listed.name), Left { last_serial: listed.serial, details: typed_details(listed) })
     }
 
     fn note(&mut self, name: Digest, left: Left) -> Result<()> {

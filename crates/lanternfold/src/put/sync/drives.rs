@@ -1,7 +1,7 @@
 //! Inner folders that are drives of their own. One that is not mounted looks as if all its files had been deleted.
 
 use std::collections::{BTreeMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use lanternfold_client::Name;
 use lanternfold_client::vetting::is_litter;
@@ -37,14 +37,23 @@ pub fn away<'a>(
     let mut folders = BTreeMap::<&str, usize>::new();
     absent.flat_map(folders_above).for_each(|folder| *folders.entry(folder).or_default() += 1);
     folders.retain(|folder, &mut count| {
-        let path = root.join(folder);
-        (earlier.contains(&key_of(folder)) || count > FEW && is_bare(&path)) && !is_a_drive(&path)
+        let path = || on_disk(root, folder);
+        (earlier.contains(&key_of(folder)) || count > FEW && is_bare(&path())) && !is_a_drive(&path())
     });
     folders
 }
 
 pub fn folders_above(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('/').filter(|&(at, _)| at > 0).map(|(at, _)| &name[..at])
+}
+
+/// A disk may spell an accent otherwise than a name does.
+fn on_disk(root: &Path, folder: &str) -> PathBuf {
+    folder.split('/').fold(root.into(), |above: PathBuf, part| {
+        let is_it = |path: &PathBuf| own_name(&above, path).is_some_and(|own| Name::composed(&own) == part);
+        let entries = (!part.is_ascii() || part.contains('%')).then(|| above.read_dir().ok()).flatten();
+        entries.into_iter().flatten().flatten().map(|it| it.path()).find(is_it).unwrap_or_else(|| above.join(part))
+    })
 }
 
 fn is_bare(folder: &Path) -> bool {
