@@ -44,11 +44,28 @@ of threads, which share their time by fair queueing. What other circles take cou
 
 ## What it gained
 
-The [table of the peak](../measurements/where-the-time-goes.md) has what caseworkers gained, and the kernel has an entry of its own.
+The [table of the peak](../measurements/where-the-time-goes.md#with-the-packed-shard) has what caseworkers gained, and [the kernel](packed-kernel.md) has an entry of its own. Below is one server's scan alone, on 8 threads,
+with ten commits a second: `live 1 8 16667`. Waits are median / p99 in ms, and the builds took turns.
+
+| | `ff512f66` | Packed |
+| --- | --- | --- |
+| **Zen 4 with GFNI,** the median of 40 machines that ran at once: the most a second, once | 576 | 640 |
+| At 400 a second, which is 70% of that | 195 / 242, 196 / 234, 193 / 240 | 98 / 132, 99 / 130, 102 / 141 |
+| The same, on the machine at the 90th percentile | 335, 316, 330 | 145, 143, 150 |
+| At 500 a second, once | 232 / 300 | 106 / 152 |
+| **Zen 3 with AVX2,** one quiet machine: the most a second | 233, 234, 233 | 271, 274, 265 |
+| At 170 a second | 251 / 343, 260 / 355, 310 / 439 | 113 / 179, 121 / 186, 108 / 213 |
+| At 300 a second, with random widths | 206 / 267, 202 / 304, 249 / 390 | 57 / 99, 49 / 82, 54 / 92 |
+| One query at a time | 78, 80, 78 | 75, 59, 59 |
+
+So the wait at 70% of the old limit is 0.50 to 0.53 of what it was with GFNI, where we wanted a half, and 0.35 to 0.47 with AVX2. The limit itself rose by only a ninth and a sixth, since that is the multiplier's.
+
+A whole library on that Zen 3's 32 cores, with 6 servers killed, waited 364 to 393 ms at the median before and 251 to 270 after, among 20,000 full documents at 100 reads a second.
+Among 500 documents, which are never packed, it waited 21 to 24 and then 23. Its processor time for a read was 87, 95 and 105 ms, and then 104 to 106.
 
 ## What it costs
 
-- After a start the shard is scanned loose for 2 to 5 s, in small pages, until one thread has packed it.
+- After a start the shard is scanned loose for 2 to 6 s, in small pages, until one thread has packed it.
 - A piece that a peer asks for, or that a patch is applied to, is read back in about 0.3 ms, where a copy took 0.02. That no longer happens under the inventory's lock.
 - A shard that lacks pieces packs no new ones until it is whole, since it answers nothing until then. It does give up those that no snapshot has any more.
 - The processor's scan beside a graphics card stays loose, because the card reads the pieces as they are.

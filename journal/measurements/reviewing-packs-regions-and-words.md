@@ -27,3 +27,10 @@ These come from reading, and none was reproduced.
 | A query is held up by 0.3 ms for each of some pieces | It raced the end of a round of packing, and reads them back |
 
 Three checks are lacking. No timed pair of the wiretap reads a document whose place differs from its stripe's number. The simulation's libraries are too small to be packed. An upgrade in turn is tested only in the long tier.
+
+A last reading of the reviewers' own changes found these, which are open too.
+
+- A set of one axis is made before its look-up, and is not checked against a copy of the machine. That was so before.
+- A write that names no collection waits up to 92 s for a long roster from a librarian that claims to have one, even if servers supply it meanwhile.
+- Until an earlier index has been made anew, a quoted `"$500"` still matches `500 U.S. 20`. The test of sums on such an index has lost a decoy, "75 of 1,000."
+- A purge does not mark the bytes of a version that it cannot read, or that its own commit displaces.

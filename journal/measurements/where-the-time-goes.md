@@ -84,3 +84,81 @@ so 7 were out, and one generator's history was not fetched. In the second sittin
 1. What do caseworkers gain from the packed shard, against `ff512f66` on the same machines, and where does their time go now? One machine has no slow servers, and cannot hold the peak's 320 cores.
 2. How far is a pass from the memory's and the multiplier's limits on the servers' own processors, while all 40 scan at once? Ours have none of that kind.
 3. How many reads a second does the library now answer with 6 paused?
+
+### The sitting
+
+`18fa5733` took turns with `ff512f66`, on copies of one library. It was built with some changes to the search and the page that landed just after, and so calls itself `145efea`. Only it traced.
+The layout was as above, but **the machines were Zen 4, whose multiplier has about half of Zen 5's speed.** So compare nothing here with the figures above. The hosts were crowded too: in each run at least one of the 13 generators was flagged as starved.
+Leaving those out moves the new build's p99 with 6 paused from 969 to 954.
+
+    bench/caseworkers-tables show bench/results/where-18fa5733
+
+Neither build carried the peak on these machines with 6 paused. So after one turn at 600 reads a second, there were three at 400. For those we set the number of clients wrongly, and the lines made about 270 reads in each
+part of a turn, where we wanted 1,000. A single turn's p99 is therefore its third slowest read. The readers beside the relays made 11,000.
+
+### How long it took, and the limit
+
+| On the line | `ff512f66` | Packed | Its turns | Of `ff512f66`'s | The limit |
+| --- | --- | --- | --- | --- | --- |
+| **600 a second, 6 paused** | 3,578, and 23% refused | **2,976, and 9% refused** | One | | 159 |
+| 600, healthy | 3,272, and 9% refused | 588 / 1,364 | One | | 148 |
+| **400, 6 paused** | 2,748 / 4,463 | **457 / 969** | 440 / 711, 525 / 1,198, 425 / 851 | 0.17 / 0.22 | 167 |
+| 400, healthy | 557 / 912 | 343 / 742 | 321 / 503, 374 / 1,760, 350 / 595 | 0.62 / 0.81 | 151 |
+| 400, as 6 fall silent | 1,171 / 2,310 | 452 / 1,183 | 378 / 637, 631 / 1,183, 410 / 2,554 | 0.39 / 0.51 | |
+| 400, 6 paused, beside the relays | 2,606 / 4,281 | 393 / 830 | 387 / 833, 454 / 866, 350 / 637 | 0.15 / 0.19 | |
+| 400, healthy, beside the relays | 521 / 1,352 | 282 / 542 | 270 / 410, 306 / 720, 275 / 439 | 0.54 / 0.40 | |
+| The most answered a second with 6 paused, in one run of steps of 8 s | About 400 | About 500 | | 1.25 | |
+
+The limit of 167 is the quickest plain download on the line (55), the round trip to the servers (40), a plain read of the shard at the 90th percentile of machines (66), and decoding (6). The wait is 2.7 times that, and 5.8 at the p99.
+At 400 with 6 paused `ff512f66` was just overloaded, which flatters those ratios. A read cost the relays 4.6 MB with 6 paused in both builds, and when healthy 2.3 in place of 3.4.
+
+The checker found no violation in the new build's 141,908 operations. In `ff512f66`'s 142,087, 99 reads had not returned after 30 s.
+
+### By phase, at 400 a second
+
+| Phase | Half of the servers | 90% | The last |
+| --- | --- | --- | --- |
+| **6 paused,** 8,694 retrievals: waiting for the snapshot, or a place | 0 / 0 | 0 / 1 | 1 / 20 |
+| The scan | 125 / 173 | 206 / 354 | **280 / 552** |
+| On the wire, there and back | 46 / 165 | 59 / 237 | 88 / 280 |
+| All of it, until the relay has the answer | 176 / 315 | 268 / 450 | **353 / 683** |
+| **Healthy,** 8,867 retrievals: the scan | 117 / 154 | 171 / 243 | 202 / 334 |
+| Until the relay has the answer | 164 / 249 | 223 / 331 | 256 / 434 |
+
+The long tail is 85 ms in a typical retrieval with 6 paused, and 13% of them took a second round trip. At 600 the last server's scan took 592 / 709, and a retrieval waited 1,790 / 3,165 in the relay's queue.
+
+### What the machines did
+
+| Of 8 cores, at 400 with 6 paused | Computing: the scan | Sending: the node's other threads | Sending: the system and the tunnel | Taken by the host | Idle | The disk was busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ff512f66`, the median machine | 6.9 | 0.29 | 0.48 | 0.25 | 0.07 | 1% |
+| Packed, the median machine | 6.7 | 0.41 | 0.48 | 0.27 | 0.11 | 1% |
+| Packed, the worst in each column | 4.9 | 0.5 | 0.6 | 2.4 | 0.2 | 1% |
+
+The other threads take 0.12 of a core more. That is packing, putting coefficients in order, and tracing, which we did not time apart.
+
+| A pass in ms: the median machine (and the 90th percentile), all 40 at once | 1 query | 32 | 64 | 96 | 128 | 192 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reading alone | 55 (68) | 57 (74) | 51 (70) | 52 (70) | 50 (70) | 50 (68) |
+| The multiplier alone | 9 (12) | 37 (47) | 73 (85) | 103 (151) | 134 (182) | 204 (274) |
+| Plain rows, with the new build's plain kernel | 88 (122) | 147 (185) | 167 (212) | 189 (275) | 228 (325) | 328 (422) |
+| Packed | 61 (75) | 83 (100) | 100 (116) | 127 (185) | 164 (224) | 250 (336) |
+
+### Why the last were last
+
+They were slower machines again. With 6 paused, four servers gave 53 to 71% of the last answers in each turn. Their scans took up to 269 ms, where the median machine's took 118 to 136.
+Most of them had lost 0.8 to 2.4 cores to their host, or read their memory a half slower. A few showed neither, and probably shared their cores' multipliers with a neighbour. Relays still sent them 58 to 98% of the median's queries.
+The last server's scan was the main loss in 53 of the 87 slowest retrievals.
+
+### What stands in the way
+
+| What we saw | So |
+| --- | --- |
+| A pass is within 1.25 times the multiplier from 96 queries on. The multiplier alone would carry about 940 a second on the median machine and 700 at the 90th percentile, on 8 cores, of which the scan gets 6.7 | On Zen 4 no kernel carries 600 with room to spare. That takes more cores, or fewer queries for the slow machines |
+| Half of the answers are in after 176 ms, and the last after 353 | Spend the two spare servers on the slowest. That is the largest gap left |
+| At the p99, half of a read's answers spent 165 ms on a wire of 40 | Stalls near the relay, which no server can mend |
+| Beyond its capacity, answered reads wait 3 s and more | Refuse at the door |
+
+The packed build has yet to run on Zen 5, for which the target of 260 / 380 was set.
+
+**What went wrong with the sitting.** Starting one `play` straight after another let a machine reach the keeper of the first, which ended the second. That and a second slip left the machines idle for about 12 minutes. Give one `play` all of its runs.
