@@ -48,3 +48,13 @@ The minutes are **predictions**, from playing that record through the packing wi
 A change can land that breaks the package, the card's build, Firefox alone, or a seed beyond the first fifth, until somebody runs the long tier.
 The upgrade under load, and [bug 1408](../bugs/bug-1408-the-guides-upgrade-stranded-a-library.md), need the planted build and have no check in the gate. Liars and librarians that crash at each step have one only in the simulation.
 Five cases of migration still run the earlier program, and so are only there. The gate has another case or test of each one's fix.
+
+## What it took
+
+| Run, from a clean clone | Cores | Minutes | Outcome |
+| --- | --- | --- | --- |
+| The first, beside other work | 28 | 36.4 | Two jobs failed, both from one change to how a writer learns the roster |
+| `2a79713d`, with cold tools on a quiet machine | 32 | 28.3 | All 817 jobs passed. [Its record](../../bench/results/test-times-2a79713d.tsv) |
+
+So the 25 minutes are missed. In the first run the cores were a quarter idle and a sixth waiting for the disk, while jobs took 1.3 times as long as recorded.
+The runner still packs by `test-times.tsv`, which is converted from the run of `ff512f66`, since that is the packing that has passed. The long tier's record is an estimate, and that tier has not run whole.
