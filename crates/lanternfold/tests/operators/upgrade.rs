@@ -69,7 +69,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     let started = Instant::now();
     shell.follow("Upgrade");
     println!("upgraded in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, "10-11  the next release"), 43);
+    assert_eq!(nodes_with(&mut shell, "10-11 the next release"), 43);
 
     // The folders are now ones that the old program must leave alone.
     shell.run("stop server-0; cp -a server-0/data before-refusal");
