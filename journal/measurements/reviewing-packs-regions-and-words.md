@@ -34,3 +34,18 @@ A last reading of the reviewers' own changes found these, which are open too.
 - A write that names no collection waits up to 92 s for a long roster from a librarian that claims to have one, even if servers supply it meanwhile.
 - Until an earlier index has been made anew, a quoted `"$500"` still matches `500 U.S. 20`. The test of sums on such an index has lost a decoy, "75 of 1,000."
 - A purge does not mark the bytes of a version that it cannot read, or that its own commit displaces.
+
+## Under faults, at `2a79713d`
+
+Somebody who wrote none of it recorded clients under load and faults. No answer was wrong or stale, and no write was lost. Two of the six runs broke a limit on time.
+
+| Run | Reads / writes | Outcome |
+| --- | --- | --- |
+| The recorder with searches in a large library, seed 860786 | 4,186 / 543 | Kept |
+| The same with 6,000 documents, seed 786204 | 5,118 / 7,243 | Kept |
+| The usual recorder, seed 354430 | 2,895 / 435 | **Broken:** a direct read of 1,024 slots took 31.6 s. By its symptom that is bug 2181 |
+| The usual recorder, seed 835812 | 4,588 / 740 | **Broken:** two direct reads of 64 slots took 15.5 s on a device that was paused twice. The checker seems to count the second pause as waiting, which was not confirmed |
+| A trial of 6,000 full documents, packed, with kills, pauses, cuts and a wipe | 10,025 / 1,551 | Kept |
+| A trial of 12,000 of mixed sizes, packed, with six wiped | 6,384 / 2,484 | Kept |
+
+Of the long tier, the planted bugs, the card's scan on the software driver and the other systems ran. All passed but the upgrade in turn, whose test expected one space too many after the new wire version. It passed once that was mended.
