@@ -10,7 +10,7 @@ use crate::messages::Call;
 use crate::timing::{BEAT, LINK_PATIENCE, SLOWEST_LINE};
 use crate::trust::Node;
 use crate::trust::encoding::{decode_sharing, encode};
-use crate::{LineClock, Refusal};
+use crate::{LineClock, Progress, Refusal};
 
 /// A way to reach nodes: TLS over TCP, or a simulation.
 pub trait Network: Send + Sync {
@@ -50,6 +50,15 @@ pub trait Link: Send + Sync {
     /// Sends the request at most once. Dropping the future cancels the node's work on it.
     /// Fails once the node has been silent for [`LINK_PATIENCE`], but a live node may take any time.
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal>;
+
+    /// As [`Self::call`], and counts its bytes in `progress`. A link that cannot see them move counts them at the end.
+    async fn call_watched(&self, request: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
+        let sent = request.len();
+        let reply = self.call(request).await?;
+        progress.note_sent(sent);
+        progress.note_received(reply.len());
+        Ok(reply)
+    }
 
     /// What its latest calls have shown.
     fn health(&self) -> Health;
@@ -143,6 +152,12 @@ impl Peer {
         Ok(decode_sharing(&self.call_encoded(request.into()).await?)?)
     }
 
+    /// As [`Self::call`], and counts its bytes in `progress` as they move.
+    pub async fn call_watched<C: Call>(&self, call: C, progress: &Progress) -> Result<C::Reply, Refusal> {
+        let request = encode(&call.into());
+        Ok(decode_sharing(&self.exchange(request.into(), Some(progress)).await?)?)
+    }
+
     /// As [`Self::call`], or `None` if the node is alive and takes longer than `limit`. That does not count the time which
     /// the slowest line needs for this request, and for ours ahead of it.
     pub async fn call_within<C: Call>(&self, limit: Duration, call: C) -> Option<Result<C::Reply, Refusal>> {
@@ -159,8 +174,16 @@ impl Peer {
 
     /// For passing on somebody else's request.
     pub async fn call_encoded(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let link = self.link.get_or_init(|| self.network.link(&self.node));
-        let reply = self.unanswered.during(request.len(), link.call(request)).await;
+        self.exchange(request, None).await
+    }
+
+    async fn exchange(&self, request: Bytes, progress: Option<&Progress>) -> Result<Bytes, Refusal> {
+        let (link, bytes) = (self.link.get_or_init(|| self.network.link(&self.node)), request.len());
+        let call = match progress {
+            Some(progress) => link.call_watched(request, progress),
+            None => link.call(request),
+        };
+        let reply = self.unanswered.during(bytes, call).await;
         if matches!(reply, Ok(_) | Err(Refusal::Denied(_))) {
             self.denies.store(reply.is_err(), Relaxed);
         }
