@@ -20,6 +20,7 @@ mod reminders;
 mod remnant;
 mod spoiled;
 mod survey;
+mod tallies;
 mod votes;
 mod wide;
 
@@ -37,5 +38,6 @@ pub use reminders::Reminders;
 pub use remnant::Remnant;
 pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};
 pub use survey::survey;
+pub use tallies::{Tallies, Tally};
 pub use votes::certify;
 pub use wide::{is_row_lost, is_row_spoiled, read_row};
