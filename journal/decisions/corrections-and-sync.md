@@ -36,7 +36,10 @@ Leaving out every hidden folder would be a simpler rule than a list of recycle b
 
 ## A member's writes
 
-The rule is in the client's write, which every interface passes through. A check of the device's keys alone misses somebody who has just joined, and a refresh before each write costs everybody a pin.
-A write already asks a librarian for its status, which has the roster's version. So only a device that is behind fetches the roster and its keys. It may miss a change of the last second, or of the last ten while it writes without a pause.
+The librarian holds the rule, since it has the newest roster and every write passes through it. A write says whether it is everybody's only by omission, and a second librarian checks that too.
+A refusal of a signed write would leave it in doubt, so the device asks first with `MayWrite`, as for a collection. That costs a round trip, unless its roster has no collection and the librarian has no later one.
+If the library's very first collection is made while she writes without a pause, her write is stopped all the same, but three librarians leave it in doubt.
+
+At first the device held the rule, and fetched the roster and its keys whenever a librarian's status had a later version. It missed a change of the last ten seconds, and could wait 92 s for a long roster.
 
 Cost: none of this was timed. An unchanged folder takes one more small file of notes, and one look at each inner folder.

@@ -22,8 +22,8 @@ impl Client {
         Self { scope: Scope::new(None), ..self.clone() }
     }
 
-    /// Fails if the device already knows that this client's writes would end in [`Mistake::NoDestination`]. Every write asks
-    /// for itself, so this only spares work.
+    /// Fails if the device already knows that this client's writes would end in [`Mistake::NoDestination`]. The librarian
+    /// decides that, so this only spares work.
     pub async fn require_destination(&self) -> Result<(), Error> {
         let is_lacking = || !self.scope.is_chosen && self.can_write() && self.network.is_a_member();
         // She may have left since.

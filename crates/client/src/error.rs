@@ -65,8 +65,8 @@ pub enum Mistake {
     OtherCursor,
     #[error("no version is kept under that entry; it may have expired or been purged")]
     NoSuchVersion,
-    /// Or a forgotten choice would publish a collection's document.
-    #[error("you are a member of a collection, so a write must name a collection or everybody; nothing was written")]
+    /// See [`Refusal::NoDestination`].
+    #[error("{}; nothing was written", Refusal::NoDestination)]
     NoDestination,
     /// A node has found it, and says what in its own words.
     #[error(transparent)]
@@ -238,6 +238,7 @@ impl From<Refusal> for Error {
         match refusal {
             Refusal::Denied(why) => Self::NotAuthorised(Denial::Reported(why)),
             Refusal::Invalid(_) | Refusal::Purged => Self::Input(Mistake::Reported(refusal)),
+            Refusal::NoDestination => Mistake::NoDestination.into(),
             Refusal::Undecided(_) => Self::UnknownOutcome(Doubt::LastTry(refusal)),
             Refusal::Malformed | Refusal::Fork(_) => Self::Verification(Mismatch::Message(refusal)),
             Refusal::Busy => Self::Refused(Cause::Overload),

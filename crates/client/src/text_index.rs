@@ -106,7 +106,7 @@ impl Admin<'_> {
         }
         let write = AnyWrite::Index(WriteIndex { id, after: 0, change, warrant: Default::default() });
         let marks = self.0.marks.clone();
-        let written = self.0.ask(|network| async move { network.write(write, None, false, &marks).await }).await;
+        let written = self.0.ask(|network| async move { network.write(write, None, &marks).await }).await;
         let receipt = written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))?;
         if receipt.existed { Ok(receipt) } else { Err(Error::Superseded) }
     }

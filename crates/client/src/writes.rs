@@ -200,10 +200,11 @@ impl Client {
             None => None,
         };
         let (is_provisional, warrant) = (self.is_provisional, Default::default());
-        let write = Write { id, after: 0, name, change, is_provisional, seen, warrant, by: None }.into();
+        let write =
+            Write { id, after: 0, name, change, is_provisional, is_by_omission, seen, warrant, by: None }.into();
         let marks = self.marks.clone();
         let send = |network: Arc<NetworkHalf>| async move {
-            let write = Box::pin(network.write(write, chunks, is_by_omission, &marks));
+            let write = Box::pin(network.write(write, chunks, &marks));
             let Some(waiting) = waiting else { return write.await };
             network.unsent.when_the_line_is_free(&network.traffic, waiting, write).await
         };

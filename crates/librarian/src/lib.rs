@@ -283,7 +283,7 @@ impl Service for Librarian {
                 GetSigners::reply(self.sign_ins.get().and_then(|it| it.signers()).ok_or(Refusal::Behind))
             }
             Request::GetTicket(wanted) => GetTicket::reply(self.ticket(wanted)),
-            Request::MayWrite(MayWrite { collection, by }) => MayWrite::reply(self.may_write(by, collection)),
+            Request::MayWrite(MayWrite { destination, by }) => MayWrite::reply(self.may_write(by, destination)),
             Request::GetUnheld(asked) => GetUnheld::reply(self.unheld(asked).await),
             Request::GetStamp(_) => GetStamp::reply(self.stamp().await),
             Request::Witness(witness) => Witness::reply(self.witness(account, witness).await),

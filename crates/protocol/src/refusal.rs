@@ -90,6 +90,9 @@ pub enum Refusal {
     /// Too few servers still have the chunks with these numbers. The write was not applied, and can be once they are sent again.
     #[error("the servers have lost a part of the upload; repeat it")]
     Unshelved(Vec<u16>),
+    /// Or a forgotten choice would publish a collection's document.
+    #[error("you are a member of a collection, so a write must name a collection or everybody")]
+    NoDestination,
 }
 
 impl Refusal {

@@ -176,9 +176,11 @@ impl AnyWrite {
         }
     }
 
-    /// The collection that it changes. The index of the text counts as everybody's.
-    pub fn collection(&self) -> CollectionId {
-        if let Self::Document(write) = self { write.name.collection() } else { CollectionId::EVERYBODY }
+    /// The collection that it changes, or `None` if that is everybody's [by omission](Write::is_by_omission). The index of
+    /// the text counts as everybody's.
+    pub fn destination(&self) -> Option<CollectionId> {
+        let Self::Document(write) = self else { return Some(CollectionId::EVERYBODY) };
+        Some(write.name.collection()).filter(|&it| it != CollectionId::EVERYBODY || !write.is_by_omission)
     }
 
     /// Whether it asks for an earlier version.

@@ -33,6 +33,7 @@ fn requests_keep_their_bytes() {
         name: Name::new("é").unwrap(),
         change,
         is_provisional: false,
+        is_by_omission: false,
         seen: None,
     };
     let voucher = Voucher::Provider { id_token: "t".into(), renewal: None };
@@ -54,14 +55,15 @@ fn requests_keep_their_bytes() {
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (
             write(Change::Put(Packed::verbatim("abc".into()).into())).into(),
-            "0b dd*16 09 02 c3a9 01 03 00 03 616263 00 00 00 00*5 00 00 00*3",
+            "0b dd*16 09 02 c3a9 01 03 00 03 616263 00 00 00 00*5 00 00 00 00*3",
         ),
-        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00*3"),
+        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00 00 00*3"),
+        (Write { is_by_omission: true, ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 00 00*3"),
         (
             Write { seen: Some(Seen { snapshot: 7, history: HistoryId([0xee; 8]) }), ..write(Change::Delete) }.into(),
-            "0b dd*16 09 02 c3a9 00 00 01 07 ee*8 00*3",
+            "0b dd*16 09 02 c3a9 00 00 00 01 07 ee*8 00*3",
         ),
-        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00*3"),
+        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00 00*3"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),
         (
             Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true, look_up: vec!["d".into()] }.into(),
@@ -72,7 +74,7 @@ fn requests_keep_their_bytes() {
         (GetProof { snapshot: 300, is_settled: false, with_manifests: true }.into(), "1a ac02 00 01"),
         (
             Write { warrant, ..write(Change::Delete) }.into(),
-            "0b dd*16 09 02 c3a9 00 00 00 02 01 ac02 ee*16 01 01 0174 00 bb*32 cc*64",
+            "0b dd*16 09 02 c3a9 00 00 00 00 02 01 ac02 ee*16 01 01 0174 00 bb*32 cc*64",
         ),
         (Certify(head).into(), &format!("1c {HEAD}")),
         (ReadRegister.into(), "1d"),

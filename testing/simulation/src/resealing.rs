@@ -155,3 +155,29 @@ fn a_write_that_names_no_collection_is_refused_from_joining_one_until_leaving_it
         assert!(!writer.put(name("memo"), "A notice.").await.unwrap().existed);
     });
 }
+
+#[test]
+fn joining_a_collection_stops_the_very_next_write_of_an_import_that_names_none() {
+    for (librarians, is_the_first_collection) in [(1, false), (1, true), (3, false), (3, true)] {
+        holds_once(Shape { librarians, ..shape() }, async |load| {
+            let library = &load.library;
+            let (writer, key) = person(library, Role::Writer);
+            if !is_the_first_collection {
+                create(library).await;
+            }
+            let import = writer.provisional();
+            import.put(name("form"), "A form.").await.unwrap();
+            if is_the_first_collection {
+                create(library).await;
+            }
+            add(library, key, Right::Read).await;
+            let outcomes = join!(import.put(name("memo"), "Settle."), import.delete(name("form")));
+            for refused in [outcomes.0, outcomes.1].map(Result::unwrap_err) {
+                assert!(refused.to_string().contains("must name a collection"), "{refused:?}");
+            }
+            writer.everybodys().put(name("notice"), "A notice.").await.unwrap();
+            assert_eq!(read(&writer, "memo").await.unwrap(), None);
+            assert!(read(&writer, "form").await.unwrap().is_some());
+        });
+    }
+}

@@ -80,6 +80,7 @@ fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwh
                 warrant: Default::default(),
                 by: None,
                 is_provisional: false,
+                is_by_omission: false,
             };
             let steal = async {
                 loop {

@@ -328,6 +328,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
                         warrant: Default::default(),
                         by: None,
                         is_provisional: false,
+                        is_by_omission: false,
                         seen: None,
                         id,
                         after: u64::MAX,

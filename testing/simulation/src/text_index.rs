@@ -228,6 +228,7 @@ fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
                         name,
                         change,
                         is_provisional: true,
+                        is_by_omission: false,
                         seen: None,
                         warrant: Default::default(),
                         by: Default::default(),
@@ -294,6 +295,7 @@ fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
             name,
             change: Change::Delete,
             is_provisional: false,
+            is_by_omission: false,
             seen: None,
         };
 

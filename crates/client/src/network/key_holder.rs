@@ -1,6 +1,7 @@
 //! A device's keyring, and each way in which a newer one can come. [`super::keys`] decides when.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::{BoxFuture, Shared};
 use lanternfold_net::gather::quorum::any_of;
@@ -23,8 +24,10 @@ pub struct KeyHolder {
     role: Role,
     state: State,
     pub(super) asking: Mutex<Option<Asking>>,
-    /// The collection that a librarian last said we may write to, and when. The writes of an import share that.
-    pub(super) writable: Mutex<Option<(CollectionId, Instant)>>,
+    /// The destination that a librarian last said we may write to, and when. The writes of an import share that.
+    pub(super) writable: Mutex<Option<(Option<CollectionId>, Instant)>>,
+    /// The version that a librarian last said it has. A later one than ours may have made the first collection.
+    pub(super) librarians_roster: AtomicU64,
 }
 
 /// The last call to the librarians.
@@ -50,6 +53,7 @@ impl KeyHolder {
             state,
             asking: Mutex::default(),
             writable: Mutex::default(),
+            librarians_roster: AtomicU64::default(),
         })
     }
 

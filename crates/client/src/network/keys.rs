@@ -4,9 +4,10 @@
 //! to be missing causes nothing, since asking for it would show what was read.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
-use lanternfold_protocol::keyring::{CollectionId, Keyring, NoKey};
+use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::MayWrite;
 use lanternfold_protocol::runtime::Instant;
 use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
@@ -26,12 +27,20 @@ impl NetworkHalf {
 
     /// Asks before a write leaves, so that its writer is told no and not left in doubt.
     pub(super) async fn check_may_write(&self, librarian: &Peer, write: &AnyWrite) -> Result<(), Refusal> {
-        let collection = write.collection();
-        let is_known = self.keys.writable.lock().is_some_and(|(it, at)| it == collection && at.elapsed() < WATCH_PAUSE);
-        if collection != CollectionId::EVERYBODY && (write.is_settled() || !is_known) {
-            let reply = librarian.call_within(NODE_PATIENCE, MayWrite { collection, by: None }).await;
+        let (destination, members) = (write.destination(), self.members());
+        let may_be_refused = match destination {
+            Some(collection) => collection != CollectionId::EVERYBODY,
+            None => {
+                members.roster.keys.collection_count() > 0
+                    || self.keys.librarians_roster.load(Relaxed) > members.roster.version
+            }
+        };
+        let is_known =
+            self.keys.writable.lock().is_some_and(|(it, at)| it == destination && at.elapsed() < WATCH_PAUSE);
+        if may_be_refused && (write.is_settled() || !is_known) {
+            let reply = librarian.call_within(NODE_PATIENCE, MayWrite { destination, by: None }).await;
             reply.unwrap_or(Err(Refusal::Unreachable))?;
-            *self.keys.writable.lock() = Some((collection, Instant::now()));
+            *self.keys.writable.lock() = Some((destination, Instant::now()));
         }
         Ok(())
     }
@@ -39,22 +48,6 @@ impl NetworkHalf {
     /// Of any collection that the tenant has made, as far as the device knows.
     pub(crate) fn is_a_member(&self) -> bool {
         self.keys.ring().collections().next().is_some()
-    }
-
-    /// Fails unless the device then knows that as of its roster.
-    pub(super) async fn learn_memberships(&self) -> Result<(), Refusal> {
-        let is_in_doubt = || self.members().roster.keys.collection_count() > 0 && self.has_outdated_keys();
-        if is_in_doubt() {
-            self.keep_keys_current().await;
-            // A write needs a librarian anyway, so unlike a read it waits for the reply.
-            let asking = self.keys.asking.lock().clone();
-            if let Some(Asking { outcome, .. }) = asking
-                && let Err(refusal @ Refusal::Denied(_)) = outcome.await
-            {
-                return Err(refusal);
-            }
-        }
-        if is_in_doubt() { Err(NoKey::Behind.into()) } else { Ok(()) }
     }
 
     pub(crate) fn has_outdated_keys(&self) -> bool {

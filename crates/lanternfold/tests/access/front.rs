@@ -417,6 +417,7 @@ async fn a_writer_whose_credential_has_expired_since_its_receipt_gets_the_proof_
         name,
         change: Change::Delete,
         is_provisional: true,
+        is_by_omission: false,
         seen: None,
         warrant: Default::default(),
         by: None,

@@ -23,6 +23,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
             name,
             change,
             is_provisional: false,
+            is_by_omission: false,
             seen: None,
             warrant: Default::default(),
             by: None,

@@ -48,6 +48,7 @@ impl Observer for Requests {
             Refusal::Changed => "changed",
             Refusal::Purged => "purged",
             Refusal::Unshelved(_) => "unshelved",
+            Refusal::NoDestination => "no_destination",
             Refusal::ArchiveFull => "archive_full",
             Refusal::TurnedDown(..) => "turned_down",
             Refusal::Expired(_) => "expired",
