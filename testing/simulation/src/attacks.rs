@@ -35,6 +35,7 @@ pub fn real_code(slot_bytes: usize, relays: usize) -> Shape {
 }
 
 /// As [`holds`], once: for stories that are costly and leave little to chance.
+#[inline]
 pub fn holds_once(shape: Shape, story: impl AsyncFn(&Load)) {
     let report = run(0, || shape, async |load| sleep(SECOND).then(|()| story(load)).await);
     assert!(report.violations.is_empty(), "{:#?}", report.violations);

@@ -26,6 +26,7 @@ use crate::{dice, register, tenant};
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Tells a story a few times over, with different delays and choices, in a library that has had time to start.
+#[inline]
 pub fn holds(shape: Shape, story: impl AsyncFn(&Load)) {
     for seed in 0..6 {
         let report = run(

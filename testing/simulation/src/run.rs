@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use lanternfold_protocol::trust::remembering;
+use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep};
 
 use crate::faults::Faults;
@@ -76,7 +78,18 @@ async fn under_faults(load: &Load) {
 }
 
 /// Founds a library, lets `story` happen to it, and judges what its clients saw.
+///
+/// This, and whatever else is generic over hundreds of stories, is `#[inline]` and short. Otherwise one thread compiles them all.
+#[inline]
 pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Load)) -> Report {
+    let (runtime, load) = begin(seed, Box::new(shape));
+    play(&runtime, &load, Box::pin(async { story(&load).await }));
+    load.library.close();
+    drop(runtime);
+    report::end()
+}
+
+fn begin(seed: u64, shape: Box<dyn FnOnce() -> Shape + '_>) -> (Runtime, Load) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads starts");
     lanternfold_protocol::simulate_on_this_thread();
@@ -89,6 +102,10 @@ pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Lo
         report::count(if shape.scheme.servers == 40 { "runs of the [40, 24] code" } else { "runs of smaller codes" });
         Load::new(Library::found(shape))
     });
+    (runtime, load)
+}
+
+fn play(runtime: &Runtime, load: &Load, story: LocalBoxFuture<()>) {
     let watch = async {
         loop {
             observe(&load.library);
@@ -99,12 +116,9 @@ pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Lo
     _ = remembering(|| {
         catch_unwind(AssertUnwindSafe(|| {
             runtime.block_on(async {
-                tokio::select! { biased; _ = watch => {} () = story(&load) => {} }
+                tokio::select! { biased; _ = watch => {} () = story => {} }
                 load.judge();
             })
         }))
     });
-    load.library.close();
-    drop(runtime);
-    report::end()
 }
