@@ -136,8 +136,9 @@ fn seeds_with_a_stolen_root_key_recover() {
     let rare = ["devices served under a thief's roster", "forged heads", "rosters of a thief's own servers"];
     let counts = STOLEN_ROOT_KEY.search();
     counts.reaches(5, &rare);
-    let losses = counts.0.as_ref().and_then(|counts| counts.get("losses declared for the register"));
-    assert!(losses <= Some(&(STOLEN_ROOT_KEY.seeds / 10)), "{losses:?} seeds had to declare a loss");
+    // What is too many for all the seeds is too many for the first of them.
+    let losses = counts.of("losses declared for the register");
+    assert!(chosen_seeds().is_some() || losses <= STOLEN_ROOT_KEY.seeds / 10, "{losses} seeds had to declare a loss");
 }
 
 #[test]
@@ -268,8 +269,8 @@ fn planted_bugs_in_undoing_are_caught() {
     }
 }
 
-/// How often each thing happened in a family's usual seeds. `None` if `SEEDS` chose others, or `ONE_SEED_IN` fewer.
-struct Counts(Option<BTreeMap<&'static str, u64>>);
+/// How often each thing happened in the seeds that were tried.
+struct Counts(BTreeMap<&'static str, u64>);
 
 impl Family {
     /// Fails unless every seed keeps the promises.
@@ -292,16 +293,20 @@ impl Family {
                 std::thread::current().name().unwrap_or("TEST")
             );
         }
-        Counts((chosen_seeds().is_none() && one_seed_in() == 1).then_some(counts))
+        Counts(counts)
     }
 }
 
 impl Counts {
-    /// These depend on a fault's meeting the code at the right moment, so a change to either could lose them.
+    fn of(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or_default()
+    }
+
+    /// These depend on a fault's meeting the code at the right moment, so a change to either could lose them. Only all of
+    /// the family's usual seeds need reach them.
     fn reaches(&self, times: u64, rare: &[&str]) {
-        let Some(counts) = &self.0 else { return };
-        for what in rare {
-            assert!(counts.get(what) >= Some(&times), "the runs hardly reach {what:?} any more");
+        for what in rare.iter().filter(|_| chosen_seeds().is_none() && one_seed_in() == 1) {
+            assert!(self.of(what) >= times, "the runs hardly reach {what:?} any more");
         }
     }
 }
