@@ -28,11 +28,15 @@ def check_conditions(
 def check_waking(lines: list[Line], bad: Bad, figures: collections.Counter[str]) -> None:
     """The other checks require these reads to complete. This one, that the pause is not served a second time."""
     reads = [line for line in lines if line.get("op") == "get"]
-    for pause in (line for line in lines if "asleep" in line):
+    pauses = [line for line in lines if "asleep" in line]
+    for pause in pauses:
         figures["pauses of a device"] += 1
-        woke, length = pause["end"], pause["end"] - pause["start"]
-        for op in reads:
-            if op["device"] == pause["asleep"] and op["start"] < woke + 1 and op["end"] > woke + length:
+        device, woke, length = pause["asleep"], pause["end"], pause["end"] - pause["start"]
+        later = [other for other in pauses if other["asleep"] == device and other["start"] >= woke]
+        for op in (op for op in reads if op["device"] == device and op["start"] < woke + 1):
+            # A device that is paused again cannot end its read meanwhile.
+            asleep = sum(max(0, min(other["end"], op["end"]) - other["start"]) for other in later)
+            if op["end"] - asleep > woke + length:
                 bad("wakes", op)
 
 

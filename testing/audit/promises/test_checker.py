@@ -130,6 +130,12 @@ class Faults(unittest.TestCase):
         self.assertEqual(broken(pause, get(0, 8, "not_found")), [])
         self.assertEqual(broken(pause, get(7, 13.2, "not_found")), ["wakes"])
 
+    def test_a_second_pause_of_that_device_excuses_its_own_length_and_no_more(self):
+        first, second = {"asleep": "room", "start": 1, "end": 7}, {"asleep": "room", "start": 8.5, "end": 16.5}
+        self.assertEqual(broken(first, second, get(7, 17, "not_found")), [])
+        self.assertEqual(broken(first, second, get(7, 21.2, "not_found")), ["wakes"])
+        self.assertEqual(broken(first, second | {"asleep": "other"}, get(7, 17, "not_found")), ["wakes"])
+
     def test_a_story_must_end_as_expected(self):
         story = {"story": "synced", "expected": {"urgent": "sha-1"}}
         self.assertEqual(broken(story | {"got": {"urgent": "sha-1"}}), [])
