@@ -12,7 +12,7 @@ from faults import loaded, shuffled
 from library import GROUPS
 from links import RETRIEVE
 from record import Command, Room
-from tap import BUSY, CALL, HELLO, REFUSAL, Tap, Tls, in_background
+from tap import BUSY, CALL, HELLO, REFUSAL, REPLY, Tap, Tls, in_background
 
 THREE = ["--relays", "3"]
 
@@ -75,7 +75,7 @@ def flood(tap: Tap, port: int) -> Iterator[Counter[bytes]]:
             line.send_frame(CALL, call, request)
 
     def listen() -> None:
-        for kind, _, body in line.frames():
+        for kind, _, body in line.frames(REPLY):
             refusals[body[:1]] += kind == REFUSAL
 
     line.connect(tap.version)

@@ -25,7 +25,7 @@ from record import now
 ALPN, KEY_SHARE = 16, 51
 RAW_KEYS = {19: b"\2", 20: b"\2"}
 P_384, ED25519, CIPHER, TLS_1_3 = b"\0\x18", b"\x08\x07", b"\x13\x01", b"\3\4"
-HELLO, CALL, CANCEL, REPLY, REFUSAL = 0, 1, 2, 3, 4  # kinds of frame
+HELLO, CALL, CANCEL, REPLY, REFUSAL, BEGIN, PART = 0, 1, 2, 3, 4, 6, 7  # kinds of frame
 REFUSED_AT_A_FRONT = 2
 BUSY = b"\5"
 
@@ -151,11 +151,21 @@ class Tls:
         self.prove(b"client")
         self.advance(bytes(32), b" ap traffic", transcript)
 
-    def frames(self):
+    def frames(self, in_parts=CALL):
+        """A message that comes in parts is given once it is whole, as a frame of the kind `in_parts`."""
+        begun = {}
         with contextlib.suppress(OSError):
             while True:
                 kind, call, length = struct.unpack("<BQI", self.read(13))
-                yield kind, call, self.read(length)
+                if kind == BEGIN:
+                    begun[call] = length, bytearray()
+                elif kind != PART:
+                    yield kind, call, self.read(length)
+                else:
+                    in_all, body = begun[call]
+                    body += self.read(length)
+                    if len(body) == in_all:
+                        yield in_parts, call, bytes(begun.pop(call)[1])
 
     def send_frame(self, kind, call, body):
         with contextlib.suppress(OSError):
@@ -205,7 +215,7 @@ class Tap:
             real.connect(self.version)
 
             def reply():
-                for kind, call, body in real.frames():
+                for kind, call, body in real.frames(REPLY):
                     plan = plans.pop(call, None) if kind == REPLY else None
                     if plan != "stall":
                         device.send_frame(kind, call, self.spoiled(body) if plan == "spoil" else body)

@@ -8,13 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_net::transport::frame::{Frame, Kind};
+use lanternfold_net::transport::frame::{Frame, FrameHeader, Kind, Messages};
 use lanternfold_net::transport::{Dialer, bind, serve, tls};
-use lanternfold_protocol::messages::{Call, GetBlob, Request};
+use lanternfold_protocol::messages::{Call, GetBlob, GetRoster, GetRun, Request, Stage};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, Node, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{AccessControl, Account, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Account, Membership, PART_BYTES, Peer, Progress, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -50,7 +50,11 @@ impl Service for Obedient {
                 self.0.held.send_modify(|held| *held -= 1);
             }
         }
-        let Request::GetBlob(GetBlob { checkpoint: bytes, .. }) = request else { return Err(Refusal::Missing) };
+        let bytes = match request {
+            Request::GetBlob(GetBlob { checkpoint, .. }) => checkpoint,
+            Request::Stage(Stage { manifest, .. }) => return Ok(manifest),
+            _ => return Err(Refusal::Missing),
+        };
         if bytes == 0 {
             self.held.send_modify(|held| *held += 1);
             let _held = Held(&self);
@@ -137,6 +141,10 @@ fn held_call(peer: &Arc<Peer>) -> JoinHandle<Result<Bytes, Refusal>> {
 
 fn call(number: u64, bytes: u64) -> Frame {
     Frame::new(Kind::Call, number, encode(&Request::from(ask(bytes))))
+}
+
+fn header(kind: u8, call: u64, length: u32) -> Vec<u8> {
+    [&[kind][..], &call.to_le_bytes(), &length.to_le_bytes()].concat()
 }
 
 async fn next_frame(stream: &mut TlsStream<TcpStream>) -> io::Result<Frame> {
@@ -285,8 +293,8 @@ async fn a_call_that_comes_too_late_for_a_stopping_node_costs_no_earlier_one_its
     node.service.released.send_replace(true);
     sleep(Duration::from_millis(200)).await;
 
-    let mut answered = Vec::new();
-    while let Ok(frame) = next_frame(&mut stream).await {
+    let (mut answered, mut messages) = (Vec::new(), Messages::new(Kind::Reply, 1 << 20));
+    while let Ok(frame) = messages.read(&mut stream).await {
         answered.push(frame.call);
     }
     assert!(answered.contains(&2) && answered.contains(&3), "only {answered:?} were answered");
@@ -320,7 +328,6 @@ async fn a_reply_past_the_limit_breaks_the_connection() {
 #[tokio::test]
 async fn a_caller_who_breaks_the_rules_is_told_so_and_its_work_ends() {
     let node = Running::on(own_address());
-    let header = |kind: u8, call: u64, length: u32| [&[kind][..], &call.to_le_bytes(), &length.to_le_bytes()].concat();
     let (unknown, huge, number_in_use, reply) =
         (header(9, 3, 0), header(1, 3, u32::MAX), header(1, 2, 0), header(3, 3, 0));
     let breach = async |bytes: Vec<u8>| {
@@ -350,6 +357,187 @@ async fn a_request_that_trickles_in_for_ever_is_cut_off() {
     advance(Duration::from_secs(26)).await;
     resume();
     assert_eq!(last_words(&mut stream).await, Refusal::Broken);
+}
+
+const BEGIN: u8 = Kind::Begin as u8;
+const PART: u8 = Kind::Part as u8;
+
+#[tokio::test]
+async fn a_request_that_stops_between_its_parts_is_cut_off() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    stream.write_all(&header(BEGIN, 2, 1 << 16)).await.unwrap();
+    assert_eq!(Frame::read(&mut stream, 0).await.unwrap().kind, Kind::Beat);
+    pause();
+    advance(Duration::from_secs(61)).await;
+    resume();
+    assert_eq!(last_words(&mut stream).await, Refusal::Broken);
+}
+
+/// Streams of parts that neither end may send, for the calls 1 to 4.
+fn breaches_in_parts() -> [Vec<u8>; 4] {
+    let begin = |call| header(BEGIN, call, 1 << 20);
+    let too_many = (1..=4).flat_map(begin).collect();
+    let (twice, crumb) = ([begin(2), begin(2)].concat(), [begin(2), header(PART, 2, 1), vec![0]].concat());
+    [too_many, twice, crumb, header(BEGIN, 2, u32::MAX)]
+}
+
+#[tokio::test]
+async fn a_caller_cannot_leave_many_requests_unfinished_or_send_crumbs() {
+    let node = Running::on(own_address());
+    let breach = async |bytes: Vec<u8>| {
+        let mut stream = node.raw().await;
+        stream.write_all(&bytes).await.unwrap();
+        assert_eq!(last_words(&mut stream).await, Refusal::Malformed);
+    };
+    join_all(breaches_in_parts().into_iter().chain([header(PART, 2, 0)]).map(breach)).await;
+}
+
+/// A node that the test speaks for, and a peer of it whose first call, which is held, it has been sent.
+async fn stand_in() -> (tokio_rustls::server::TlsStream<TcpStream>, Arc<Peer>, JoinHandle<Result<Bytes, Refusal>>) {
+    let listener = TcpListener::bind(own_address()).await.unwrap();
+    let peer = peer(listener.local_addr().unwrap(), NODE);
+    let (first, acceptor) = (held_call(&peer), TlsAcceptor::from(tls::server_config(&key(NODE))));
+    let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+    while Frame::read(&mut stream, 1 << 10).await.unwrap().call != 1 {}
+    (stream, peer, first)
+}
+
+#[tokio::test]
+async fn a_node_cannot_leave_many_replies_unfinished_or_send_crumbs() {
+    for bytes in breaches_in_parts() {
+        let (mut stream, peer, first) = stand_in().await;
+        let _others = [(); 3].map(|()| held_call(&peer));
+        while Frame::read(&mut stream, 1 << 10).await.unwrap().call != 4 {}
+        stream.write_all(&bytes).await.unwrap();
+        _ = Frame::reply(1, Err(Refusal::Missing)).write(&mut stream).await;
+        assert_eq!(first.await.unwrap(), Err(Refusal::Broken));
+    }
+}
+
+/// Reads on until `is_last` says so. Returns the bytes that came in parts before that.
+async fn bytes_until(from: &mut (impl AsyncReadExt + Unpin), is_last: impl Fn(&FrameHeader) -> bool) -> usize {
+    let mut bytes = 0;
+    loop {
+        let header = FrameHeader::read(from, usize::MAX).await.unwrap();
+        if header.kind != Kind::Begin {
+            assert!(header.read_body(from).await.unwrap().len() <= PART_BYTES);
+        }
+        if is_last(&header) {
+            return bytes;
+        }
+        bytes += if header.kind == Kind::Part { header.length } else { 0 };
+    }
+}
+
+/// Far more than the system holds for a connection.
+const LONG: usize = 48 << 20;
+
+fn echo(bytes: Vec<u8>) -> Stage {
+    Stage { manifest: bytes.into(), pieces: Vec::new() }
+}
+
+#[tokio::test]
+async fn a_small_reply_passes_a_long_one_and_a_cancelled_one_is_broken_off() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    call(2, LONG as u64).write(&mut stream).await.unwrap();
+    bytes_until(&mut stream, |header| header.kind == Kind::Begin).await;
+    Frame::new(Kind::Call, 3, encode(&Request::from(GetRoster { newer_than: 9, if_short: true })))
+        .write(&mut stream)
+        .await
+        .unwrap();
+    let passed = bytes_until(&mut stream, |header| (header.kind, header.call) == (Kind::Reply, 3)).await;
+
+    Frame::new(Kind::Cancel, 2, "").write(&mut stream).await.unwrap();
+    // It has the long one's priority, so it waits for whatever is sent of that.
+    call(4, 1).write(&mut stream).await.unwrap();
+    let in_all = passed + bytes_until(&mut stream, |header| header.call == 4).await;
+    assert!(in_all < LONG / 2, "{passed} bytes came before the small reply, and {in_all} in all");
+}
+
+#[tokio::test]
+async fn a_small_request_passes_a_long_one_and_a_cancelled_or_refused_one_is_broken_off() {
+    for is_refused in [false, true] {
+        let (mut stream, peer, _first) = stand_in().await;
+        let (long, small) = (peer.clone(), peer.clone());
+        let long = tokio::spawn(async move { long.call(echo(vec![0; LONG])).await });
+        bytes_until(&mut stream, |header| header.kind == Kind::Begin).await;
+        tokio::spawn(async move { small.call(GetRoster { newer_than: 9, if_short: true }).await });
+        Frame::new(Kind::Beat, 0, "").write(&mut stream).await.unwrap();
+        let passed = bytes_until(&mut stream, |header| header.call == 3).await;
+        match is_refused {
+            true => Frame::reply(2, Err(Refusal::Busy)).write(&mut stream).await.unwrap(),
+            false => long.abort(),
+        }
+        let in_all = passed + bytes_until(&mut stream, |header| (header.kind, header.call) == (Kind::Cancel, 2)).await;
+        assert!(in_all < LONG / 2, "{passed} bytes came before the small request, and {in_all} in all");
+
+        tokio::spawn(async move { peer.call(GetRun(Digest::default())).await });
+        assert_eq!(bytes_until(&mut stream, |header| header.call == 4).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_never_left_whole_is_known_not_to_have_been_served() {
+    let (mut stream, peer, first) = stand_in().await;
+    let long = tokio::spawn(async move { peer.call(echo(vec![0; LONG])).await });
+    bytes_until(&mut stream, |header| header.kind == Kind::Part).await;
+    drop(stream);
+    assert_eq!((first.await.unwrap(), long.await.unwrap()), (Err(Refusal::Broken), Err(Refusal::Unreachable)));
+}
+
+#[tokio::test]
+async fn a_calls_progress_counts_its_own_parts_and_those_of_awaited_calls_but_no_others() {
+    let (mut stream, peer, _first) = stand_in().await;
+    let (progress, part) = (Progress::default(), |call| [header(PART, call, 1 << 14), vec![0; 1 << 14]].concat());
+    let mut watched = Box::pin(peer.call_watched(ask(0), &progress));
+    assert!((&mut watched).now_or_never().is_none());
+    let sent = Frame::read(&mut stream, 1 << 10).await.unwrap().body.len() as u64;
+    for call in [1, 9, 2] {
+        stream.write_all(&[header(BEGIN, call, 1 << 20), part(call), part(call)].concat()).await.unwrap();
+    }
+    Frame::reply(2, Err(Refusal::Missing)).write(&mut stream).await.unwrap();
+    assert_eq!(watched.await, Err(Refusal::Missing));
+    let moved = progress.moved();
+    assert_eq!((moved.sent, moved.received, moved.ahead), (sent, 2 << 14, 2 << 14));
+}
+
+/// The model is that a reply is its request's bytes, whatever is cancelled around it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_of_every_length_and_priority_get_their_own_replies_while_others_are_cancelled() {
+    use rand::{RngExt, SeedableRng};
+    let node = Running::on(own_address());
+    let (link, mut dice) = (Dialer::new(key(CALLER), None), rand::rngs::StdRng::seed_from_u64(71));
+    let to = Node { address: node.address.to_string(), key: key(NODE).public() };
+    let link = lanternfold_protocol::Network::link(&link, &to);
+    for _ in 0..10 {
+        let calls = (0..40).map(|_| {
+            let length = (dice.random_range(0..24) * PART_BYTES + dice.random_range(0..16)).max(9) - 8;
+            let (request, expected) = match dice.random() {
+                true => (Request::from(ask(length as u64)), encode(&Bytes::from(vec![length as u8; length]))),
+                false => {
+                    let bytes = Vec::from_iter((0..length).map(|_| dice.random()));
+                    (echo(bytes.clone()).into(), bytes)
+                }
+            };
+            let (link, dropped_after) = (&link, dice.random_range(0..3 * length) as u64);
+            async move {
+                let progress = Progress::default();
+                let moved_enough = async {
+                    while progress.moved().sent + progress.moved().received <= dropped_after {
+                        tokio::task::yield_now().await;
+                    }
+                };
+                tokio::select! {
+                    reply = link.call_watched(encode(&request).into(), &progress) => assert!(reply.unwrap() == expected),
+                    () = moved_enough => {}
+                }
+            }
+        });
+        join_all(Vec::from_iter(calls)).await;
+    }
+    assert!(!link.health().down);
 }
 
 #[tokio::test]

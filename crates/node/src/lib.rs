@@ -203,7 +203,8 @@ async fn start(
             let (roster, list) = (&membership.members().roster, settings.worker_list());
             let crew = WorkerList::load(&list)?.crew();
             let own = scan::open(settings, &roster.scheme, !crew.workers.is_empty())?;
-            let scan = Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster)), crew.clone());
+            let scan =
+                Pool::new(own, &roster.scheme, Arc::new(dialer(settings, keys, roster).in_order()), crew.clone());
             let engaged = workers::Engaged::recall(&list, &scan, &crew);
             let copies =
                 Arc::new(copies::Nearby::new(settings, Mark { library: settings.library, server: key.public() }));

@@ -10,7 +10,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use crate::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE, REDIAL_PAUSE};
-use crate::{Health, LineClock, Refusal};
+use crate::{Health, LineClock, Outbox, Part, Priority, Progress, Refusal};
 
 /// A sign of life shows that its node was there so long after it was asked for, at the most. One that is read later may
 /// have lain in a buffer while we ourselves were paused.
@@ -24,20 +24,24 @@ pub struct Calls {
     begun: Notify,
 }
 
-/// The called end owes a sign of life within [`BEAT`] for either, even if it does not know the call.
+/// The called end owes a sign of life within [`BEAT`] for each, even if it does not know the call.
 pub enum Outgoing {
     /// A call's number and its request.
     Call(u64, Bytes),
-    /// The number of a call that was sent, and whose caller has gone.
+    /// Some of a request that is too long for one frame.
+    Part(Part),
+    /// The number of a call that has left, if only in part, and whose caller has gone.
     Cancel(u64),
 }
 
 #[derive(Default)]
 struct State {
     last: u64,
-    last_sent: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
-    unsent: VecDeque<Outgoing>,
+    waiting: BTreeMap<u64, Waiting>,
+    /// Those of them whose progress is counted.
+    watched: BTreeMap<u64, Progress>,
+    unsent: Outbox,
+    cancelled: VecDeque<u64>,
     silent_since: Option<Instant>,
     /// A device's clock, and what it showed then.
     clock: Option<(Arc<LineClock>, Duration)>,
@@ -52,6 +56,12 @@ struct State {
     /// It has failed in a way that our own line does not explain, so all of its silence counts.
     is_gone: bool,
     closed: bool,
+}
+
+struct Waiting {
+    caller: oneshot::Sender<Result<Bytes, Refusal>>,
+    /// All of the request has left, so the node may have acted on it.
+    is_sent: bool,
 }
 
 /// A sign of life was read late. What is read just after it may have lain in the same buffer.
@@ -71,15 +81,26 @@ impl Calls {
 
     /// As [`Link::call`](crate::Link::call).
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let (sender, receiver) = oneshot::channel();
+        self.call_with(Priority::of(&request), request, None).await
+    }
+
+    /// The same at any priority, and with its bytes counted in `progress`.
+    pub async fn call_with(
+        &self,
+        priority: Priority,
+        request: Bytes,
+        progress: Option<&Progress>,
+    ) -> Result<Bytes, Refusal> {
+        let (caller, receiver) = oneshot::channel();
         let _cancel = {
             let state = &mut *self.state.lock();
             if state.closed {
                 return Err(Refusal::Unreachable);
             }
             state.last += 1;
-            state.waiting.insert(state.last, sender);
-            state.unsent.push_back(Outgoing::Call(state.last, request));
+            state.waiting.insert(state.last, Waiting { caller, is_sent: false });
+            state.watched.extend(progress.map(|progress| (state.last, progress.clone())));
+            state.unsent.push(priority, state.last, request, ());
             state.begin_silence();
             CancelOnDrop { calls: self, call: state.last }
         };
@@ -102,19 +123,36 @@ impl Calls {
 
     /// Waits until there is something to send, or in other words a reason to connect.
     pub async fn until_queued(&self) {
-        while self.state.lock().unsent.is_empty() {
+        while self.state.lock().has_nothing_to_send() {
             self.queued.notified().await;
         }
     }
 
-    /// Takes the next thing that the connection should send, if there is one.
+    /// Takes the next thing that the connection should send, if there is one. Requests are whole.
     pub fn next_to_send(&self) -> Option<Outgoing> {
+        self.next_frame(usize::MAX)
+    }
+
+    /// The same for a connection that cuts requests into parts of so many bytes.
+    pub fn next_frame(&self, most_bytes: usize) -> Option<Outgoing> {
         let mut state = self.state.lock();
-        let next = state.unsent.pop_front()?;
-        if let Outgoing::Call(call, _) = next {
-            state.last_sent = call;
+        if let Some(call) = state.cancelled.pop_front() {
+            return Some(Outgoing::Cancel(call));
         }
-        Some(next)
+        let (part, end) = state.unsent.next_part(most_bytes)?;
+        state.waiting.entry(part.call).and_modify(|waiting| waiting.is_sent = end.is_some());
+        state.note_moved(part.call, part.bytes.len(), Progress::note_sent);
+        Some(if part.is_whole() { Outgoing::Call(part.call, part.bytes) } else { Outgoing::Part(part) })
+    }
+
+    /// Whether a reply to this call is of any use.
+    pub fn awaits(&self, call: u64) -> bool {
+        self.state.lock().waiting.contains_key(&call)
+    }
+
+    /// So many more bytes of a call's reply have come.
+    pub fn note_received(&self, call: u64, bytes: usize) {
+        self.state.lock().note_moved(call, bytes, Progress::note_received);
     }
 
     /// Notes that a connection has opened.
@@ -144,8 +182,13 @@ impl Calls {
         if state.backlog.take_if(|backlog| call > backlog.last_call).is_some() {
             state.heard_at = state.read_at;
         }
-        if let Some(caller) = state.waiting.remove(&call) {
+        if let Some(Waiting { caller, is_sent }) = state.stop_waiting(call) {
             _ = caller.send(outcome);
+            // A node refuses a request that it has no room for as soon as that begins.
+            if !is_sent && state.unsent.remove(call) > Some(0) {
+                state.cancelled.push_back(call);
+                self.queued.notify_one();
+            }
         }
         state.owes_more = !state.waiting.is_empty();
     }
@@ -187,6 +230,24 @@ impl Calls {
 }
 
 impl State {
+    fn has_nothing_to_send(&self) -> bool {
+        self.unsent.is_empty() && self.cancelled.is_empty()
+    }
+
+    fn stop_waiting(&mut self, call: u64) -> Option<Waiting> {
+        self.watched.remove(&call);
+        self.waiting.remove(&call)
+    }
+
+    /// Bytes that nobody waits for excuse nothing, since a node can send any number of those.
+    fn note_moved(&self, call: u64, bytes: usize, note_own: fn(&Progress, usize)) {
+        if !self.watched.is_empty() && self.waiting.contains_key(&call) {
+            for (&watched, progress) in &self.watched {
+                if watched == call { note_own(progress, bytes) } else { progress.note_ahead(bytes) }
+            }
+        }
+    }
+
     fn begin_silence(&mut self) {
         if self.silent_since.is_none() {
             self.silent_since = Some(Instant::now());
@@ -211,9 +272,9 @@ impl State {
             timed_out => self.is_gone = self.down || timed_out.is_some(),
         }
         self.down = true;
-        self.unsent.clear();
-        for (call, caller) in std::mem::take(&mut self.waiting) {
-            let lost = if call > self.last_sent { Refusal::Unreachable } else { Refusal::Broken };
+        (self.unsent, self.cancelled, self.watched) = Default::default();
+        for Waiting { caller, is_sent } in std::mem::take(&mut self.waiting).into_values() {
+            let lost = if is_sent { Refusal::Broken } else { Refusal::Unreachable };
             _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
         }
     }
@@ -227,18 +288,15 @@ struct CancelOnDrop<'a> {
 impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         let mut state = self.calls.state.lock();
-        if state.waiting.remove(&self.call).is_none() {
-            return;
-        }
-        if self.call > state.last_sent {
-            state.unsent.retain(|unsent| !matches!(unsent, Outgoing::Call(call, _) if *call == self.call));
+        let Some(Waiting { is_sent, .. }) = state.stop_waiting(self.call) else { return };
+        if !is_sent && state.unsent.remove(self.call) == Some(0) {
             // The silence that this call began can end only if the node is sent something. If nothing else is on its
             // way, that is the needless cancellation.
-            if state.silent_since.is_none() || !state.unsent.is_empty() {
+            if state.silent_since.is_none() || !state.has_nothing_to_send() {
                 return;
             }
         }
-        state.unsent.push_back(Outgoing::Cancel(self.call));
+        state.cancelled.push_back(self.call);
         self.calls.queued.notify_one();
     }
 }

@@ -60,6 +60,8 @@ pub struct State {
     /// The newest that the node has stored.
     pub roster: Option<Signed<Roster>>,
     pub cable: Cable,
+    /// When a line that has a rate will have carried what it was given: outwards, and inwards.
+    pub line_free_at: [Option<Instant>; 2],
     /// `None` for an honest node.
     pub conduct: Option<Conduct>,
     /// Whether the checks are to count it as out for that.
@@ -120,6 +122,8 @@ pub struct Cable {
     pub dark: bool,
     /// The most that it adds to each message, in milliseconds.
     pub delay: usize,
+    /// Of its line, each way. All of its connections share that, and send their messages in parts.
+    pub bytes_a_second: Option<u64>,
     /// Whether its connections are reset now and then.
     pub flaky: bool,
     /// Whether it resets the connection that next brings it anything from a relay.

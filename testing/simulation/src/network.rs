@@ -12,10 +12,12 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::transport::{Admitted, Gate};
 use lanternfold_protocol::messages::{Ask, Request, Retrieve, Stage};
 use lanternfold_protocol::queries::Span;
-use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE, time_for};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
-use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
+use lanternfold_protocol::{
+    Calls, Health, Link, Network, Outbox, Outgoing, PART_BYTES, Part, Priority, Progress, Refusal,
+};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -27,6 +29,9 @@ use crate::{dice, outages, report};
 /// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
 const SYN_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
 
+/// How far ahead of a line that has a rate a connection sends. The clock counts whole milliseconds.
+const LEAD: Duration = Duration::from_millis(2);
+
 #[derive(Clone)]
 pub struct Dialer {
     pub library: Arc<Library>,
@@ -37,6 +42,8 @@ pub struct Dialer {
 enum Frame {
     Caller(Outgoing),
     Reply(u64, Result<Bytes, Refusal>),
+    /// Some of a reply.
+    Part(Part),
     TurnedAway(Refusal),
     Beat,
 }
@@ -67,6 +74,20 @@ struct Line {
 #[async_trait::async_trait]
 impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        self.exchange(request, None).await
+    }
+
+    async fn call_watched(&self, request: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
+        self.exchange(request, Some(progress)).await
+    }
+
+    fn health(&self) -> Health {
+        self.line.calls.health()
+    }
+}
+
+impl Connection {
+    async fn exchange(&self, request: Bytes, progress: Option<&Progress>) -> Result<Bytes, Refusal> {
         let (line, process) = (&*self.line, &self.line.dialer.process);
         process.awake().await;
         process.machine.state.lock().calls.count += 1;
@@ -95,7 +116,7 @@ impl Link for Connection {
             Some(Ok(Request::Retrieve(retrieve))) => lies.note_aim(&process.machine, &retrieve.aim),
             _ => {}
         }
-        let reply = line.calls.call(request).await?;
+        let reply = line.calls.call_with(Priority::of(&request), request, progress).await?;
         if let Some(Ok(Request::Ask(Ask { span, .. }) | Request::Retrieve(Retrieve { span, .. }))) = &query
             && matches!(span, Span::Range(_) | Span::Directory(_))
         {
@@ -105,10 +126,6 @@ impl Link for Connection {
             lies.note_answer_heard(ask.ticket, &line.to);
         }
         Ok(reply)
-    }
-
-    fn health(&self) -> Health {
-        self.line.calls.health()
     }
 }
 
@@ -154,20 +171,35 @@ impl Line {
 
     /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
     async fn converse(&self, mut end: End) -> Option<Refusal> {
-        let mut silent = std::pin::pin!(self.calls.until_silent());
+        let (mut silent, mut counted) = (std::pin::pin!(self.calls.until_silent()), BTreeMap::<u64, usize>::new());
         loop {
-            while let Some(next) = self.calls.next_to_send() {
+            while end.busy_until().is_none()
+                && let Some(next) = self.calls.next_frame(end.most_bytes())
+            {
                 end.send(Frame::Caller(next));
             }
+            let busy_until = end.busy_until();
             let frame = tokio::select! {
                 biased;
                 frame = end.receive() => frame?,
-                () = self.calls.until_queued() => continue,
+                () = self.calls.until_queued(), if busy_until.is_none() => continue,
+                () = at(busy_until) => continue,
                 () = &mut silent => return None,
             };
             self.calls.note_heard();
+            // The transport counts a reply's bytes only as each of its parts is whole.
+            let in_parts = |bytes: usize| bytes - bytes % PART_BYTES;
             match frame {
-                Frame::Reply(call, outcome) => self.calls.note_reply(call, outcome),
+                Frame::Part(Part { call, offset, bytes, .. }) => {
+                    let more = in_parts(offset + bytes.len()) - in_parts(offset);
+                    *counted.entry(call).or_default() += more;
+                    self.calls.note_received(call, more);
+                }
+                Frame::Reply(call, outcome) => {
+                    let before = counted.remove(&call).unwrap_or(0);
+                    outcome.iter().for_each(|reply| self.calls.note_received(call, reply.len() - before));
+                    self.calls.note_reply(call, outcome);
+                }
                 Frame::TurnedAway(refusal) => return Some(refusal),
                 _ => {}
             }
@@ -183,30 +215,45 @@ async fn serve(access: Arc<impl Gate>, credential: Option<Signed<Credential>>, m
         Err(refusal) => return end.send(Frame::TurnedAway(refusal)),
     };
     let (mut running, mut handles, mut beat) = (FuturesUnordered::new(), BTreeMap::new(), None);
+    let mut replies = Outbox::default();
     loop {
+        while end.busy_until().is_none()
+            && let Some((part, _)) = replies.next_part(end.most_bytes())
+        {
+            end.send(if part.is_whole() { Frame::Reply(part.call, Ok(part.bytes)) } else { Frame::Part(part) });
+            beat = (!handles.is_empty()).then(|| Instant::now() + BEAT);
+        }
+        let busy_until = end.busy_until().filter(|_| !replies.is_empty());
         let sent = tokio::select! {
             biased;
             Some(done) = running.next() => {
-                let Ok((call, outcome)) = done else { continue };
+                let Ok((call, priority, outcome)) = done else { continue };
                 handles.remove(&call);
+                if let Ok(reply) = outcome {
+                    replies.push(priority, call, reply, ());
+                    continue;
+                }
                 Frame::Reply(call, outcome)
             }
             frame = end.receive() => {
                 match frame {
                     Some(Frame::Caller(Outgoing::Call(call, request))) => {
-                        let caller = &caller;
-                        let (work, handle) = abortable(async move { (call, caller.call(request).await) });
+                        let (caller, priority) = (&caller, caller.priority_of(&request));
+                        let (work, handle) = abortable(async move { (call, priority, caller.call(request).await) });
                         running.push(work);
                         handles.insert(call, handle);
                     }
+                    Some(Frame::Caller(Outgoing::Part(_))) => {}
                     Some(Frame::Caller(Outgoing::Cancel(call))) => {
                         handles.remove(&call).iter().for_each(|handle| handle.abort());
+                        replies.remove(call);
                     }
                     _ => return,
                 }
                 beat.get_or_insert(Instant::now() + BEAT);
                 continue;
             }
+            () = at(busy_until) => continue,
             () = at(beat) => Frame::Beat,
         };
         end.send(sent);
@@ -222,6 +269,10 @@ struct End {
     incoming: mpsc::UnboundedReceiver<(Instant, Frame)>,
     /// The next frame, or the end of the stream, and when it arrives.
     arriving: Option<(Instant, Option<Frame>)>,
+    /// By call, the messages that have come in part.
+    unfinished: BTreeMap<u64, Vec<u8>>,
+    /// When what it has sent will have passed the lines that have a rate.
+    free_at: Instant,
 }
 
 impl End {
@@ -233,12 +284,38 @@ impl End {
             outgoing,
             incoming,
             arriving: None,
+            unfinished: BTreeMap::new(),
+            free_at: Instant::now(),
         };
         (end(one, other, forth.0, back.1), end(other, one, back.0, forth.1))
     }
 
-    fn send(&self, frame: Frame) {
-        _ = self.outgoing.send((Instant::now() + delay(&self.here, &self.there), frame));
+    fn send(&mut self, frame: Frame) {
+        let bytes = match &frame {
+            Frame::Caller(Outgoing::Call(_, bytes)) | Frame::Reply(_, Ok(bytes)) => bytes.len(),
+            Frame::Caller(Outgoing::Part(part)) | Frame::Part(part) => part.bytes.len(),
+            _ => 0,
+        };
+        let now = Instant::now();
+        for (way, machine) in [&self.here, &self.there].into_iter().enumerate() {
+            let mut state = machine.state.lock();
+            if let Some(rate) = state.cable.bytes_a_second {
+                let free_at = state.line_free_at[way].map_or(now, |it| it.max(now)) + time_for(bytes as u64, rate);
+                (state.line_free_at[way], self.free_at) = (Some(free_at), self.free_at.max(free_at));
+            }
+        }
+        _ = self.outgoing.send((self.free_at.max(now) + delay(&self.here, &self.there), frame));
+    }
+
+    /// When it may send more, unless it may now.
+    fn busy_until(&self) -> Option<Instant> {
+        (self.free_at > Instant::now() + LEAD).then(|| self.free_at - LEAD)
+    }
+
+    /// On a slow line, connections take turns packet by packet. With no rate, messages go whole.
+    fn most_bytes(&self) -> usize {
+        let rates = [&self.here, &self.there].map(|machine| machine.state.lock().cable.bytes_a_second);
+        rates.into_iter().flatten().min().map_or(usize::MAX, |rate| (rate as usize / 100).clamp(1500, PART_BYTES))
     }
 
     /// `None` once the stream has ended or was reset. Loses nothing if it is cancelled.
@@ -266,7 +343,20 @@ impl End {
         if there.role == Role::Relay && std::mem::take(&mut here.state.lock().cable.hangs_up_on_a_relay) {
             return None;
         }
-        let frame = self.arriving.take()?.1?;
+        let mut frame = self.arriving.take()?.1?;
+        if let Frame::Reply(_, Ok(bytes)) | Frame::Part(Part { bytes, .. }) = &frame {
+            here.state.lock().reply_bytes_received += bytes.len() as u64;
+        }
+        if let Frame::Caller(Outgoing::Part(part)) | Frame::Part(part) = &frame {
+            let (call, message) = (part.call, self.unfinished.entry(part.call).or_default());
+            message.extend_from_slice(&part.bytes);
+            if message.len() == part.length {
+                let whole = self.unfinished.remove(&call)?.into();
+                let is_reply = matches!(frame, Frame::Part(_));
+                frame =
+                    if is_reply { Frame::Reply(call, Ok(whole)) } else { Frame::Caller(Outgoing::Call(call, whole)) };
+            }
+        }
         if let Frame::Caller(Outgoing::Call(_, message)) | Frame::Reply(_, Ok(message)) = &frame
             && let Some(recording) = &mut here.state.lock().recording
         {
@@ -281,7 +371,6 @@ impl End {
                 tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
             }
             Frame::Reply(call, outcome) => {
-                here.state.lock().reply_bytes_received += outcome.as_ref().map_or(0, Bytes::len) as u64;
                 report::trace((from, to, call, outcome.as_ref().err().map(std::mem::discriminant)));
                 tracing::trace!(%from, call, "{:?}", outcome.as_ref().map(Bytes::len));
             }

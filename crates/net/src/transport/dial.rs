@@ -15,7 +15,8 @@ use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
 use lanternfold_protocol::{
-    Arrival, Calls, Health, Incompatible, LineClock, Link, Network, Outgoing, Refusal, Versions,
+    Arrival, Calls, Health, Incompatible, LineClock, Link, Network, Outgoing, PART_BYTES, Priority, Progress, Refusal,
+    Versions,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -23,8 +24,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
-use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::frame::{Batch, Frame, FrameHeader, Kind, breach};
+use crate::transport::inbox::Inbox;
+use crate::transport::socket::{Lead, Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Traffic, congestion, names, tls, version};
 
 /// Makes links to nodes, as one identity.
@@ -34,6 +36,7 @@ pub struct Dialer {
     hello: Bytes,
     is_node: bool,
     source: Option<IpAddr>,
+    priority_of: fn(&Bytes) -> Priority,
     traffic: Arc<Traffic>,
     /// Only a person's device has one. A node must not let one peer's slow replies excuse the silence of others.
     clock: Option<Arc<LineClock>>,
@@ -43,7 +46,13 @@ impl Dialer {
     /// Dials as the holder of `key`. A person shows a credential, and a node needs none.
     pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
         let (is_node, clock) = (credential.is_none(), credential.is_some().then(Arc::default));
-        Self { key, hello: encode(&credential).into(), is_node, source: None, traffic: Arc::default(), clock }
+        let (hello, traffic) = (encode(&credential).into(), Arc::default());
+        Self { key, hello, is_node, source: None, priority_of: Priority::of, traffic, clock }
+    }
+
+    /// For calls that are not a library's requests, such as a server's to its workers. None passes another.
+    pub fn in_order(self) -> Self {
+        Self { priority_of: |_| Priority::Usual, ..self }
     }
 
     /// Dials from this address, so that a firewall can tell apart the nodes of one machine.
@@ -54,6 +63,10 @@ impl Dialer {
     /// The bytes that pass over all its links.
     pub fn traffic(&self) -> Arc<Traffic> {
         self.traffic.clone()
+    }
+
+    fn lead(&self) -> Lead {
+        if self.is_node { Lead::Long } else { Lead::Short }
     }
 }
 
@@ -113,7 +126,11 @@ enum Ending {
 #[async_trait::async_trait]
 impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        self.line.calls.call(request).await
+        self.line.calls.call_with((self.line.dialer.priority_of)(&request), request, None).await
+    }
+
+    async fn call_watched(&self, request: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
+        self.line.calls.call_with((self.line.dialer.priority_of)(&request), request, Some(progress)).await
     }
 
     fn health(&self) -> Health {
@@ -163,6 +180,7 @@ impl Line {
 
     async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<Socket<Arc<Self>>>> {
         let socket = Socket::new(self.open_socket().await?, self.clone())?;
+        socket.keep_to(self.dialer.lead());
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
         let began = Instant::now();
@@ -235,13 +253,14 @@ impl Line {
         batch.push(Frame::new(Kind::Hello, 0, self.dialer.hello.clone()));
         loop {
             // Whatever gathered while the last write was under way leaves together.
-            while batch.has_room()
-                && let Some(next) = self.calls.next_to_send()
+            while batch.bytes() < self.dialer.lead().bytes()
+                && let Some(next) = self.calls.next_frame(PART_BYTES)
             {
-                batch.push(match next {
-                    Outgoing::Call(call, request) => Frame::new(Kind::Call, call, request),
-                    Outgoing::Cancel(call) => Frame::new(Kind::Cancel, call, Bytes::new()),
-                });
+                match next {
+                    Outgoing::Call(call, request) => batch.push(Frame::new(Kind::Call, call, request)),
+                    Outgoing::Part(part) => batch.push_part(Kind::Call, part),
+                    Outgoing::Cancel(call) => batch.push(Frame::new(Kind::Cancel, call, Bytes::new())),
+                }
             }
             std::mem::take(&mut batch).write(&mut writer).await?;
             self.calls.until_queued().await;
@@ -249,21 +268,49 @@ impl Line {
     }
 
     async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Ending {
-        let mut ending = Ending::Displaced;
-        while let Ok(frame) = FrameHeader::read(reader, MOST_REPLY_BYTES).await
-            && let Ok(body) = self.arriving(frame.read_body(reader)).await
-        {
+        let (mut ending, mut inbox) = (Ending::Displaced, Inbox::new());
+        while let Ok(header) = FrameHeader::read(reader, MOST_REPLY_BYTES).await {
+            // The line is judged by how long replies take from their first part to their last.
+            if let Some(clock) = &self.dialer.clock {
+                self.arrival.lock().get_or_insert_with(|| clock.begin_arrival());
+            }
+            let Ok(whole) = self.read_frame(header, reader, &mut inbox).await else { break };
+            if inbox.awaited_bytes() == 0 {
+                self.arrival.lock().take();
+            }
             ending = Ending::Lost;
-            let outcome = match frame.kind {
-                Kind::Beat => continue,
-                Kind::Reply => Ok(body),
-                Kind::Refusal if frame.call == 0 => return decode(&body).map_or(ending, Ending::TurnedAway),
-                Kind::Refusal => Err(decode(&body).unwrap_or(Refusal::Malformed)),
-                Kind::Hello | Kind::Call | Kind::Cancel => break,
+            let outcome = match (header.kind, whole) {
+                (Kind::Beat, _) | (_, None) => continue,
+                (Kind::Refusal, Some(body)) if header.call == 0 => {
+                    return decode(&body).map_or(ending, Ending::TurnedAway);
+                }
+                (Kind::Refusal, Some(body)) => Err(decode(&body).unwrap_or(Refusal::Malformed)),
+                (_, Some(body)) => Ok(body),
             };
-            self.calls.note_reply(frame.call, outcome);
+            self.calls.note_reply(header.call, outcome);
         }
         ending
+    }
+
+    /// Reads what follows a header. Returns the message that is whole with it, if one is.
+    async fn read_frame(
+        &self,
+        header: FrameHeader,
+        reader: &mut (impl AsyncRead + Unpin),
+        inbox: &mut Inbox<()>,
+    ) -> io::Result<Option<Bytes>> {
+        // A node breaks a reply off once it hears that its call is cancelled.
+        inbox.retain(|call| self.calls.awaits(call));
+        let whole = match header.kind {
+            Kind::Beat | Kind::Refusal => return header.read_body(reader).await.map(Some),
+            Kind::Begin => return inbox.begin(header, Some(())).map(|()| None),
+            Kind::Reply => Some(header.read_body(reader).await?),
+            Kind::Part if inbox.has(header.call) => inbox.read_part(header, reader).await?.map(|(reply, ())| reply),
+            Kind::Part => return header.skip_body(reader).await.map(|()| None),
+            Kind::Hello | Kind::Call | Kind::Cancel => return Err(breach("a frame that only a caller sends")),
+        };
+        self.calls.note_received(header.call, header.length);
+        Ok(whole)
     }
 }
 

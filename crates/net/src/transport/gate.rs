@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::trust::{Credential, PublicKey, Signed};
-use lanternfold_protocol::{AccessControl, Caller, Refusal, Reservation};
+use lanternfold_protocol::{AccessControl, Caller, Priority, Refusal, Reservation};
 
 /// Decides about each caller that has proved a key.
 pub trait Gate: Send + Sync + 'static {
@@ -34,6 +34,11 @@ pub trait Admitted: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// That of the reply to an encoded request. Unless this says otherwise, replies leave as they are made.
+    fn priority_of(&self, _request: &Bytes) -> Priority {
+        Priority::Usual
+    }
+
     /// Carries out one encoded request.
     fn call(&self, request: Bytes) -> impl Future<Output = Result<Bytes, Refusal>> + Send;
 }
@@ -61,6 +66,10 @@ impl Admitted for Caller {
 
     fn reserve(&self, request_bytes: usize) -> Result<Option<Reservation>, Refusal> {
         Caller::reserve(self, request_bytes).map(Some)
+    }
+
+    fn priority_of(&self, request: &Bytes) -> Priority {
+        Priority::of(request)
     }
 
     fn call(&self, request: Bytes) -> impl Future<Output = Result<Bytes, Refusal>> + Send {

@@ -13,18 +13,19 @@ use futures::FutureExt;
 use lanternfold_protocol::timing::{BEAT, SEND_LIMIT, STRAGGLER_LIMIT, STRANGER_LIMIT, body_limit};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::{Incompatible, Refusal, Reservation, Versions};
+use lanternfold_protocol::{Incompatible, Outbox, PART_BYTES, Refusal, Reservation, Versions};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
-use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::frame::{Batch, Frame, FrameHeader, Kind, breach};
+use crate::transport::inbox::Inbox;
+use crate::transport::socket::{Lead, Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Admitted, Gate, Strangers, congestion, tls, version};
 
 const HELLO_BYTES: usize = 4096 + lanternfold_protocol::trust::Charters::MOST_BYTES;
@@ -68,8 +69,8 @@ pub async fn serve(listener: TcpListener, key: &SigningKey, access: Arc<impl Gat
                     () = visitor.hang_up.notified() => return,
                 };
                 drop(visitor);
-                if let Ok(Ok((stream, caller))) = greeted {
-                    session.run(stream, caller, stopping).await;
+                if let Ok(Ok((stream, caller, lead))) = greeted {
+                    session.run(stream, caller, lead, stopping).await;
                 }
             });
         }
@@ -90,7 +91,7 @@ async fn greet<G: Gate>(
     acceptor: &TlsAcceptor,
     access: &Arc<G>,
     session: Arc<Session>,
-) -> io::Result<(Stream, G::Caller)> {
+) -> io::Result<(Stream, G::Caller, Lead)> {
     let mut stream = Box::new(acceptor.accept(Socket::new(stream, session)?).await?);
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     if version::agreed(stream.get_ref().1).is_none() {
@@ -101,11 +102,17 @@ async fn greet<G: Gate>(
     let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
     let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
     let admitted = match (key, hello.kind, decode(&hello.body)) {
-        (Some(key), Kind::Hello, Ok(credential)) => access.admit(key, credential),
+        (Some(key), Kind::Hello, Ok(credential)) => {
+            let lead = if Option::is_some(&credential) { Lead::Short } else { Lead::Long };
+            access.admit(key, credential).map(|caller| (caller, lead))
+        }
         _ => Err(Refusal::Malformed),
     };
     match admitted {
-        Ok(caller) => Ok((stream, caller)),
+        Ok((caller, lead)) => {
+            stream.get_ref().0.keep_to(lead);
+            Ok((stream, caller, lead))
+        }
         Err(refusal) => {
             Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
             // Closing with calls unread would reset the connection, and the reason could be lost with it.
@@ -118,21 +125,24 @@ async fn greet<G: Gate>(
 #[derive(Default)]
 struct Session {
     running: Mutex<HashMap<u64, AbortHandle>>,
+    /// Each holds its memory's reservation until it has left.
+    replies: Mutex<Outbox<Option<Reservation>>>,
+    replied: Notify,
     /// Bytes have arrived since we last sent any.
     owes_beat: AtomicBool,
     stirred: Notify,
 }
 
-/// A frame on its way out, which holds its memory's reservation until it has left.
-type Outgoing = (Frame, Option<Reservation>);
+/// Refusals pass every reply. Whoever may yet reply or refuse holds one of these, so the last ends the connection.
+type Refusals = mpsc::Sender<Frame>;
 
 impl Session {
-    async fn run(self: Arc<Self>, stream: Stream, caller: impl Admitted, stopping: watch::Receiver<bool>) {
+    async fn run(self: Arc<Self>, stream: Stream, caller: impl Admitted, lead: Lead, stopping: watch::Receiver<bool>) {
         let (mut reader, writer) = tokio::io::split(stream);
-        let (replies, outgoing) = mpsc::channel(64);
+        let (refusals, refused) = mpsc::channel(64);
         let stopped = tokio::try_join!(
-            self.receive(&mut reader, Arc::new(caller), replies, stopping.clone()),
-            self.send(writer, outgoing)
+            self.receive(&mut reader, Arc::new(caller), refusals, stopping.clone()),
+            self.send(writer, lead, refused)
         );
         self.running.lock().drain().for_each(|(_, task)| task.abort());
         if stopped.is_ok() {
@@ -144,16 +154,16 @@ impl Session {
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
         caller: Arc<impl Admitted>,
-        replies: mpsc::Sender<Outgoing>,
+        refusals: Refusals,
         mut stopping: watch::Receiver<bool>,
     ) -> io::Result<()> {
         let error = tokio::select! {
-            Err(error) = self.take_calls(&mut reader, &caller, &replies) => error,
+            Err(error) = self.take_calls(&mut reader, &caller, &refusals) => error,
             _ = stopping.wait_for(|&stopping| stopping) => return Ok(()),
         };
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
             let why = if error.kind() == io::ErrorKind::TimedOut { Refusal::Broken } else { Refusal::Malformed };
-            _ = replies.try_send((Frame::reply(0, Err(why)), None));
+            _ = refusals.try_send(Frame::reply(0, Err(why)));
             linger(&mut reader).await;
         }
         Err(error)
@@ -163,53 +173,75 @@ impl Session {
         self: &Arc<Self>,
         reader: &mut (impl AsyncRead + Unpin),
         caller: &Arc<impl Admitted>,
-        replies: &mpsc::Sender<Outgoing>,
+        refusals: &Refusals,
     ) -> io::Result<Infallible> {
-        let limit = caller.request_limit();
+        let (limit, mut inbox, mut due) = (caller.request_limit(), Inbox::new(), Instant::now());
         loop {
-            let header = FrameHeader::read(reader, usize::MAX).await?;
+            let header = FrameHeader::read(reader, usize::MAX);
+            let header = if inbox.awaited_bytes() == 0 { header.await? } else { timeout_at(due, header).await?? };
             let FrameHeader { kind, call, length } = header;
             // A newer roster may have raised the limit since the connection began.
             if length > limit && length > caller.request_limit() {
-                return Err(io::ErrorKind::InvalidData.into());
+                return Err(breach("a request that is too long"));
             }
-            // Taking a call back was paid for with the call.
-            if (kind, length) == (Kind::Cancel, 0)
-                && let Some(task) = self.running.lock().remove(&call)
-            {
-                task.abort();
-                continue;
-            }
-            caller.pay_for_message(length).await;
-            match kind {
-                // Memory is set aside before the body is read, so bodies that never end count against their sender.
-                Kind::Call if !self.running.lock().contains_key(&call) => match caller.reserve(length) {
-                    Ok(reservation) => {
-                        let body = timeout(body_limit(length), header.read_body(reader)).await??;
-                        self.start(call, body, reservation, caller.clone(), replies.clone());
+            let whole = match kind {
+                Kind::Call | Kind::Begin if !inbox.has(call) && !self.running.lock().contains_key(&call) => {
+                    caller.pay_for_message(length).await;
+                    // Memory is set aside before the body is read, so bodies that never end count against their sender.
+                    let reserved = caller.reserve(length);
+                    if let Err(refusal) = &reserved {
+                        _ = refusals.send(Frame::reply(call, Err(refusal.clone()))).await;
                     }
-                    Err(refusal) => {
-                        _ = replies.send((Frame::reply(call, Err(refusal)), None)).await;
-                        timeout(body_limit(length), header.skip_body(reader)).await??;
+                    // It may go before those that have begun.
+                    due = Instant::now() + body_limit(length + inbox.awaited_bytes());
+                    match (kind, reserved) {
+                        (Kind::Begin, reserved) => inbox.begin(header, reserved.ok()).map(|()| None)?,
+                        (_, Ok(reservation)) => Some((timeout_at(due, header.read_body(reader)).await??, reservation)),
+                        (_, Err(_)) => timeout_at(due, header.skip_body(reader)).await?.map(|()| None)?,
                     }
-                },
-                Kind::Cancel if length == 0 => {}
-                _ => return Err(io::ErrorKind::InvalidData.into()),
+                }
+                Kind::Part => timeout_at(due, inbox.read_part(header, reader)).await??,
+                Kind::Cancel if length == 0 => {
+                    // Taking a call back was paid for with the call.
+                    if !self.cancel(call, &mut inbox) {
+                        caller.pay_for_message(length).await;
+                    }
+                    None
+                }
+                _ => return Err(breach("a frame that is out of place")),
+            };
+            if let Some((request, reservation)) = whole {
+                self.start(call, request, reservation, caller.clone(), refusals.clone());
             }
         }
+    }
+
+    /// Drops what is left of a call: its request, its work or its reply. Returns whether anything was.
+    fn cancel<T>(&self, call: u64, inbox: &mut Inbox<T>) -> bool {
+        let was_arriving = inbox.has(call);
+        inbox.retain(|other| other != call);
+        let was_running = self.running.lock().remove(&call).inspect(AbortHandle::abort).is_some();
+        self.replies.lock().remove(call).is_some() || was_running || was_arriving
     }
 
     fn start(
         self: &Arc<Self>,
         call: u64,
-        body: Bytes,
+        request: Bytes,
         reservation: Option<Reservation>,
         caller: Arc<impl Admitted>,
-        replies: mpsc::Sender<Outgoing>,
+        refusals: Refusals,
     ) {
-        let (session, is_short) = (self.clone(), body.len() <= SHORT_REQUEST_BYTES);
+        let (session, is_short) = (self.clone(), request.len() <= SHORT_REQUEST_BYTES);
         let mut work = Box::pin(async move {
-            _ = replies.send((Frame::reply(call, caller.call(body).await), reservation)).await;
+            let priority = caller.priority_of(&request);
+            match caller.call(request).await {
+                Ok(reply) => {
+                    session.replies.lock().push(priority, call, reply, reservation);
+                    session.replied.notify_one();
+                }
+                Err(refusal) => _ = refusals.send(Frame::reply(call, Err(refusal))).await,
+            }
             session.running.lock().remove(&call);
         });
         // Most calls are answered at once, and then need no task, no second thread and no beat.
@@ -227,22 +259,31 @@ impl Session {
     async fn send(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        mut outgoing: mpsc::Receiver<Outgoing>,
+        lead: Lead,
+        mut refused: mpsc::Receiver<Frame>,
     ) -> io::Result<()> {
         loop {
-            let first = tokio::select! {
-                biased;
-                next = outgoing.recv() => match next {
-                    Some(next) => next,
-                    None => return writer.shutdown().await,
-                },
-                () = self.until_beat_is_due() => (Frame::new(Kind::Beat, 0, Bytes::new()), None),
-            };
-            let (mut batch, mut reservations, mut next) = (Batch::default(), Vec::new(), Some(first));
-            while let Some((frame, reservation)) = next {
-                batch.push(frame);
-                reservations.push(reservation);
-                next = batch.has_room().then(|| outgoing.try_recv().ok()).flatten();
+            let (mut batch, mut reservations) = (Batch::default(), Vec::new());
+            while batch.bytes() < lead.bytes() {
+                if let Ok(refusal) = refused.try_recv() {
+                    batch.push(refusal);
+                    continue;
+                }
+                let Some((part, reservation)) = self.replies.lock().next_part(PART_BYTES) else { break };
+                batch.push_part(Kind::Reply, part);
+                reservations.extend(reservation);
+            }
+            if batch.bytes() == 0 {
+                tokio::select! {
+                    biased;
+                    () = self.replied.notified() => continue,
+                    refusal = refused.recv() => match refusal {
+                        Some(refusal) => batch.push(refusal),
+                        None if self.replies.lock().is_empty() => return writer.shutdown().await,
+                        None => continue,
+                    },
+                    () = self.until_beat_is_due() => batch.push(Frame::new(Kind::Beat, 0, Bytes::new())),
+                }
             }
             self.owes_beat.store(false, Relaxed);
             timeout(SEND_LIMIT, batch.write(&mut writer)).await??;
