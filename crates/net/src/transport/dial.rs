@@ -26,7 +26,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, FrameHeader, Kind, breach};
 use crate::transport::inbox::Inbox;
-use crate::transport::socket::{Lead, Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::lead::Lead;
+use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Traffic, congestion, names, tls, version};
 
 /// Makes links to nodes, as one identity.
@@ -63,10 +64,6 @@ impl Dialer {
     /// The bytes that pass over all its links.
     pub fn traffic(&self) -> Arc<Traffic> {
         self.traffic.clone()
-    }
-
-    fn lead(&self) -> Lead {
-        if self.is_node { Lead::Long } else { Lead::Short }
     }
 }
 
@@ -180,7 +177,6 @@ impl Line {
 
     async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<Socket<Arc<Self>>>> {
         let socket = Socket::new(self.open_socket().await?, self.clone())?;
-        socket.keep_to(self.dialer.lead());
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
         let began = Instant::now();
@@ -239,21 +235,22 @@ impl Line {
     }
 
     /// Carries calls until the connection ends.
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite) -> Ending {
+    async fn converse(&self, stream: TlsStream<Socket<Arc<Self>>>) -> Ending {
+        let lead = stream.get_ref().0.lead();
         let (mut reader, writer) = tokio::io::split(stream);
         tokio::select! {
             ending = self.receive(&mut reader) => ending,
-            _ = self.send(writer) => Ending::Lost,
+            _ = self.send(writer, lead) => Ending::Lost,
             () = self.calls.until_silent() => Ending::Lost,
         }
     }
 
-    async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    async fn send(&self, mut writer: impl AsyncWrite + Unpin, lead: Lead) -> io::Result<()> {
         let mut batch = Batch::default();
         batch.push(Frame::new(Kind::Hello, 0, self.dialer.hello.clone()));
         loop {
             // Whatever gathered while the last write was under way leaves together.
-            while batch.bytes() < self.dialer.lead().bytes()
+            while batch.bytes() < lead.bytes()
                 && let Some(next) = self.calls.next_frame(PART_BYTES)
             {
                 match next {

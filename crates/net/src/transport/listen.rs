@@ -25,7 +25,8 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, FrameHeader, Kind, breach};
 use crate::transport::inbox::Inbox;
-use crate::transport::socket::{Lead, Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::lead::Lead;
+use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Admitted, Gate, Strangers, congestion, tls, version};
 
 const HELLO_BYTES: usize = 4096 + lanternfold_protocol::trust::Charters::MOST_BYTES;
@@ -69,8 +70,8 @@ pub async fn serve(listener: TcpListener, key: &SigningKey, access: Arc<impl Gat
                     () = visitor.hang_up.notified() => return,
                 };
                 drop(visitor);
-                if let Ok(Ok((stream, caller, lead))) = greeted {
-                    session.run(stream, caller, lead, stopping).await;
+                if let Ok(Ok((stream, caller))) = greeted {
+                    session.run(stream, caller, stopping).await;
                 }
             });
         }
@@ -91,7 +92,7 @@ async fn greet<G: Gate>(
     acceptor: &TlsAcceptor,
     access: &Arc<G>,
     session: Arc<Session>,
-) -> io::Result<(Stream, G::Caller, Lead)> {
+) -> io::Result<(Stream, G::Caller)> {
     let mut stream = Box::new(acceptor.accept(Socket::new(stream, session)?).await?);
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     if version::agreed(stream.get_ref().1).is_none() {
@@ -102,17 +103,11 @@ async fn greet<G: Gate>(
     let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
     let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
     let admitted = match (key, hello.kind, decode(&hello.body)) {
-        (Some(key), Kind::Hello, Ok(credential)) => {
-            let lead = if Option::is_some(&credential) { Lead::Short } else { Lead::Long };
-            access.admit(key, credential).map(|caller| (caller, lead))
-        }
+        (Some(key), Kind::Hello, Ok(credential)) => access.admit(key, credential),
         _ => Err(Refusal::Malformed),
     };
     match admitted {
-        Ok((caller, lead)) => {
-            stream.get_ref().0.keep_to(lead);
-            Ok((stream, caller, lead))
-        }
+        Ok(caller) => Ok((stream, caller)),
         Err(refusal) => {
             Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
             // Closing with calls unread would reset the connection, and the reason could be lost with it.
@@ -137,7 +132,8 @@ struct Session {
 type Refusals = mpsc::Sender<Frame>;
 
 impl Session {
-    async fn run(self: Arc<Self>, stream: Stream, caller: impl Admitted, lead: Lead, stopping: watch::Receiver<bool>) {
+    async fn run(self: Arc<Self>, stream: Stream, caller: impl Admitted, stopping: watch::Receiver<bool>) {
+        let lead = stream.get_ref().0.lead();
         let (mut reader, writer) = tokio::io::split(stream);
         let (refusals, refused) = mpsc::channel(64);
         let stopped = tokio::try_join!(
