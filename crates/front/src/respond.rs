@@ -109,8 +109,9 @@ pub fn watched(bytes: Bytes, held: impl Send + 'static, hang_up: Arc<Notify>) ->
     }
 
     let (leaving, left) = oneshot::channel::<()>();
+    let limit = SEND_LIMIT.max(timing::time_for(bytes.len() as u64, timing::SLOWEST_LINE));
     tokio::spawn(async move {
-        if timeout(SEND_LIMIT, left).await.is_err() {
+        if timeout(limit, left).await.is_err() {
             hang_up.notify_one();
         }
     });

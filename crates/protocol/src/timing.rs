@@ -69,7 +69,7 @@ pub const CONNECT_LIMIT: Duration = ms(1400);
 pub const STRANGER_LIMIT: Duration = ms(5000);
 /// How long a request of one slot may take to arrive at a node, at 5 KB a second.
 const BODY_LIMIT: Duration = ms(60_000);
-/// How long a reply, or one batch of frames, may take: a megabyte's worth on the slowest link that we expect.
+/// How long one batch of frames may take to leave, and how far a reply may fall behind the slowest line.
 pub const SEND_LIMIT: Duration = ms(30_000);
 /// How long a program waits for its connections to close. An address lookup that hangs is not worth waiting out.
 pub const CLOSING_LIMIT: Duration = ms(500);

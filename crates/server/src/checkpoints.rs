@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use lanternfold_net::gather::call_in_time;
 use lanternfold_net::gather::history::{self, Source};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Blob, CheckpointId, Manifest, PublicCatalog, Section};
 use lanternfold_protocol::messages::{Call, Compact, GetBlob, GetRun, Remake};
-use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL, SEND_LIMIT};
+use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Peer, Refusal, offload};
 use parking_lot::Mutex;
@@ -155,7 +156,7 @@ async fn fetch_once_there(peer: &Peer, wanted: &GetBlob) -> Result<Bytes, Refusa
 }
 
 async fn fetch(peer: &Peer, call: impl Call<Reply = Bytes>, digest: Digest) -> Result<Bytes, Refusal> {
-    let compressed = timeout(SEND_LIMIT, peer.call(call)).await.unwrap_or(Err(Refusal::Broken))?;
+    let compressed = call_in_time(peer, call).await?;
     let blob = Blob { digest, compressed };
     Ok(offload(move || blob.open().map(|_| blob.compressed)).await?)
 }
