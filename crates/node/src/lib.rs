@@ -146,18 +146,26 @@ fn run_process(threads: usize, congestion_control: Option<&str>, work: impl Futu
 }
 
 /// glibc gives every thread a heap of its own, and each heap keeps the most that it ever held. The threads that wait for
-/// the disk come and go, so a node would grow for hours. An operator's own `MALLOC_ARENA_MAX` stands.
+/// the disk come and go, so a node would grow for hours. And it hands a heap's free end back to the system at once, so
+/// that most answers would be written to fresh pages (journal/decisions/small-frames.md). An operator's own variables stand.
 #[cfg(target_env = "gnu")]
 #[allow(unsafe_code)]
 fn limit_heaps(most: usize) {
     use std::ffi::c_int;
+    const M_TRIM_THRESHOLD: c_int = -1;
+    const M_MMAP_THRESHOLD: c_int = -3;
     const M_ARENA_MAX: c_int = -8;
     unsafe extern "C" {
         fn mallopt(parameter: c_int, value: c_int) -> c_int;
     }
-    if std::env::var_os("MALLOC_ARENA_MAX").is_none() {
+    let settings = [
+        ("MALLOC_ARENA_MAX", M_ARENA_MAX, most.try_into().unwrap_or(c_int::MAX)),
+        ("MALLOC_TRIM_THRESHOLD_", M_TRIM_THRESHOLD, 32 << 20),
+        ("MALLOC_MMAP_THRESHOLD_", M_MMAP_THRESHOLD, 8 << 20),
+    ];
+    for (_, parameter, value) in settings.into_iter().filter(|(variable, ..)| std::env::var_os(variable).is_none()) {
         // SAFETY: it takes two numbers, and sets one of the allocator's own before the node's threads are started.
-        unsafe { mallopt(M_ARENA_MAX, most.try_into().unwrap_or(c_int::MAX)) };
+        unsafe { mallopt(parameter, value) };
     }
 }
 
