@@ -131,6 +131,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [scan-schedule](decisions/scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
 | [messages](decisions/messages.md) | What does a retrieval cost apart from the scan, and what reduced that? |
 | [one-queue](decisions/one-queue.md) † | One fair queue for relays and servers, one rule for hedging, and why servers are told no deadline |
+| [small frames](decisions/small-frames.md) | How do small calls pass long ones, what does a byte cost, and what holds a read's answers up together? |
 | [transport](decisions/transport.md) | Why do nodes use frames of our own, when the fronts already have HTTP/2? |
 | [relay](decisions/relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](decisions/choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
