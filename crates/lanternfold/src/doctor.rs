@@ -32,7 +32,7 @@ impl Doctor {
         } else {
             lines.extend(findings.iter().map(|finding| in_words(finding, NODES_SHOWN)));
             if findings.is_empty() {
-                let sound = "Nothing is wrong with reach, clocks, disks, certificates, the sign-in provider, versions or congestion control.";
+                let sound = "Nothing is wrong with reach, pace, clocks, disks, certificates, the sign-in provider, versions or congestion control.";
                 lines.push(sound.into());
             }
             lines.push(format!("{} is at snapshot {}. {}", status.name, status.snapshot, slack(&status)));

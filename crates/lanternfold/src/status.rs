@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use lanternfold_client::{LibraryStatus, NodeStatus};
 use lanternfold_operations::doctor::{Facts, Severity, diagnose};
 use lanternfold_protocol::trust::unix_seconds;
+use lanternfold_protocol::waits::Waits;
 
 use crate::doctor::in_words;
 use crate::exit::Outage;
@@ -41,13 +42,14 @@ impl Status {
 fn table(status: &LibraryStatus) -> String {
     let width =
         status.nodes.iter().filter_map(|node| Some(node.operator.as_ref()?.chars().count())).fold(8, usize::max);
-    let row = |[name, operator, address, state, snapshot, wire, build, remarks]: [&str; 8]| {
+    let row = |[name, operator, address, state, snapshot, wire, build, waits, remarks]: [&str; 9]| {
         let row = format!(
-            "{name:<14} {operator:<width$} {address:<22} {state:<12} {snapshot:>8}  {wire:<5} {build:<20}  {remarks}"
+            "{name:<14} {operator:<width$} {address:<22} {state:<12} {snapshot:>8}  {wire:<5} {build:<20}  {waits:<26}  {remarks}"
         );
         format!("{}\n", row.trim_end())
     };
-    let mut table = row(["NODE", "OPERATOR", "ADDRESS", "STATE", "SNAPSHOT", "WIRE", "BUILD", ""]);
+    let titles = "   WAIT ASKED  LAST MBIT/S";
+    let mut table = row(["NODE", "OPERATOR", "ADDRESS", "STATE", "SNAPSHOT", "WIRE", "BUILD", titles, ""]);
     for node in &status.nodes {
         table += &row([
             &format!("{} {}", node.role, node.index),
@@ -57,10 +59,16 @@ fn table(status: &LibraryStatus) -> String {
             &node.snapshot.map_or("-".into(), |number| number.to_string()),
             &node.wire.map_or("-".into(), |wire| wire.to_string()),
             node.build.as_deref().unwrap_or("-"),
+            &node.waits.map(figures).unwrap_or_default(),
             &remarks(node),
         ]);
     }
     format!("{table}\n{} is at snapshot {}. {}", status.name, status.snapshot, slack(status))
+}
+
+fn figures(waits: Waits) -> String {
+    let wait = waits.wait_ms.map_or("-".into(), |wait| format!("{wait} ms"));
+    format!("{wait:>7} {:>4}% {:>4}% {:>6.1}", waits.asked_percent, waits.last_percent, waits.megabits_a_second())
 }
 
 fn remarks(node: &NodeStatus) -> String {
@@ -71,7 +79,10 @@ fn remarks(node: &NodeStatus) -> String {
     let workers = node.scan.as_ref().filter(|scan| !scan.workers.is_empty() && scan.spare_workers >= 0);
     let workers = workers.map(|scan| format!("workers: {} ({} to spare)", scan.counts(), scan.spare_workers));
     let headroom = node.scan.as_ref().and_then(|scan| scan.headroom_percent).map(|left| format!("{left}% headroom"));
-    [behind, missing, trouble, workers, headroom].into_iter().flatten().collect::<Vec<_>>().join("; ")
+    let relays = Vec::from_iter(node.slow_for.iter().map(|at| format!("relay {at}"))).join(", ");
+    let slow = (node.state == "ready" && !relays.is_empty())
+        .then(|| if node.is_slow() { "slow".into() } else { format!("slow only for {relays}") });
+    [behind, missing, trouble, slow, workers, headroom].into_iter().flatten().collect::<Vec<_>>().join("; ")
 }
 
 pub fn slack(status: &LibraryStatus) -> String {

@@ -35,6 +35,11 @@ pub enum Pace {
 }
 
 impl Waits {
+    /// The rate of its sums, as links are measured.
+    pub fn megabits_a_second(&self) -> f64 {
+        self.bytes_a_second as f64 * 8e-6
+    }
+
     /// What several relays saw, taken together. Each figure is the middle one, but the bytes are added up. The server is
     /// slow only if more of them say so than say otherwise.
     pub fn of_all(views: &[Self]) -> Option<Self> {

@@ -31,6 +31,12 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "The server {{ $labels.instance }} runs, but nobody calls it. Check its firewall and its address." }
+      - alert: ServerSlow
+        # Only if more relays say so than say otherwise.
+        expr: avg by (share) (lanternfold_server_slow) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The server of share {{ $labels.share }} is far later than most. `lanternfold doctor` says what to check." }
       - alert: ClockWrong
         expr: abs(lanternfold_clock_offset_seconds) > 30
         for: 5m

@@ -7,6 +7,7 @@ mod http;
 mod library_health;
 mod requests;
 mod vitals;
+mod waits;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -190,6 +191,7 @@ impl Monitor {
             counter("scan_card_faults", "Times that a graphics card was wrong, lost or full", card_faults as f64);
             counter("workers_wrong_sums", "Workers' sums that failed their check", wrong_sums as f64);
         }
+        waits::register(&mut registry, &status.waits);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
         text

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use lanternfold_client::{LibraryStatus, NodeStatus};
 use lanternfold_protocol::catalog::Archive;
 use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::waits::middle;
 
 use crate::doctor::Severity::{Outage, Warning};
 use crate::doctor::node::clock_error;
@@ -18,6 +19,7 @@ pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
     let all = [
         slack(status),
         answers(status),
+        pace(status),
         writes(status),
         archive(status),
         register(status),
@@ -79,6 +81,32 @@ fn answers(status: &LibraryStatus) -> Option<Finding> {
         nodes: Vec::new(),
         advice: "A librarian may have coded a stripe wrongly. An admin finds it with `lanternfold give-up --read-all`.",
     })
+}
+
+/// Relays compare each server with the others, so a library that is slow all over has no finding here.
+fn pace(status: &LibraryStatus) -> Option<Finding> {
+    let with_figures = |server: &NodeStatus| {
+        let waits = server.waits.filter(|_| server.is_slow())?;
+        let (wait, rate) = (waits.wait_ms?, waits.megabits_a_second());
+        let (asked, last, missed) = (waits.asked_percent, waits.last_percent, waits.missed_percent);
+        let detail = format!(
+            "takes {wait} ms; asked in {asked}% of reads, last in {last}% of those and too late for {missed}%; sends {rate:.1} Mbit/s"
+        );
+        Some(Affected::new(server, detail))
+    };
+    let servers = || with_role(status, Role::Server);
+    let nodes = Vec::from_iter(servers().filter_map(with_figures));
+    let others = || servers().filter(|server| server.state == "ready" && !server.is_slow()).filter_map(|it| it.waits);
+    let (wait, usual) =
+        (middle(others().filter_map(|it| it.wait_ms))?, middle(others().map(|it| it.bytes_a_second))? as f64 * 8e-6);
+    let trouble = format!(
+        "Some servers are far later than the others, which take {wait} ms and send {usual:.1} Mbit/s. \
+         Reads wait for them, or cost more bytes to do without them."
+    );
+    let advice = "Its operator looks for stalls: stolen time or other work in `top`, swapping, or a container's limit on \
+                  processor time. If there are none, check its link for loss and distance, and that it carries three \
+                  times what the others send. If it is short of headroom, add workers.";
+    (!nodes.is_empty()).then(|| Finding { nodes, ..Finding::warning(Subject::Pace, trouble, advice) })
 }
 
 fn writes(status: &LibraryStatus) -> Option<Finding> {

@@ -100,6 +100,7 @@ pub enum Subject {
     TextIndex,
     Workers,
     Headroom,
+    Pace,
     Librarians,
 }
 

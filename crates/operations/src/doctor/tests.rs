@@ -1,6 +1,8 @@
 use lanternfold_protocol::scanning::{Scanning, WorkerState};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::vitals::{DiskSpace, Vitals};
+use lanternfold_protocol::waits::Pace::{Slow, Unknown, Usual};
+use lanternfold_protocol::waits::{Pace, Waits};
 
 use super::*;
 
@@ -12,6 +14,10 @@ const LIBRARIANS: [usize; 3] = [42, 43, 44];
 
 fn key(at: usize) -> PublicKey {
     PublicKey([at as u8; 32])
+}
+
+fn view(pace: Pace) -> Waits {
+    Waits { wait_ms: Some(10), asked_percent: 95, pace, ..Waits::default() }
 }
 
 fn healthy() -> Facts {
@@ -42,6 +48,8 @@ fn healthy() -> Facts {
             headroom_percent: Some(20),
             ..Scanning::default()
         }),
+        waits: Waits::of_all(&[view(Pace::Usual)]).filter(|_| role == Role::Server),
+        slow_for: Vec::new(),
         archive_percent: if role == Role::Librarian { 79 } else { 0 },
         vitals: Some(Vitals {
             clock_unix_seconds: NOW,
@@ -83,6 +91,10 @@ impl Facts {
             (self.node(at).state, self.node(at).vitals) = ("down", None);
             self.status.spare_failures -= i64::from(at < 40);
         }
+    }
+
+    fn relays_find(&mut self, at: usize, paces: &[Pace]) {
+        self.node(at).waits = Waits::of_all(&Vec::from_iter(paces.iter().map(|&pace| view(pace))));
     }
 
     fn expire(&mut self, at: usize) {
@@ -158,6 +170,10 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("SealingKey 5", |it| it.node(5).oldest_key_seconds += 1),
         ("Workers 3", |it| it.node(3).scan.as_mut().unwrap().workers[1] = WorkerState::Down),
         ("Headroom 3", |it| it.node(3).scan.as_mut().unwrap().headroom_percent = Some(19)),
+        ("Pace 3", |it| it.relays_find(3, &[Slow])),
+        ("Pace 3", |it| it.relays_find(3, &[Slow, Usual, Slow])),
+        ("Pace 3", |it| it.relays_find(3, &[Unknown, Slow, Unknown])),
+        ("Reach 3", |it| (it.relays_find(3, &[Slow]), it.stop([3])).1),
         ("Archive", |it| it.node(42).archive_percent = 80),
         ("!Archive", |it| it.node(43).archive_percent = 100),
         ("TextIndex 42", |it| it.node(42).unindexed_since_unix_seconds = Some(NOW - 3601)),
@@ -175,6 +191,8 @@ fn nodes_that_lie_neither_hide_nor_invent_the_trouble_of_others() {
             it.expire(40);
         }),
         ("Clock 0", |it| it.vitals(0).clock_unix_seconds = u64::MAX),
+        ("", |it| it.relays_find(3, &[Slow, Usual])),
+        ("", |it| it.relays_find(3, &[Usual, Slow, Usual])),
         ("", |it| it.node(0).roster = Some(u64::MAX)),
         ("Version 0 1 2 3", |it| (0..4).for_each(|at| it.node(at).build = Some("9.9".into()))),
         // One relay claims a certificate that it does not show, and the other's trouble becomes an outage all the same.
@@ -195,6 +213,7 @@ fn an_operator_is_told_of_its_own_node_and_of_the_whole() {
         ("!Slack 0 1 2 3 4 5 6", |it| it.stop(0..7)),
         ("!Reach 9", |it| it.stop([0, 9])),
         ("!State 9", |it| it.node(9).state = "starting"),
+        ("Pace 9", |it| [8, 9].into_iter().for_each(|at| it.relays_find(at, &[Slow]))),
         ("Reach 9", |it| it.seen(9).unreached_by.push("relay 0".into())),
         ("Clock 9", |it| [8, 9].into_iter().for_each(|at| it.vitals(at).clock_unix_seconds += DAY)),
     ];
