@@ -1,6 +1,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -13,11 +14,16 @@ pub struct Folder(Arc<Held>);
 struct Held {
     path: PathBuf,
     handle: Mutex<Arc<File>>,
+    syncs: AtomicU64,
 }
 
 impl Held {
     fn handle(&self) -> MutexGuard<'_, Arc<File>> {
         self.handle.lock().expect("nothing panics while it holds this")
+    }
+
+    fn count(&self, sync: io::Result<()>) -> io::Result<()> {
+        sync.inspect(|()| _ = self.syncs.fetch_add(1, Relaxed))
     }
 
     /// Files go by the path, while the lock and the syncs of their names go by the handle, which this returns.
@@ -51,7 +57,7 @@ impl Folder {
         let handle = crate::claim(path)?;
         // A process that was killed may have renamed files without syncing the folder, and we will vouch for them.
         handle.sync_all()?;
-        Ok(Self(Arc::new(Held { path: path.into(), handle: Arc::new(handle).into() })))
+        Ok(Self(Arc::new(Held { path: path.into(), handle: Arc::new(handle).into(), syncs: 0.into() })))
     }
 
     /// Writes a file with no care for crashes. For filling a new folder, followed by [`Self::sync_everything`].
@@ -103,14 +109,14 @@ impl Disk for Folder {
                 for (_, bytes) in group {
                     let draft = Draft::new(&held.path, &[bytes], 0o600)?;
                     crate::give_to_owner(&draft.file, &folder)?;
-                    // Starts the writing, so that the group's syncs wait for the device together and not in turn.
+                    // Starts the writing.
                     system::drop_cached(&draft.file)?;
                     drafts.push(draft);
                 }
-                drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
+                all_at_once(&drafts, |draft| held.count(draft.file.sync_data()))?;
                 drafts.into_iter().zip(group).try_for_each(|(draft, (name, _))| draft.finish(&held.path.join(name)))?;
             }
-            handle.sync_all()
+            held.count(handle.sync_all())
         })
         .await
     }
@@ -129,7 +135,7 @@ impl Disk for Folder {
             held.check_in_place()?;
             let mut file = File::options().write(true).open(path)?;
             file.write_all(&bytes)?;
-            file.sync_data()
+            held.count(file.sync_data())
         })
         .await
     }
@@ -149,6 +155,26 @@ impl Disk for Folder {
         })
         .await
     }
+
+    fn syncs(&self) -> u64 {
+        self.0.syncs.load(Relaxed)
+    }
+}
+
+/// Syncs that wait at the same time share the device's flush and the journal's commit. In turn, each takes its own.
+fn all_at_once<T: Sync>(files: &[T], sync: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
+    let Some((first, others)) = files.split_first() else { return Ok(()) };
+    std::thread::scope(|scope| {
+        let sync = &sync;
+        let begin = |file| (file, std::thread::Builder::new().spawn_scoped(scope, move || sync(file)));
+        let begun = Vec::from_iter(others.iter().map(begin));
+        sync(first)?;
+        begun.into_iter().try_for_each(|(file, thread)| match thread {
+            Ok(thread) => thread.join().expect("a sync does not panic"),
+            // A process that may have no more threads is slower, and still writes.
+            Err(_) => sync(file),
+        })
+    })
 }
 
 fn names(folder: &Path) -> io::Result<Vec<String>> {
@@ -163,4 +189,25 @@ fn read_bounded(mut file: File) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn every_file_is_synced_beside_the_others_and_any_failure_counts() {
+        let files = Vec::from_iter(0..9);
+        for failing in 0..=files.len() {
+            let (together, ended) = (Barrier::new(files.len()), AtomicU64::default());
+            let outcome = all_at_once(&files, |&file| {
+                together.wait();
+                ended.fetch_add(1, Relaxed);
+                if file == failing { Err(io::Error::other("it failed")) } else { Ok(()) }
+            });
+            assert_eq!((outcome.is_ok(), ended.into_inner()), (failing == files.len(), 9));
+        }
+    }
 }

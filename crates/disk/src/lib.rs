@@ -58,6 +58,11 @@ pub trait Disk: Send + Sync {
     async fn sync(&self) -> io::Result<()> {
         self.write(Vec::new()).await
     }
+
+    /// A count that rises whenever the device has synced something, and so tells a slow disk from one that hangs.
+    fn syncs(&self) -> u64 {
+        0
+    }
 }
 
 /// Durably creates or replaces a file that only its owner may read. It appears whole or not at all.

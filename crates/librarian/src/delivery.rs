@@ -1,16 +1,18 @@
 //! Getting something to enough servers, and going on trying with the rest.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_net::gather::quorum::of_cell_while_they_progress;
 use lanternfold_protocol::catalog::{Difference, Head, Manifest, Patch, Piece};
-use lanternfold_protocol::messages::{Call, Publish, Restage, Stage};
-use lanternfold_protocol::timing::{STRAGGLER_LIMIT, staging_limit};
+use lanternfold_protocol::messages::{Call, GetStatus, Publish, Restage, Stage};
+use lanternfold_protocol::timing::{LARGE_CALL, STRAGGLER_LIMIT, staging_limit};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Librarian;
 
@@ -108,13 +110,20 @@ async fn stage_one(
     }
 }
 
-/// Returns once a write quorum has `head` on disk and applied.
-pub async fn publish(members: &Members, head: Head, is_settled: bool) -> Result<(), Refusal> {
-    let send = |peer, _| call(peer, Publish { head, is_settled }, STRAGGLER_LIMIT);
-    to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, send).await
+/// Returns once a write quorum has `head` on disk and applied, and says since when most servers have.
+pub async fn publish(members: &Members, head: Head, is_settled: bool) -> Result<Instant, Refusal> {
+    let stored = Arc::new(Mutex::new(Vec::new()));
+    let send = |peer, _| {
+        let (publishing, stored) = (call(peer, Publish { head, is_settled }, STRAGGLER_LIMIT), stored.clone());
+        async move { publishing.await.map(|()| stored.lock().push(Instant::now())) }
+    };
+    to_a_quorum(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, send).await?;
+    let by_most = stored.lock().get(members.servers.len() / 2).copied();
+    Ok(by_most.unwrap_or_else(Instant::now))
 }
 
 /// `send` takes a server and its share. Calls run in tasks of their own, which outlast the quorum.
+/// Within the `limit`, a straggler is waited for as long as its disk goes on syncing.
 pub async fn to_a_quorum<F>(
     members: &Members,
     limit: Duration,
@@ -124,12 +133,30 @@ pub async fn to_a_quorum<F>(
 where
     F: Future<Output = Result<(), Refusal>> + Send + 'static,
 {
-    let servers = &members.servers;
-    let ask =
-        async |share: usize| tokio::spawn(send(servers[share].clone(), share)).await.unwrap_or(Err(Refusal::Broken));
-    let quorum = of_cell(servers, members.roster.scheme.write_quorum(), Some(straggler_limit), ask);
+    let (servers, needed, progressed) = (&members.servers, members.roster.scheme.write_quorum(), Mutex::new(None));
+    let ask = async |share: usize| {
+        tokio::select! {
+            biased;
+            outcome = tokio::spawn(send(servers[share].clone(), share)) => outcome.unwrap_or(Err(Refusal::Broken)),
+            never = watch_its_disk(&servers[share], &progressed) => match never {},
+        }
+    };
+    let quorum = of_cell_while_they_progress(servers, needed, Some(straggler_limit), || *progressed.lock(), ask);
     let late = |_| Refusal::Unavailable("too few servers stored the commit in time".into());
     timeout(limit, quorum).await.map_err(late)?.map(drop)
+}
+
+/// Notes when a server that is late says that its disk has come a step further.
+async fn watch_its_disk(server: &Peer, progressed: &Mutex<Option<Instant>>) -> Infallible {
+    let mut known = None;
+    loop {
+        sleep(LARGE_CALL).await;
+        let syncs = server.call(GetStatus).await.ok().and_then(|status| status.syncs);
+        if known.is_some() && syncs > known {
+            *progressed.lock() = Some(Instant::now());
+        }
+        known = known.max(syncs);
+    }
 }
 
 pub async fn call<C: Call<Reply = ()>>(peer: Arc<Peer>, call: C, limit: Duration) -> Result<(), Refusal> {

@@ -37,14 +37,15 @@ struct Published {
 
 impl Settling {
     /// A write quorum has this head. In a library that does not wait, that has settled it too.
-    pub fn note_published(&self, head: Head, is_settled: bool) {
+    /// Readers could hear of it `since` most servers had it, so a slow disk's sync runs beside the pause.
+    pub fn note_published(&self, head: Head, since: Instant, is_settled: bool) {
         let mut published = self.published.lock();
         while published.get(1).is_some_and(|next| next.at.elapsed() > LONGEST_SETTLING) {
             published.pop_front();
         }
         // Numbers come again after a register has been recovered.
         published.retain(|earlier| earlier.head.number() < head.number() || earlier.head.id == head.id);
-        published.push_back(Published { head, at: Instant::now(), is_settled });
+        published.push_back(Published { head, at: since, is_settled });
         self.was_published.notify_waiters();
     }
 
@@ -105,7 +106,7 @@ impl Librarian {
         // In a task of its own, or a writer could begin one round after another by taking its call back.
         let librarian = self.clone();
         let round = tokio::spawn(async move {
-            let outcome = delivery::publish(&librarian.membership.members(), head, true).await;
+            let outcome = delivery::publish(&librarian.membership.members(), head, true).await.map(drop);
             match &outcome {
                 Ok(()) => librarian.settling.note_settled(head),
                 Err(Refusal::Unavailable(why)) => *telling = Some((Instant::now(), why.clone())),

@@ -217,7 +217,8 @@ fit!(LINK_PATIENCE + REGISTER_LIMIT + STRAGGLER_LIMIT, within WRITER_PATIENCE_IN
 pub const REGISTER_LIMIT: Duration = ms(3000);
 /// A look at the register that a librarian can do without: as it starts, and after staging has failed.
 pub const REGISTER_LOOK_LIMIT: Duration = ms(1000);
-/// How long a server may hold up a commit, by being late with a piece or a head, or once half of the others have staged.
+/// How long a server may hold up a commit, by being late with a piece or a head, or once half of the others have staged
+/// and its disk has last synced something.
 /// Also how long a call may hold up a node that is stopping, which is promised to take at most 4 s.
 pub const STRAGGLER_LIMIT: Duration = ms(3500);
 /// How long a librarian waits for a server that shows signs of life but does not finish staging.

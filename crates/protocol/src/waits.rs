@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Waits {
     /// The mean time from a query to its answer, if there was any.
     pub wait_ms: Option<u16>,
+    /// The longest such time.
+    pub longest_ms: u16,
     /// How many of the retrievals asked it.
     pub asked_percent: u8,
     /// In how many of those that asked it, its sums were the last that were waited for.
@@ -47,6 +49,7 @@ impl Waits {
         let asking = || views.iter().filter(|view| view.asked_percent > 0);
         Some(Self {
             wait_ms: middle(views.iter().filter_map(|view| view.wait_ms)),
+            longest_ms: middle(asking().map(|view| view.longest_ms)).unwrap_or(0),
             asked_percent: middle(views.iter().map(|view| view.asked_percent))?,
             last_percent: middle(asking().map(|view| view.last_percent)).unwrap_or(0),
             missed_percent: middle(asking().map(|view| view.missed_percent)).unwrap_or(0),

@@ -168,6 +168,17 @@ class Episodes:
         nodes = self._fail(self._some(self.lots.choice([6, 6, 7, 40])), ("full disk",))
         self._hold(nodes, 5, 9)
 
+    def slow_disk(self):
+        """Six are down, so every commit needs a seventh whose syncs take 200 ms or 1 s. That excuses nothing."""
+        nodes = self._fail(self._some(6), Library.SILENT)
+        [slow] = self._some(1, nodes)
+        for milliseconds in 200, 1000:
+            slow.sync_ms.write_text(str(milliseconds))
+            for _ in range(2):
+                self._all_read(self._acknowledged())
+        slow.sync_ms.unlink()
+        self.library.mend(nodes)
+
     def librarians(self):
         """In turn and together, in the middle of commits."""
         nodes, librarians = self._six() if self.lots.random() < 0.5 else [], self.library.librarians

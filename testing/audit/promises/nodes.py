@@ -2,6 +2,7 @@
 import contextlib
 import http.client
 import json
+import os
 import random
 import re
 import shutil
@@ -20,12 +21,13 @@ class Node:
         self.ports = ",".join(address.rsplit(":")[-1] for address in (listed["address"], listed.get("front")) if address)
         self.group, self.monitor, self.process, self.span, self.rules = 41000 + number, 9000 + number, None, None, []
         self.log, self.image, self.workers, self.disk = open(listed["log"], "a"), None, [], self.data
+        self.environment, self.sync_ms = {}, Path(f"{listed['log']}.sync-ms")
         if self.role != "worker":
             settings = Path(listed["settings"])
             settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
 
     def start(self):
-        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group)
+        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group, env=os.environ | self.environment)
 
     def is_ready(self):
         with contextlib.suppress(OSError, http.client.HTTPException):
@@ -56,7 +58,9 @@ class Library:
             up.terminate()
         self.nodes = [Node(listed, number) for number, listed in enumerate(json.loads((self.home / "nodes.json").read_text()))]
         self.servers, self.relays, self.librarians = ([n for n in self.nodes if n.role == role] for role in ("server", "relay", "librarian"))
+        run("cc", "-shared", "-fPIC", "-o", work / "slow_sync.so", Path(__file__).with_name("slow_sync.c"), check=True)
         for node in self.servers:
+            node.environment = {"LD_PRELOAD": str(work / "slow_sync.so"), "SYNC_MS_FILE": str(node.sync_ms)}
             node.disk = work / f"disk-{node.index}"  # where the recorder sees it even while it is away from its server
             node.disk.mkdir()
             run("mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", node.disk, check=True)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_disk::Disk;
@@ -32,6 +33,9 @@ struct Platter {
     room: Option<usize>,
     /// The most that it adds to each operation, in milliseconds.
     delay: usize,
+    /// What each sync takes besides, and how many have ended.
+    sync_time: Duration,
+    syncs: u64,
     /// The most that it adds to a read, in milliseconds.
     read_delay: usize,
     /// What was durable here until a fault destroyed it, which is not the server's failing.
@@ -81,6 +85,11 @@ impl Drive {
 
     pub fn slow_down(&self, delay: usize) {
         self.0.lock().delay = delay;
+    }
+
+    /// A write takes two syncs in turn, of its files and then of their names. Writing over a file takes one.
+    pub fn slow_down_syncs(&self, time: Duration) {
+        self.0.lock().sync_time = time;
     }
 
     /// Whether `file` would survive a loss of power now, or would have but for a fault that destroyed it.
@@ -151,11 +160,20 @@ impl Drive {
         sleep(dice::millis(0..=longest)).await;
     }
 
+    async fn flush(&self) {
+        let time = self.0.lock().sync_time;
+        if !time.is_zero() {
+            sleep(time).await;
+        }
+        self.0.lock().syncs += 1;
+    }
+
     async fn write(self: Arc<Self>, files: Vec<(String, Bytes)>) -> io::Result<()> {
         self.take_time().await;
         if self.ailment() == Some(Ailment::Full) || !self.0.lock().has_room_for(&files) {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        self.flush().await;
         for (name, bytes) in files {
             report::trace(&name);
             self.0.lock().set(name, Some(bytes));
@@ -178,6 +196,7 @@ impl Drive {
 
     async fn sync(&self, synced: impl FnOnce(&mut Platter)) -> io::Result<()> {
         self.take_time().await;
+        self.flush().await;
         if self.ailment() == Some(Ailment::FailingSync) {
             return Err(io::Error::other("the sync failed"));
         }
@@ -308,6 +327,10 @@ impl Disk for Mounted {
     async fn sync(&self) -> io::Result<()> {
         let drive = self.drive.clone();
         self.run(async move { drive.sync(|platter| platter.unsynced.clear()).await }).await
+    }
+
+    fn syncs(&self) -> u64 {
+        self.drive.0.lock().syncs
     }
 }
 

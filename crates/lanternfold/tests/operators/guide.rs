@@ -267,8 +267,9 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     let metrics = shell.run("page metrics");
     let words =
         [GUIDE, MONITORING, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
-    // A server has no certificate. The doctor's tests look for that metric on a relay.
-    for name in words.filter(|word| word.starts_with("lanternfold_") && !word.contains("_certificate_")) {
+    // A server has no certificate, and no tallies of the others. The doctor's tests look for those metrics on a relay.
+    let is_a_relays = |word: &str| word.contains("_certificate_") || word.starts_with("lanternfold_server_");
+    for name in words.filter(|word| word.starts_with("lanternfold_") && !is_a_relays(word)) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
     assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"10\"", lanternfold_node::BUILD)));

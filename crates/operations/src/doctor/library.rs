@@ -87,10 +87,11 @@ fn answers(status: &LibraryStatus) -> Option<Finding> {
 fn pace(status: &LibraryStatus) -> Option<Finding> {
     let with_figures = |server: &NodeStatus| {
         let waits = server.waits.filter(|_| server.is_slow())?;
-        let (wait, rate) = (waits.wait_ms?, waits.megabits_a_second());
+        let (wait, longest, rate) = (waits.wait_ms?, waits.longest_ms, waits.megabits_a_second());
         let (asked, last, missed) = (waits.asked_percent, waits.last_percent, waits.missed_percent);
         let detail = format!(
-            "takes {wait} ms; asked in {asked}% of reads, last in {last}% of those and too late for {missed}%; sends {rate:.1} Mbit/s"
+            "takes {wait} ms, and up to {longest}; asked in {asked}% of reads, last in {last}% of those and too late \
+             for {missed}%; sends {rate:.1} Mbit/s"
         );
         Some(Affected::new(server, detail))
     };
@@ -103,9 +104,9 @@ fn pace(status: &LibraryStatus) -> Option<Finding> {
         "Some servers are far later than the others, which take {wait} ms and send {usual:.1} Mbit/s. \
          Reads wait for them, or cost more bytes to do without them."
     );
-    let advice = "Its operator looks for stalls: stolen time or other work in `top`, swapping, or a container's limit on \
-                  processor time. If there are none, check its link for loss and distance, and that it carries three \
-                  times what the others send. If it is short of headroom, add workers.";
+    let advice = "Each one's operator looks for stalls: stolen time or other work in `top`, swapping, or a container's limit on \
+                  processor time. If there are none, check the link for loss and distance, and that it carries three \
+                  times what the others send. If `status` shows little headroom, add workers.";
     (!nodes.is_empty()).then(|| Finding { nodes, ..Finding::warning(Subject::Pace, trouble, advice) })
 }
 

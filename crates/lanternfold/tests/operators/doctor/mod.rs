@@ -6,7 +6,7 @@ mod scene;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lanternfold_node::settings::{NodeSettings, write_toml};
 use lanternfold_protocol::catalog::{Archive, Keeping};
@@ -163,6 +163,66 @@ fn the_slack_runs_out_and_the_outage_names_the_operators() {
         // Whoever reads the report may stop early, as `head` does.
         let (_, unread) = std::io::pipe().unwrap();
         assert_eq!(scene.command(command).stdout(unread).output().unwrap().status.code(), Some(4), "{command:?}");
+    }
+}
+
+#[test]
+fn a_server_that_stutters_is_named_until_it_has_stopped() {
+    let mut scene = Scene::start();
+    scene.restart("relay 0", |_, _| {});
+    // With none to spare, reads cannot avoid it.
+    scene.kill_servers(34..40);
+    let down = "warning reach: server 34, server 35, server 36, server 37, server 38, server 39";
+    let pid = scene.node("server 7").pid.to_string();
+    let (stutters, reads) = (AtomicBool::new(true), AtomicBool::new(true));
+    let mut read = scene.command(&["get", "doc-000000", "-o", "../got"]);
+    std::thread::scope(|scope| {
+        // Also if an assertion fails.
+        let (_reading, stuttering) = (Lower(&reads), Lower(&stutters));
+        scope.spawn(|| {
+            while reads.load(Relaxed) {
+                read.output().unwrap();
+            }
+        });
+        scope.spawn(|| {
+            while stutters.load(Relaxed) {
+                let script = "kill -STOP $0; sleep 0.8; kill -CONT $0; sleep 0.1";
+                Command::new("sh").args(["-c", script, &pid]).status().unwrap();
+            }
+        });
+        scene.finds(&[], 0, &["warning slack", down, "warning pace: server 7"]);
+        until(|| Some(scene.run(&["doctor"]).out).filter(|it| it.contains("looks for stalls")).ok_or("no advice"));
+        scene.until_metric("relay 0", r#"lanternfold_server_slow{share="7"} 1"#);
+        for figure in ["wait_seconds", "asked_percent", "last_percent", "missed_percent", "bytes_per_second"] {
+            scene.until_metric("relay 0", &format!(r#"lanternfold_server_{figure}{{share="7"}}"#));
+        }
+        let is_shown = |line: &str| line.starts_with("server 7 ") && line.contains(" ms ") && line.contains(" slow");
+        until(|| Some(scene.run(&["status"])).filter(|ran| ran.out.lines().any(is_shown)).ok_or("not in the table"));
+
+        drop(stuttering);
+        scene.finds(&[], 0, &["warning slack", down]);
+    });
+}
+
+struct Lower<'a>(&'a AtomicBool);
+
+impl Drop for Lower<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
+    }
+}
+
+#[test]
+fn a_server_raises_an_alert_if_more_relays_find_it_slow_than_not() {
+    for (verdicts, expected) in [(&[1, 0][..], &[][..]), (&[1, 0, 1], &[("ServerSlow", "")])] {
+        let of = |(relay, is_slow)| {
+            alerts::scrape(
+                &format!("relay {relay}"),
+                Some(&format!(r#"lanternfold_server_slow{{share="7"}} {is_slow}"#)),
+            )
+        };
+        let scrape = verdicts.iter().enumerate().flat_map(of).collect();
+        alerts::fire(&scrape, &scrape, expected);
     }
 }
 

@@ -18,8 +18,10 @@ use lanternfold_protocol::waits::{Pace, Waits, middle};
 const SECONDS: u64 = 60;
 /// A server is judged by so many seconds, the latest in which it was timed. One that relays avoid is timed in few.
 const JUDGED: usize = 20;
-/// It is slow if so many of those were bad, so that one long stall is not enough.
-const BAD: usize = 8;
+/// It is slow if so many of those were bad, so that one long stall is not enough. Where most have a bad one, it takes two more.
+const BAD: usize = 6;
+/// So many are enough to clear it.
+const CLEARING: usize = 4;
 
 pub struct Minute {
     began: Instant,
@@ -56,6 +58,7 @@ struct Counts {
     /// How many waits are known, and their total.
     timed: u32,
     waited: Duration,
+    longest: Duration,
     overdue: Duration,
 }
 
@@ -137,22 +140,24 @@ impl Minute {
         // On a busy machine all have bad seconds. One counts if it is twice as bad as most servers' second worst.
         let usual = middle(overdue.iter().filter_map(|seconds| seconds.get(1).copied())).unwrap_or_default();
         let limit = QUICK_CALL.max(usual * 2);
+        let bad_among = |seconds: &Vec<Duration>| seconds.iter().filter(|&&time| time > limit).count();
+        let too_many = BAD + 2 * middle(overdue.iter().map(bad_among)).unwrap_or(0);
 
         let retrievals = seconds().map(|second| second.retrievals).sum();
         let waits = |share: usize| {
             let total = |count: fn(&Counts) -> u64| counts(share).map(count).sum::<u64>();
-            let (asked, bad) = (total(|it| it.asked), overdue[share].iter().filter(|&&time| time > limit).count());
+            let (asked, bad) = (total(|it| it.asked), bad_among(&overdue[share]));
             let waited_micros = total(|it| it.waited.as_micros() as u64);
             Waits {
-                wait_ms: (waited_micros.checked_div(total(|it| it.timed.into())))
-                    .map(|micros| micros.div_ceil(1000).try_into().unwrap_or(u16::MAX)),
+                wait_ms: waited_micros.checked_div(total(|it| it.timed.into())).map(in_ms),
+                longest_ms: counts(share).map(|it| in_ms(it.longest.as_micros() as u64)).max().unwrap_or(0),
                 asked_percent: percent(asked, retrievals),
                 last_percent: percent(total(|it| it.last), asked),
                 missed_percent: percent(total(|it| it.missed), asked),
                 bytes_a_second: total(|it| it.bytes) / (recent.end - recent.start),
                 pace: match overdue[share].len() {
-                    _ if bad >= BAD => Pace::Slow,
-                    timed if 2 * timed >= BAD && bad * JUDGED < BAD * timed => Pace::Usual,
+                    _ if bad >= too_many => Pace::Slow,
+                    timed if timed >= CLEARING && bad * JUDGED < too_many * timed => Pace::Usual,
                     _ => Pace::Unknown,
                 },
             }
@@ -169,6 +174,7 @@ impl Minute {
         let counts = self.counts(call.share, now);
         counts.timed = counts.timed.saturating_add(weight);
         counts.waited += call.wait() * weight;
+        counts.longest = counts.longest.max(call.wait());
         counts.overdue += overdue;
     }
 
@@ -201,7 +207,89 @@ fn of_share<T: Clone + Default>(all: &mut Vec<T>, share: usize) -> &mut T {
     &mut all[share]
 }
 
+fn in_ms(micros: u64) -> u16 {
+    micros.div_ceil(1000).try_into().unwrap_or(u16::MAX)
+}
+
 /// Rounded up, so that only never is 0.
 fn percent(part: u64, whole: u64) -> u8 {
     (100 * part).div_ceil(whole.max(1)).min(100) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn ms(milliseconds: u64) -> Duration {
+        Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn the_figures_are_those_of_a_plain_list_of_the_last_whole_seconds() {
+        let (mut rng, began) = (StdRng::seed_from_u64(1), Instant::now());
+        let (mut minute, mut now, mut all) = (Minute::new(began), began + ms(1000), Vec::new());
+        for _ in 0..600 {
+            let longest_pause = if rng.random_bool(0.01) { 100_000 } else { 500 };
+            now += ms(rng.random_range(0..longest_pause));
+            let call = |share| Call { share, asked: now - ms(rng.random_range(1..900)), ended: now, is_whole: true };
+            let mut calls = Vec::from_iter((0..6).map(call));
+            calls.swap_remove(rng.random_range(0..5));
+            let last = calls[rng.random_range(0..5)].share;
+            calls.iter().for_each(|call| minute.note_bytes(call.share, 43_000, now));
+            minute.note_retrieval(&calls, Some(last), now).unwrap();
+
+            let present = (now - began).as_secs();
+            all.push((present, calls, last));
+            let recent = Vec::from_iter(all.iter().filter(|(second, ..)| (1..=SECONDS).contains(&(present - second))));
+            let told = minute.waits(now);
+            assert_eq!(told.len(), if recent.is_empty() { 0 } else { 6 });
+            for (share, told) in told.into_iter().enumerate() {
+                let own = Vec::from_iter(recent.iter().flat_map(|it| &it.1).filter(|call| call.share == share));
+                let (asked, waited) = (own.len() as u64, own.iter().map(|call| call.wait()).sum::<Duration>());
+                let expected = Waits {
+                    wait_ms: (asked > 0).then(|| (waited.as_micros() as u64 / asked).div_ceil(1000) as u16),
+                    longest_ms: own.iter().map(|call| call.wait().as_millis() as u16).max().unwrap_or(0),
+                    asked_percent: percent(asked, recent.len() as u64),
+                    last_percent: percent(recent.iter().filter(|it| it.2 == share).count() as u64, asked),
+                    missed_percent: 0,
+                    bytes_a_second: 43_000 * asked / present.min(SECONDS),
+                    pace: told.pace,
+                };
+                assert_eq!(told, expected);
+            }
+        }
+    }
+
+    /// The shares that are ever called slow in five minutes of ten reads a second, if a call of each takes so long in each second.
+    fn ever_slow(mut takes: impl FnMut(usize, u64) -> u64) -> Vec<usize> {
+        let (began, mut slow) = (Instant::now(), std::collections::BTreeSet::new());
+        let mut minute = Minute::new(began);
+        for tenth in 0..3000 {
+            let asked = began + ms(100 * tenth);
+            let call = |share| Call { share, asked, ended: asked + ms(takes(share, tenth / 10)), is_whole: true };
+            minute.note_retrieval(&Vec::from_iter((0..40).map(call)), None, asked);
+            let waits = minute.waits(asked).into_iter().enumerate();
+            slow.extend(waits.filter(|(_, waits)| waits.pace == Pace::Slow).map(|(share, _)| share));
+        }
+        slow.into_iter().collect()
+    }
+
+    #[test]
+    fn only_servers_that_stand_out_again_and_again_are_slow() {
+        let mut rng = StdRng::seed_from_u64(2);
+        // Stalls of any length up to 400 ms, in so many of the calls.
+        let mut stall = |chance| if rng.random_bool(chance) { rng.random_range(0..400) } else { 0 };
+        for chance in [0.001, 0.003, 0.01, 0.03, 0.1, 0.3] {
+            assert_eq!(ever_slow(|_, _| 20 + stall(chance)), [0; 0], "at {chance}");
+        }
+        assert_eq!(ever_slow(|share, _| 20 + stall(if share < 10 { 0.2 } else { 0.003 })), Vec::from_iter(0..10));
+        assert_eq!(ever_slow(|share, _| if share == 7 { 450 } else { 200 }), [7]);
+        // A little further away, the whole library in an overload, and one long stall.
+        assert_eq!(ever_slow(|share, _| if share == 7 { 35 } else { 10 }), [0; 0]);
+        assert_eq!(ever_slow(|_, second| if second > 100 { 3000 } else { 10 }), [0; 0]);
+        assert_eq!(ever_slow(|share, second| if share == 7 && second / 5 == 9 { 3000 } else { 10 }), [0; 0]);
+    }
 }
