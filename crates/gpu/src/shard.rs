@@ -20,7 +20,8 @@ pub struct Shard<P> {
     lanes: usize,
     answer_bytes: usize,
     layout: Layout,
-    /// By stripe and the piece's address, which its `Weak` keeps from being used again.
+    /// By the piece's address, which its `Weak` keeps from being used again, and the number of its copy. A piece keeps its slot
+    /// when it moves, and has a second only if one view has it twice.
     pieces: HashMap<(usize, usize), Held<P>>,
     free_slots: Vec<u32>,
     /// The views that have been seen, by address, each with the stripe that it has in each slot.
@@ -87,9 +88,12 @@ impl<P: Scannable> Shard<P> {
         let (mut stripes, mut arrivals) = (vec![NO_STRIPE; self.slots()], Vec::new());
         for stripe in 0..view.stripes() {
             let Some(piece) = view.get(stripe) else { continue };
-            let slot = match self.pieces.get(&(stripe, address(piece))) {
+            let held = |copy| self.pieces.get(&(address(piece), copy));
+            let is_taken = |&copy: &usize| held(copy).is_some_and(|held| stripes[held.slot as usize] != NO_STRIPE);
+            let copy = (0..).take_while(is_taken).count();
+            let slot = match held(copy) {
                 Some(held) => held.slot,
-                None => arrivals.push_mut(self.admit(stripe, piece)).slot,
+                None => arrivals.push_mut(self.admit(piece, copy)).slot,
             };
             stripes.resize(self.slots(), NO_STRIPE);
             stripes[slot as usize] = stripe as u32;
@@ -160,7 +164,7 @@ impl<P: Scannable> Shard<P> {
         }
     }
 
-    fn admit(&mut self, stripe: usize, piece: &Arc<P>) -> Arrival {
+    fn admit(&mut self, piece: &Arc<P>, copy: usize) -> Arrival {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.fingerprints.iter_mut().for_each(|lane| lane.push(Fingerprint::default()));
             self.slots() as u32 - 1
@@ -170,7 +174,7 @@ impl<P: Scannable> Shard<P> {
         let places = self.layout.place(slot, width.div_ceil(TILE * self.memory.strips_in_a_lane()));
         let held = Held { piece: Arc::downgrade(piece), slot, places: places.clone(), bytes: self.lanes * width };
         self.bytes += held.bytes;
-        self.pieces.insert((stripe, address(piece)), held);
+        self.pieces.insert((address(piece), copy), held);
         Arrival { bytes, slot, places }
     }
 

@@ -335,3 +335,15 @@ fn a_card_that_is_too_small_is_refused_at_the_start() {
     let settings = CardSettings { shard_bytes: 1 << 40, ..Library::new(6, 43_776, 0).settings };
     assert!(matches!(CardScan::<Piece>::open(settings, &Scanner::new(1)), Err(CardError::TooSmall { .. })));
 }
+
+#[test]
+fn a_piece_that_moves_is_held_once_and_one_that_has_two_places_counts_in_both() {
+    let mut library = Library::new(2, TILE, 40);
+    let (mut shard, before, first) = (library.shard(), library.question(), library.view.clone());
+    let (bytes, pieces) = (shard.bytes(), Vec::from_iter(first.pieces().cloned()));
+    library.view = Arc::new(pieces.iter().rev().cloned().collect());
+    check_pass(&mut shard, &[before, library.question()]);
+    assert_eq!(shard.bytes(), bytes);
+    library.view = Arc::new(pieces.iter().chain(&pieces).cloned().collect());
+    check_pass(&mut shard, &[library.question()]);
+}
