@@ -31,6 +31,10 @@ spec:
         - name: server
           image: lanternfold
           args: [serve, /var/lib/lanternfold]
+          env:
+            - name: LANTERNFOLD_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
           ports:
             - { name: library, containerPort: 7400 }
             - { name: monitor, containerPort: 7499 }

@@ -44,6 +44,9 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            - name: LANTERNFOLD_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
           ports:
             - { name: scan, containerPort: 7500 }
           resources:

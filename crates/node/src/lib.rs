@@ -284,9 +284,12 @@ pub fn allow_many_connections() {
     }
 }
 
-/// The number of cores that this process may use.
+/// The number of cores that this process may count on. The system tells of a container's limit, but not of what it has
+/// requested, so `LANTERNFOLD_CORES` can say that there are fewer.
 pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get)
+    let requested = std::env::var("LANTERNFOLD_CORES").ok().and_then(|cores| cores.parse().ok());
+    let available = std::thread::available_parallelism().ok();
+    available.into_iter().chain(requested).min().map_or(1, NonZero::get)
 }
 
 /// Waking a second thread for each message costs more than a small machine gains from it.
