@@ -1,5 +1,7 @@
 # Peers rebuild for a wiped server
 
+> **Superseded in part.** A crowded helper no longer refuses. Rebuilding has [a share](one-schedule.md) of its time.
+
 ## The problem
 
 A wiped server rebuilt 4 MB a second, which is 17 minutes for a full shard, with [one spare fewer](reading-from-28.md) all that time. The aim was 100 MB/s without doubling the readers' p99.

@@ -20,9 +20,9 @@ These come from reading, and none was reproduced.
 | Symptom | Cause |
 | --- | --- |
 | At a high rate of look-ups, a distant server may have dropped the totals from which a read wants further sums | A look-up's reply that is still on its way when its gathering ends is never released, and counts as a full answer for 4.4 s |
-| A graphics card holds a piece twice | It knows a piece by its place too, and a piece that moved keeps both until it is rewritten |
+| A graphics card holds a piece twice | It knows a piece by its place too, and a piece that moved keeps both until it is rewritten. Mended since |
 | A relay goes on saying that too many answers are wrong | For the blocks only a probe of blocks clears that, and those follow searches |
-| A search's query costs a message thread a walk over all blocks | Their width is checked for each query, and not once for each view |
+| A search's query costs a message thread a walk over all blocks | Their width is checked for each query, and not once for each view. Mended since |
 | A relay parks for fewer devices than its comment says | A set for a large library is about 32 KB larger. The trial's light followers do not park that part |
 | A query is held up by 0.3 ms for each of some pieces | It raced the end of a round of packing, and reads them back |
 

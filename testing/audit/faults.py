@@ -206,6 +206,24 @@ def bulk_import(record, folder):
         record.call(sleeper, "get", line["name"])
 
 
+def busy_neighbours(record, folder):
+    """Reads of 256 slots and a flood of small uploads go on, while 6 servers return empty. None of that excuses a refusal."""
+    with loaded(record, folder) as (library, load):
+        device, body, six = Command("long-reader", library.profile, folder), os.urandom(16 * SLOT - 99), shuffled()[:6]
+        record.call(device, "put", "audit/longest", body, 16)
+        for _ in range(2):
+            load.repeat(lambda reader: record.call(reader, "get", "audit/longest", slots=256), device, 0.1)
+        os.mkdir(f"{folder}/flood")
+        for i in range(3000):
+            with open(f"{folder}/flood/flood-{i}", "wb") as file:
+                file.write(os.urandom(min(SLOT // 2, 8000)))
+        library.wipe(servers=six)
+        library.start(wait=False, servers=six)
+        ran = Command("importer", library.profile, folder).run("put", f"{folder}/flood")
+        record.claim("an import works beside long reads and a rebuild", ran.returncode == 0, ran.stderr)
+        sleep(10)
+
+
 def strangers(record, folder):
     """Someone without a credential holds connections open to the relay and 7 servers, and sends noise down some."""
     with loaded(record, folder) as (library, _):

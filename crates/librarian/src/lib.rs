@@ -296,7 +296,7 @@ impl Service for Librarian {
             Request::ReadRegister(_) => ReadRegister::reply(self.reading_for_a_server().await),
             Request::GetAncestry(wanted) => GetAncestry::reply(self.ancestry(account, wanted).await),
             Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
-            Request::GetPiece(GetPiece { root, share }) => {
+            Request::GetPiece(GetPiece { root, share, .. }) => {
                 let kept = self.undelivered.lock().get(&(root, share));
                 GetPiece::reply(kept.map(|kept| kept.piece).ok_or(Refusal::Missing))
             }

@@ -18,6 +18,8 @@ pub struct Vitals {
     pub lacks_provider: bool,
     /// Linux refused it the congestion control that it asked for.
     pub lacks_congestion_control: bool,
+    /// Linux gives its shard no huge pages.
+    pub lacks_huge_pages: bool,
     /// For a librarian, where its register is. Librarians that share one give the same value.
     pub register: Option<Digest>,
     /// The most memory that it may use, if that is known. It does not change while the node runs.

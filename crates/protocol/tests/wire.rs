@@ -50,7 +50,7 @@ fn requests_keep_their_bytes() {
         (Attest(digest).into(), "05 aa*32"),
         (ask.into(), &format!("06 {HEAD} 03 616263 02 6465 00 00 8001 24 01 ee*16")),
         (GetSums { answer: [0xee; 16], widths }.into(), "0e ee*16 24"),
-        (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
+        (GetPiece { root: digest, share: 39, can_wait: true }.into(), "07 aa*32 27 01"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (

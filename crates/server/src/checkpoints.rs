@@ -13,7 +13,7 @@ use lanternfold_net::gather::history::{self, Source};
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Blob, CheckpointId, Manifest, PublicCatalog, Section};
 use lanternfold_protocol::messages::{Call, Compact, GetBlob, GetRun, Remake};
-use lanternfold_protocol::timing::{LINK_PATIENCE, QUICK_CALL};
+use lanternfold_protocol::timing::{LARGE_CALL, LINK_PATIENCE, QUICK_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Peer, Refusal, offload};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Server;
 use crate::catch_up::OwnFirst;
+use crate::scan::Traffic;
 use crate::store::File;
 
 const BLOBS_AT_ONCE: usize = 8;
@@ -52,9 +53,10 @@ impl Server {
             .await?;
 
         sleep(Duration::from_millis(pause_ms.into())).await;
+        self.work.checkpoints.pay(Traffic::default()).await;
         let public: PublicCatalog = history::fetch_whole(&self.history(), snapshot).await?;
-        let plain = offload(move || public.to_checkpoint(runs)).await;
-        let (built, blobs) = offload(move || plain.to_blobs()).await;
+        let build = move || public.to_checkpoint(runs).to_blobs();
+        let (built, blobs) = self.work.checkpoints.owe_for(LARGE_CALL, build).await;
         if built != checkpoint {
             return Err(Refusal::Invalid("the checkpoint came out differently here".into()));
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Piece;
 use lanternfold_protocol::messages::{GetPiece, Rebuild};
-use lanternfold_protocol::timing::{CHORE_PAUSE, LINK_PATIENCE, RETRY_PAUSE};
+use lanternfold_protocol::timing::{CHORE_PAUSE, LINK_PATIENCE, RETRY_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Peer, Refusal, offload};
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Server;
 use crate::repair::rebuild;
+use crate::scan::Traffic;
+use crate::work::in_background;
 
 /// What a server fetches for all of its peers together. So 33 of them rebuild 110 MB a second.
 const BYTES_PER_SECOND: f64 = 80e6;
@@ -29,6 +31,8 @@ const SMALLEST_BACKLOG: usize = 48;
 const IN_A_ROUND: usize = 4096;
 /// With workers the shard need not fit in memory, so the disk sets the pace once so many files wait for it.
 const MOST_UNSAVED: usize = 512;
+/// A peer that has no time is left alone for twice as long each time, up to so many pauses.
+const MOST_PAUSES: u32 = 16;
 
 /// When a server may begin to rebuild another piece for a peer. They are served in the order in which they came.
 #[derive(Default)]
@@ -51,7 +55,7 @@ impl Server {
             let (members, backlog) = (self.members(), Mutex::new(backlog.into_iter()));
             let peers = members.servers.iter().filter(|peer| peer.node.key != self.key.public());
             let peers = peers.filter(|peer| !peer.health().is_lost());
-            join_all(peers.map(|peer| self.delegate_to(peer, || backlog.lock().next()))).await;
+            join_all(peers.map(|peer| self.delegate_to(peer, &backlog))).await;
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -66,9 +70,15 @@ impl Server {
     }
 
     /// One piece at a time. What the peer fails at is left for the next round.
-    async fn delegate_to(&self, peer: &Peer, next: impl Fn() -> Option<Digest>) {
-        while let Some(root) = next().filter(|_| self.is_rebuilding.load(Relaxed)) {
-            if self.take_from(peer, root).await.is_err() {
+    async fn delegate_to(&self, peer: &Peer, backlog: &Mutex<impl ExactSizeIterator<Item = Digest>>) {
+        let (next, mut pauses) = (|| backlog.lock().next().filter(|_| self.is_rebuilding.load(Relaxed)), 0);
+        while let Some(root) = next() {
+            pauses = match self.take_from(peer, root).await {
+                Ok(()) => 0,
+                Err(Refusal::Busy | Refusal::TimedOut) => (2 * pauses).clamp(1, MOST_PAUSES),
+                Err(_) => 1,
+            };
+            for _ in (0..pauses).take_while(|&paused| paused == 0 || backlog.lock().len() > 0) {
                 sleep(CHORE_PAUSE).await;
             }
         }
@@ -83,8 +93,8 @@ impl Server {
         if !is_a_gap() && !is_a_volume() {
             return Ok(());
         }
-        let share = self.share;
-        let call = peer.call(Rebuild(GetPiece { root, share }));
+        let (share, can_wait) = (self.share, self.inventory.lock().can_wait_for(&root));
+        let call = peer.call(Rebuild(GetPiece { root, share, can_wait }));
         let piece = timeout(LINK_PATIENCE, call).await.map_err(|_| Refusal::TimedOut)??;
         let piece = offload(move || piece.is(&root, share).then_some(piece)).await.ok_or(Refusal::Malformed)?;
         if is_a_gap() {
@@ -95,7 +105,7 @@ impl Server {
         Ok(())
     }
 
-    /// The other end. A caller may be hostile, so the pace is set here, before the work, and readers come first.
+    /// The other end. A caller may be hostile, so the pace is set here, before the work.
     pub(crate) async fn rebuild_for(&self, account: &Arc<Account>, wanted: GetPiece) -> Result<Piece, Refusal> {
         if wanted.share >= self.scheme.servers {
             return Err(Refusal::Invalid(format!("there is no share {}", wanted.share)));
@@ -112,11 +122,16 @@ impl Server {
         }
         rest(Duration::from_secs_f64((self.scheme.seats * self.scheme.slot_bytes) as f64 / BYTES_PER_SECOND));
         drop(first);
-        if self.load().crowded {
-            return Err(Refusal::Busy);
-        }
+        // If its own pieces are slow to go out, so are the others', and to ask for more would only lengthen their lines.
+        let turn = async {
+            if wanted.can_wait {
+                self.work.serving.pay(Traffic::default()).await;
+            }
+            self.pay_for_a_rebuild(wanted.can_wait).await;
+        };
+        timeout(USUAL_CALL, turn).await.map_err(|_| Refusal::Busy)?;
         let began = Instant::now();
-        let piece = rebuild(&self.members(), wanted.root, wanted.share, |_| {}).await?;
+        let piece = in_background(rebuild(&self.members(), wanted, |_| {})).await?;
         // So a line or a processor that is too slow for the pace is left to readers for half of the time.
         rest(began.elapsed().min(CHORE_PAUSE));
         Ok(piece)

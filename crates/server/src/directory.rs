@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use lanternfold_net::gather::history::Update;
 use lanternfold_net::queue::{Claim, Limits, Queue};
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
     BucketQueries, CodedDirectory, Directory, Fork, Index, Part, PublicCatalog, Summary,
 };
 use lanternfold_protocol::messages::Ask;
-use lanternfold_protocol::timing::{QUERY_LIFETIME, QUEUE_WAIT, SERVER_ROUND};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, QUEUE_WAIT, SERVER_ROUND, USUAL_CALL};
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{Refusal, offload};
 use lanternfold_scheme::{Query, QueryLengthError, Scheme};
 use tokio::time::Instant;
 
@@ -69,7 +69,8 @@ impl Server {
             }
             Ok::<_, Fork>((Update { checkpoint, sections: Vec::new(), manifests }, Derived { plain, index, coded }))
         };
-        Ok(offload(derive).await?)
+        // Readers wait for this one, so it is the next commit that is held back. But not for all that a start takes.
+        Ok(self.work.writes.owe_for(USUAL_CALL, derive).await?)
     }
 
     /// Each lane's total for the bundle of queries in `ask`.

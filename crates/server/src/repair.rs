@@ -1,22 +1,27 @@
-//! Filling the gaps in the shard: at once for a query that waits, and otherwise at a pace that leaves room for queries.
+//! Filling the gaps in the shard: at once for a query that waits, or while too few servers are whole. Otherwise it goes at a
+//! pace that the lines can carry, and within [its share](crate::work) of each server that it takes.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::{any_of, first_of};
 use lanternfold_net::gather::{fetch_piece, stripe_pieces_noting};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::timing::{CHORE_PAUSE, LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL};
+use lanternfold_protocol::messages::{GetPiece, GetStatus, State};
+use lanternfold_protocol::timing::{
+    CHORE_PAUSE, LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL, WATCH_PAUSE,
+};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Members, Refusal, offload};
+use lanternfold_protocol::{Members, Peer, Refusal, offload};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
-use crate::scan::Resident;
+use crate::scan::{Resident, Traffic};
 use crate::store::File;
 
 pub(crate) const AT_ONCE: usize = 3;
@@ -41,9 +46,7 @@ impl Server {
         let mut started = BTreeSet::new();
         let mut rested_at = Instant::now();
         loop {
-            // Readers who are being refused wait for all of it, as much as a query that is kept waiting does.
-            let is_awaited = self.inventory.lock().turned_a_query_away.is_some_and(|at| at.elapsed() < QUERY_LIFETIME);
-            let leisure = is_awaited || running.len() < AT_ONCE && rested_at <= Instant::now();
+            let leisure = self.inventory.lock().is_needed || running.len() < AT_ONCE && rested_at <= Instant::now();
             if running.len() < AT_ONCE_WHILE_A_QUERY_WAITS
                 && let Some(root) = self.next_gap(&started, leisure)
             {
@@ -67,6 +70,30 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// While it turns queries away, it finds out whether the others can answer them. If not, readers wait for its whole backlog.
+    pub(crate) async fn watch_for_few_whole(&self) {
+        let is_whole = async |peer: &Peer| matches!(timeout(WATCH_PAUSE, peer.call(GetStatus)).await, Ok(Ok(status)) if status.state == State::Ready);
+        let is_asked = || self.inventory.lock().turned_a_query_away.is_some_and(|at| at.elapsed() < QUERY_LIFETIME);
+        loop {
+            while !is_asked() {
+                self.inventory.lock().is_needed = false;
+                sleep(USUAL_CALL).await;
+            }
+            let members = self.members();
+            let replies = join_all(Vec::from_iter(members.servers.iter().map(|peer| is_whole(peer)))).await;
+            let is_needed = replies.into_iter().filter(|&is_whole| is_whole).count() < self.scheme.fewest_answers();
+            self.inventory.lock().is_needed = is_needed;
+            sleep(QUERY_LIFETIME).await;
+        }
+    }
+
+    /// Waits until this server can spare what it takes to rebuild one piece.
+    pub(crate) async fn pay_for_a_rebuild(&self, can_wait: bool) {
+        let chores = if can_wait { &self.work.repair } else { &self.work.urgent_repair };
+        // Each piece is also hashed and multiplied.
+        chores.pay(Traffic::of(self.scheme.seats, self.scheme.slot_bytes * 3 / 2)).await;
     }
 
     /// `piece` must have been checked against `root`.
@@ -122,7 +149,10 @@ impl Server {
             }
         }
         let refusers = Mutex::new(Vec::new());
-        let piece = rebuild(members, root, self.share, |share| refusers.lock().push(share)).await;
+        let can_wait = self.inventory.lock().can_wait_for(&root);
+        self.pay_for_a_rebuild(can_wait).await;
+        let piece =
+            rebuild(members, GetPiece { root, share: self.share, can_wait }, |share| refusers.lock().push(share)).await;
         let (refusers, mut shortfalls) = (refusers.into_inner(), self.shortfalls.lock());
         if self.scheme.servers - refusers.len() < self.scheme.seats {
             let bytes = size_of::<(Digest, Shortfall)>() + size_of_val(&refusers[..]);
@@ -141,11 +171,10 @@ impl Server {
 /// The piece of `share` under `root`, from the other shares' pieces, and checked.
 pub(crate) async fn rebuild(
     members: &Members,
-    root: Digest,
-    share: usize,
+    GetPiece { root, share, can_wait }: GetPiece,
     has_refused: impl Fn(usize),
 ) -> Result<Piece, Refusal> {
-    let (scheme, pieces) = (members.roster.scheme, stripe_pieces_noting(members, root, has_refused).await?);
+    let (scheme, pieces) = (members.roster.scheme, stripe_pieces_noting(members, root, can_wait, has_refused).await?);
     offload(move || {
         let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
         let piece = match pieces.iter().find(|(other, _)| *other == share) {

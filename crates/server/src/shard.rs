@@ -12,13 +12,19 @@ use crate::scan::{Resident, Shard};
 impl Server {
     /// A piece of the shard, from memory or else from the disk.
     pub(crate) async fn piece_of_shard(&self, root: Digest) -> Option<Piece> {
-        let in_memory = {
-            let inventory = self.inventory.lock();
-            (!inventory.is_on_disk_alone(&root)).then(|| inventory.in_memory(&root))
-        };
-        if let Some(found) = in_memory {
-            return found.map(read_out);
+        match self.piece_in_memory(&root) {
+            Some(found) => found.map(read_out),
+            None => self.piece_on_disk_alone(root).await,
         }
+    }
+
+    /// `None` if its file is its only copy here, and `Some(None)` if the shard has no such piece.
+    pub(crate) fn piece_in_memory(&self, root: &Digest) -> Option<Option<(Label, Resident)>> {
+        let inventory = self.inventory.lock();
+        (!inventory.is_on_disk_alone(root)).then(|| inventory.in_memory(root))
+    }
+
+    async fn piece_on_disk_alone(&self, root: Digest) -> Option<Piece> {
         let piece = self.store.read_piece(root, self.share).await;
         if piece.is_none() {
             self.change(|inventory| inventory.lose(&root));

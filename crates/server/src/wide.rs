@@ -1,30 +1,77 @@
 //! Answering for one range of the wide rows. Their pieces lie on disk as the archive's do, and are read when they are needed.
 
 mod leases;
+mod passes;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use lanternfold_field::multiply_add;
+use futures::future::join_all;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Lacking, Shelve};
 use lanternfold_protocol::queries::Axes;
 use lanternfold_protocol::ranges::Range;
-use lanternfold_protocol::timing::QUEUE_WAIT;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Account, Refusal, offload};
-use lanternfold_scheme::{Query, Scheme};
-use tokio::time::timeout;
+use lanternfold_protocol::{Account, Refusal};
+use lanternfold_scheme::Query;
 
 pub use self::leases::Leases;
+pub(crate) use self::passes::Passes;
+use self::passes::{Rows, Terms};
 use crate::Server;
+use crate::scan::{Chores, Traffic};
 use crate::store::{File, parse_piece};
+use crate::work::in_background;
 
-/// Ranges wait apart from plain queries, and however many wait, they take no more of the processors than this.
-pub const SCANS_AT_ONCE: usize = 2;
-/// So many are read, and then multiplied together.
-const PIECES_AT_ONCE: usize = 16;
+/// Knows a piece again whose hash has been checked once, for a fraction of that work. It guards against damage and not against
+/// forgery: whoever can write to the disk can make the server say anything.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Checksum {
+    length: usize,
+    crc: u32,
+}
+
+impl Checksum {
+    fn of(data: &[u8]) -> Self {
+        Self { length: data.len(), crc: crc32fast::hash(data) }
+    }
+
+    /// A piece's bytes are the last of its file.
+    fn find_in(self, file: &Bytes) -> Option<Bytes> {
+        Some(file.slice(file.len().checked_sub(self.length)?..)).filter(|data| Self::of(data) == self)
+    }
+}
+
+/// Each is checked as it is read, so a damaged disk makes this server late, and not a liar.
+impl Rows for Server {
+    async fn pieces(&self, roots: &[Digest], chores: &Chores) -> Result<Vec<Bytes>, Refusal> {
+        if roots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let files = join_all(roots.iter().map(|&root| self.store.read(File::Volume(root)))).await;
+        // A file costs less than a call, and its bytes need no cipher.
+        let traffic = Traffic::of(roots.len().div_ceil(2), self.scheme.slot_bytes / 2);
+        let (share, known) = (self.share, self.inventory.lock().volumes.checksums(roots));
+        let check = move |(file, (root, known)): (Option<Bytes>, (Digest, Option<Checksum>))| {
+            let file = file?;
+            match known {
+                Some(known) => Some((known.find_in(&file)?, known)),
+                None => parse_piece(&file, &root, share).map(|piece| (piece.data.clone(), Checksum::of(&piece.data))),
+            }
+        };
+        let checked = chores.run(traffic, move || Vec::from_iter(files.into_iter().zip(known).map(check))).await;
+        let mut pieces = Vec::new();
+        for (&root, checked) in roots.iter().zip(checked) {
+            self.inventory.lock().volumes.note_checksum(root, checked.as_ref().map(|&(_, checksum)| checksum));
+            pieces.push(match checked {
+                Some((data, _)) => data,
+                // This has it mended, or finds it on its way to the disk.
+                None => in_background(self.read_volume(root)).await.ok_or(Refusal::Rebuilding)?.data,
+            });
+        }
+        Ok(pieces)
+    }
+}
 
 impl Server {
     /// Each lane's total for one range, end to end.
@@ -42,39 +89,17 @@ impl Server {
         }
         let scheme = axes.scheme(&self.scheme);
         let needed = self.soon(|inventory| inventory.stripes_of_range(&scheme, head.id, range)).await??;
-        // In this order nobody has more than a few in the line.
-        let turn = async { (account.take_turn().await, self.range_scans.acquire().await) };
-        let _turn = timeout(QUEUE_WAIT, turn).await.map_err(|_| Refusal::Busy)?;
-
         let queries = range.finish(&scheme, self.share, prepared, aim);
         let coefficients = queries.and_then(|queries| range.expand(&scheme, &queries));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let mut totals = self.kept.lock().spare_buffer();
-        totals.clear();
-        totals.resize(scheme.lanes * scheme.answer_bytes(), 0);
-        for batch in needed.chunks(PIECES_AT_ONCE) {
-            let pieces = try_join_all(batch.iter().map(|stripe| self.wide_piece(stripe.root))).await?;
-            let of_lane =
-                |lane: usize| batch.iter().map(|stripe| coefficients[stripe.kind][lane][stripe.row]).collect();
-            let by_lane = Vec::from_iter((0..scheme.lanes).map(of_lane));
-            totals = offload(move || add(&scheme, &by_lane, &pieces, totals)).await;
+        let mut terms = Terms::new();
+        for stripe in needed {
+            let by_lane = terms.entry(stripe.root).or_insert_with(|| vec![0; scheme.lanes]);
+            by_lane.iter_mut().zip(&coefficients[stripe.kind]).for_each(|(sum, lane)| *sum ^= lane[stripe.row]);
         }
-        Ok(totals)
-    }
-
-    /// Each is checked as it is read, so a damaged disk makes this server late, and not a liar.
-    async fn wide_piece(&self, root: Digest) -> Result<Bytes, Refusal> {
-        if let Some(data) = self.inventory.lock().leases.cache.get(&root) {
-            return Ok(data);
-        }
-        let (file, share) = (self.store.read(File::Volume(root)).await, self.share);
-        let piece = match offload(move || parse_piece(&file?, &root, share)).await {
-            Some(piece) => piece,
-            // This has it mended, or finds it on its way to the disk.
-            None => self.read_volume(root).await.ok_or(Refusal::Rebuilding)?,
-        };
-        self.inventory.lock().leases.cache.insert(root, piece.data.clone(), piece.data.len());
-        Ok(piece.data)
+        drop(coefficients);
+        let buffer = self.kept.lock().spare_buffer();
+        self.passes.totals((self, &self.work), account, range, terms, buffer).await
     }
 
     /// Stores our piece of a chunk.
@@ -84,7 +109,8 @@ impl Server {
         Shelve { upload, writer, piece }: Shelve,
     ) -> Result<(), Refusal> {
         let (root, share) = (piece.label.root(), self.share);
-        let piece = offload(move || piece.is(&root, share).then_some(piece)).await.ok_or(Refusal::Malformed)?;
+        let (traffic, check) = (Traffic::of(2, piece.data.len()), move || piece.is(&root, share).then_some(piece));
+        let piece = self.work.writes.run(traffic, check).await.ok_or(Refusal::Malformed)?;
         {
             let mut inventory = self.inventory.lock();
             // A start refuses a folder that has volumes and no head.
@@ -100,16 +126,4 @@ impl Server {
         let inventory = self.inventory.lock();
         Lacking(roots.into_iter().filter(|root| !inventory.volumes.is_saved(root)).collect())
     }
-}
-
-/// A narrow piece counts as padded with zeros.
-fn add(scheme: &Scheme, coefficients: &[Vec<u8>], pieces: &[Bytes], mut totals: Vec<u8>) -> Vec<u8> {
-    for (lane, total) in totals.chunks_exact_mut(scheme.answer_bytes()).enumerate() {
-        let lanes = Vec::from_iter(pieces.iter().map(|piece| {
-            let width = piece.len() / scheme.lanes;
-            &piece[lane * width..][..width.min(total.len())]
-        }));
-        multiply_add(&coefficients[lane], &lanes, &mut [total]);
-    }
-    totals
 }

@@ -222,7 +222,7 @@ fn a_revoked_admin_stays_out_of_a_library_that_restarts_on_full_disks() {
         servers.iter().for_each(|server| server.state.lock().cannot_store_rosters = true);
         Peer::new(librarian.node(), tenant).call(OfferRoster(library.issue(roster))).await.unwrap();
         let read_a_piece = async |server: &Machine| {
-            Peer::new(server.node(), network.clone()).call(GetPiece { root: Digest::default(), share: 0 }).await.err()
+            Peer::new(server.node(), network.clone()).call(GetPiece::new(Digest::default(), 0)).await.err()
         };
 
         kill(load, &library.nodes());

@@ -90,7 +90,7 @@ fn slowed(load: &Load, relay: &'static str, each: Duration) -> Client {
 }
 
 #[test]
-fn sixteen_slots_count_as_one_retrieval_against_a_credentials_rate() {
+fn sixteen_slots_are_read_at_once_at_the_lowest_rate() {
     for (direct, rate) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
         holds(shape(1), async |load| {
             let (document, started) = (put_longest(load).await, Instant::now());

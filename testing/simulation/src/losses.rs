@@ -195,7 +195,7 @@ fn a_running_server_that_loses_its_files_writes_its_head_back_before_a_volume() 
         sleep(22 * SECOND).await;
         server.drive.replace(Default::default());
         let service = server.state.lock().service.clone().unwrap();
-        service.handle(GetPiece { root, share: 0 }.into()).await.unwrap_err();
+        service.handle(GetPiece::new(root, 0).into()).await.unwrap_err();
         while !server.drive.files().contains_key(&File::Volume(root).to_string()) {
             sleep(SECOND / 1000).await;
         }

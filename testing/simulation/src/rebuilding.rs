@@ -88,7 +88,7 @@ fn a_server_that_no_peer_helps_rebuilds_by_itself() {
 fn a_server_rebuilds_for_others_at_its_own_pace_whatever_they_ask_for() {
     holds_once(real_code(16 << 10, 0), async |load| {
         let server = load.library.servers()[0].state.lock().server.clone().unwrap();
-        let ask = |share| server.clone().handle(Rebuild(GetPiece { root: Digest::default(), share }).into());
+        let ask = |share| server.clone().handle(Rebuild(GetPiece::new(Digest::default(), share)).into());
         assert!(matches!(ask(40).await, Err(Refusal::Invalid(_))));
         let began = Instant::now();
         assert!(join_all((0..500).map(|_| ask(1))).await.iter().all(|reply| *reply == Err(Refusal::Missing)));

@@ -268,7 +268,7 @@ fn a_server_that_floods_a_peer_is_slowed_down_and_the_others_are_not() {
             File::Piece(root) => Some(root),
             _ => None,
         });
-        let wanted = GetPiece { root: root.unwrap(), share: 0 };
+        let wanted = GetPiece::new(root.unwrap(), 0);
         let time_for = async |requests: usize, from: &str| {
             let (peer, started) = (Peer::new(victim.node(), network_of_node(load, from)), Instant::now());
             for _ in 0..requests / 200 {
@@ -299,7 +299,7 @@ fn a_librarian_keeps_the_pieces_that_a_server_missed_only_until_it_has_caught_up
         };
         let librarian = Peer::new(library.machine("librarian-0").node(), network_of_node(load, "server-1"));
         let kept = async || {
-            let replies = join_all(roots().into_iter().map(|root| librarian.call(GetPiece { root, share: 0 }))).await;
+            let replies = join_all(roots().into_iter().map(|root| librarian.call(GetPiece::new(root, 0)))).await;
             replies.into_iter().flatten().count()
         };
         inject(library, &away, MachineFault::Kill);

@@ -48,7 +48,7 @@ pub async fn read(client: &Client, text: &str) -> Option<Vec<u8>> {
     client.get_as(&name(text), Class::SixtyFour).await.unwrap().bytes
 }
 
-async fn catalog(load: &Load) -> Catalog {
+pub async fn catalog(load: &Load) -> Catalog {
     load.person(Role::Admin).client.admin().catalog(None).await.unwrap()
 }
 

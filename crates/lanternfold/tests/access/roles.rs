@@ -68,7 +68,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
             .into(),
             &[Reader, Writer, Admin],
         ),
-        (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
+        (GetPiece::new(digest, 0).into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
         (
@@ -92,7 +92,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::GiveUp(Vec::new())), &[Admin]),
         (ReadRegister.into(), &[Server]),
         (Remind(head).into(), &[Relay, Librarian]),
-        (Rebuild(GetPiece { root: digest, share: 0 }).into(), &[Server]),
+        (Rebuild(GetPiece::new(digest, 0)).into(), &[Server]),
         (GetSigners.into(), &[Relay]),
         (GetLacking { after: None }.into(), &[Admin]),
         (GetUnheld { snapshot: 0, keys: ShortKeys(Vec::new()) }.into(), &[Writer, Admin]),

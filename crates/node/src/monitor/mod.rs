@@ -152,6 +152,7 @@ impl Monitor {
             "Whether Linux refused the one asked for",
             vitals.lacks_congestion_control.into(),
         );
+        gauge("huge_pages_refused", "Whether Linux gives the shard none", vitals.lacks_huge_pages.into());
         if let Some(DiskSpace { free_mib, size_mib }) = vitals.disk {
             gauge("disk_free_bytes", "Room left where the node writes", (free_mib << 20) as i64);
             gauge("disk_size_bytes", "The size of that file system", (size_mib << 20) as i64);

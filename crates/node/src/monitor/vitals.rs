@@ -49,6 +49,7 @@ impl Gauges {
             certificate_ends_unix_seconds: self.front.as_deref().and_then(Front::certificate_end),
             lacks_provider: self.front.as_deref().is_some_and(Front::lacks_provider),
             lacks_congestion_control: lanternfold_net::transport::lacks_congestion_control(),
+            lacks_huge_pages: lanternfold_server::scan::lacks_huge_pages(),
             register: self.register,
             memory_kib: self.memory_kib,
         }

@@ -96,6 +96,7 @@ pub enum Subject {
     Provider,
     Version,
     CongestionControl,
+    HugePages,
     SealingKey,
     TextIndex,
     Workers,

@@ -166,6 +166,12 @@ pub const RULES: &[Rule] = &[
         check: |case| case.node.vitals?.lacks_congestion_control.then(String::new),
     },
     Rule {
+        subject: Subject::HugePages,
+        trouble: "Linux gives a server no huge pages, so its scan is up to a quarter slower.",
+        advice: "Write `madvise` to /sys/kernel/mm/transparent_hugepage/enabled, make that last, and restart the server.",
+        check: |case| case.node.vitals?.lacks_huge_pages.then(String::new),
+    },
+    Rule {
         subject: Subject::SealingKey,
         trouble: "A server holds a sealing key that it should have erased, so a theft would open older recordings.",
         advice: "Restart it, which erases every key, and report this as a fault of the program.",

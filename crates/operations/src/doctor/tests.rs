@@ -167,6 +167,7 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Version 5", |it| it.node(5).build = Some("0.9".into())),
         ("Version 5", |it| it.node(5).roster = Some(2)),
         ("CongestionControl 5", |it| it.vitals(5).lacks_congestion_control = true),
+        ("HugePages 5", |it| it.vitals(5).lacks_huge_pages = true),
         ("SealingKey 5", |it| it.node(5).oldest_key_seconds += 1),
         ("Workers 3", |it| it.node(3).scan.as_mut().unwrap().workers[1] = WorkerState::Down),
         ("Headroom 3", |it| it.node(3).scan.as_mut().unwrap().headroom_percent = Some(19)),

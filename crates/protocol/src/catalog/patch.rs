@@ -35,6 +35,11 @@ pub struct Difference {
 }
 
 impl Patch {
+    /// How many of the piece's bytes it carries.
+    pub fn length(&self) -> usize {
+        self.data.len()
+    }
+
     /// What a server needs of `piece`, if it has the base.
     pub fn new(scheme: &Scheme, piece: &Piece, difference: &Difference) -> Self {
         let lanes = piece.data.chunks(piece.data.len() / scheme.lanes);

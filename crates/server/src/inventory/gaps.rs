@@ -68,6 +68,10 @@ impl Gaps {
         }
     }
 
+    pub fn is_urgent(&self, root: &Digest) -> bool {
+        self.all.get(root).is_some_and(|gap| gap.is_urgent)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }

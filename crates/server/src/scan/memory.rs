@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 #[cfg(target_os = "linux")]
@@ -20,6 +21,19 @@ const ALIGNMENT: usize = 64;
 
 static FOR_PACKS: Arena = Arena::new(HUGE_PAGE);
 static FOR_PIECES: Arena = Arena::new(SMALL_PAGES);
+static LACKS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has packs, and Linux gave it no huge pages for them.
+pub fn lacks_huge_pages() -> bool {
+    LACKS_HUGE_PAGES.load(Relaxed)
+}
+
+/// The advice to use them succeeds even while they are switched off, so only the switch tells.
+#[cfg(target_os = "linux")]
+fn are_huge_pages_off() -> bool {
+    std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
+        .is_ok_and(|switch| switch.contains("[never]"))
+}
 
 struct Arena {
     /// Memory goes back to the system in parts of this size.
@@ -146,8 +160,14 @@ impl Arena {
         let start = unsafe { mmap_anonymous(ptr::null_mut(), mapped, access, MapFlags::PRIVATE | MapFlags::NORESERVE) };
         let start = start.expect("there is address space for the shard");
         let advice = if self.page == HUGE_PAGE { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
-        // SAFETY: this advice changes no contents. A system without huge pages ignores it, and the scan is only slower.
-        _ = unsafe { madvise(start, mapped, advice) };
+        // SAFETY: this advice changes no contents.
+        let advised = unsafe { madvise(start, mapped, advice) };
+        if self.page == HUGE_PAGE && (advised.is_err() || are_huge_pages_off()) && !LACKS_HUGE_PAGES.swap(true, Relaxed)
+        {
+            tracing::warn!(
+                "transparent huge pages are off, so the scan is up to a quarter slower; set them to `madvise`"
+            );
+        }
         (start.expose_provenance(), length)
     }
 }

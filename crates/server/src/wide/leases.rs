@@ -8,19 +8,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, WideRow, WideRows};
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE, HOLD_LIFETIME, RETENTION, lease};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{AccountId, Recent, Refusal};
+use lanternfold_protocol::{AccountId, Refusal};
 use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 
 use crate::inventory::Inventory;
 use crate::volumes::Volumes;
 
-const CACHE_BYTES: usize = 512 << 20;
 /// Pieces of uploads that no commit has named: a gibibyte of disk, for 95 of the longest documents.
 const MOST_SHELVED: usize = 4096;
 /// Those from one writer through one librarian: 11 of the longest documents.
@@ -32,6 +30,7 @@ type Writer = (AccountId, u64);
 /// The pieces of an upload that is under way, and when the last came.
 type Shelf = (BTreeMap<Digest, Writer>, Instant);
 
+#[derive(Default)]
 pub struct Leases {
     rows: BTreeMap<RowId, (Arc<WideRow>, usize)>,
     /// Those of them that the newest snapshot lacks.
@@ -41,8 +40,6 @@ pub struct Leases {
     shelved: BTreeMap<(NameTag, [u8; 16]), Shelf>,
     /// When each name was last purged. `None` stands for any, where commits were passed over.
     purged: BTreeMap<Option<NameTag>, Instant>,
-    /// Pieces that were read lately, and checked.
-    pub cache: Recent<Digest, Bytes>,
 }
 
 struct Dropped {
@@ -69,13 +66,6 @@ pub struct Needed {
     pub root: Digest,
 }
 
-impl Default for Leases {
-    fn default() -> Self {
-        let (rows, dropped, oldest, shelved, purged) = Default::default();
-        Self { rows, dropped, oldest, shelved, purged, cache: Recent::new(CACHE_BYTES) }
-    }
-}
-
 impl Leases {
     /// Starts again from a checkpoint.
     pub fn reset(&mut self, wide: &WideRows, volumes: &mut Volumes) {
@@ -83,7 +73,6 @@ impl Leases {
         wide.iter().flat_map(|(_, row)| &row.roots).for_each(|&root| volumes.need(root));
         self.rows = wide.iter().map(|(id, row)| (id, (row.clone(), row.slots()))).collect();
         (self.dropped, self.oldest) = (BTreeMap::new(), wide.last_drop());
-        self.cache.retain(|_, _| false);
     }
 
     /// Returns whether it drops a piece that was missing. If it `is_from_before_the_start`, nothing tells how long ago it deleted
@@ -116,7 +105,6 @@ impl Leases {
             self.dropped.values_mut().for_each(|dropped| dropped.is_leased = false);
             self.shelved.retain(|(tag, _), _| !commit.archive.purged.contains(tag));
             commit.archive.purged.iter().for_each(|&tag| self.doubt_uploads(Some(tag)));
-            self.cache.retain(|_, _| false);
         }
         has_dropped_a_missing_one
     }

@@ -1,0 +1,74 @@
+# One schedule for all of a server's work
+
+## The problem
+
+Scan threads run at nice 10, so that messages go first. Everything else ran at 0, uncounted: the ranges of long reads, rebuilding, giving out pieces, coding the directory, and checkpoints.
+So plain reads, which are the main job, had the lowest priority in a server. One credential with four long reads going, six servers that returned empty, or a bulk upload each had reads refused.
+
+## What was built
+
+| Part | How |
+| --- | --- |
+| Chores | A circle in which each job has a unit to itself. Each kind has [a weight](../../crates/server/src/work.rs) beside the documents' 1. Fair queueing makes that both its floor and its ceiling, and gives it every idle thread |
+| Messages are charged | Most of a range or a piece is cipher, copies and system calls, on threads that the scanner does not have. A chore declares them, at 1 ns a byte and 0.13 ms a call. Neither figure was tuned |
+| Accounts are in processor time | In wall time, a declared cost would shrink on a machine with neighbours |
+| Long computations | A checkpoint takes seconds, and would stop a scan of one thread. It runs on threads apart at the scan's priority, and its time is charged afterwards. Those threads are no longer the disk's |
+| Commits are prompt | While they are within their share they run at once, at the messages' priority. Beyond it they queue as chores, so commits grow larger and fewer |
+| Repair hurries only when it is needed | A server that turns queries away asks the others whether 32 are whole. `GetPiece` says whether it can wait |
+| A range costs its credential | An eighth of a retrieval, and more with thousands of rows. It waits until half of a burst is left, so the same credential's plain reads are not refused |
+| Ranges share passes | See below |
+
+No scan thread touches the disk. What chores take while queries wait is added to the turn that a server reports, and what other threads take lengthens its units.
+
+## What it gained
+
+Forty servers shared 2 cores, with 16,000 documents of 64 KiB and 37 reads a second (33 with six down), which was 60% of the capacity. The machine's load was 90 to 250 from other work, and the builds were not for release.
+So each case stands beside the controls of its own run, before and after it. Each is one run of 12 to 20 s. Waits are medians in ms. **A server here has a twentieth of a core,** which overstates every cost and every delay.
+
+| Case | Before: control, and case | First version | As built |
+| --- | --- | --- | --- |
+| One credential keeps four reads of 1,024 slots going | 590 and 539; **3,694, 14% refused** | 520 and 456; 548 | 462 and 484; 475 |
+| Six return empty, against six dead | 626 and 494; **85% refused** | 385 and 424; 752 | 464 and 423; 490 |
+| A folder of 8,000 files of 8 KB is put, at about 500 a second | 539; **9,329, 47% refused** | 456 and 599; 890 | 484 and 516; 679 |
+
+Neither new version had a read refused. The first had commits at a weight of 1/4, and [helpers that did not back off](#what-we-got-wrong). The one writer did not reach 1,000 uploads a second on its core, with either program.
+
+The price is the rebuild's own speed on servers so weak: each of the six had 28 of its 720 pieces after 20 s, where the earlier program had all and refused its readers. By calculation, a server of eight cores is held by
+its pace for peers, 80 MB/s, and not by its share, which allows 100 to 125.
+
+## Long reads share a pass
+
+All who wait for one range of one class form a circle over its pieces. One leads at a time, and each step adds 16 pieces to the totals of all who lack them. Forty queries that come during one pass take two, by count of the
+pieces read. Before, each made its own. The order is that of the roots, and so follows from no document. A query holds one range's totals, which are charged to its account's memory.
+
+A piece is hashed when it is first read after a start. From then on a CRC of it is compared before it is multiplied, so a damaged server is late and not wrong. The cache of 512 MB is gone, and Linux's own takes its place.
+
+| Option | Why not |
+| --- | --- |
+| Check the totals against fingerprints, as the card does | Whether damage shows then depends on a coefficient being zero. A relay that saw an honest server be late would learn that of a fifth share |
+| One circle over all pieces, whatever the range | Every query then ends after the whole class, and beyond 4.4 s all fail together. With a circle for each range, the oldest end first |
+| Map the files | A scan thread would wait for the disk |
+
+### What is left, for ten million documents
+
+This was not measured with a large class. By calculation it does not yet carry 25 reads a second over 15 GB:
+
+- A reader fetches its first range alone, and then eight at a time. So 16 slots take three rounds of the class, where one would do. A server could work out all 16 at the first query, for 4 MB of totals, or the reader could ask for all at once.
+- Pieces are copied from Linux's cache at each pass, and only two circles go round at once. At 375 G multiply-adds a second the class belongs in packs, on workers. Each range is then a region, whose view is its rows' pieces,
+  and `Passes::totals` is the one place to send it there.
+- Readers of a larger class share only when they happen to be at the same range. Have each begin at the range that a common clock gives, and go round: that follows from no document. But leases assume that ranges go from first to last.
+- A range must end within 4.4 s. For a class whose range takes longer, the totals must outlive the call, so that a query that is sent again goes on where it was.
+- A row of one document has 24 ranges in each piece, which is read for each of them.
+
+## Rebuilding six at once
+
+Each of six wiped servers still has every stripe's 24 pieces fetched for itself. To fetch them once, choose the helper by the root, have all six go through their backlogs in the order of the roots,
+and let a helper keep the pieces of its last few stripes, and rebuild from those outside its pace. That was not built.
+
+## What we got wrong
+
+- We took the ranges' multiplying for the trouble. In the runs above it was the messages: the scans fell from 64% of a core to 38, the threads for messages rose from 83 to 108, and those that multiplied only from 5 to 9. Weights on computation alone would have mended little.
+- Each query that an empty server turned away marked 25 of its pieces as urgent, and those were fetched with no pace at all.
+- The first version let fetches queue at busy peers, and had helpers add theirs. Calls then ran out of time half done, and every waiting connection sent ten signs of life a second. Now a helper refuses
+  while its own pieces are slow to go out, and its callers back off. The empty servers' questions about who is whole also came too often.
+- With every chore on a scan thread, an upload waited three times for such a thread to get a core.
