@@ -1,6 +1,7 @@
 // The page changes only what its clerk was shown, and says truly what became of each change.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
 import { choose, clerk, colleague, find, holdFiles } from "./support/clerk.js";
@@ -156,6 +157,34 @@ test("who has opened and replaced a document does not replace a colleague's late
   assert.equal(await dan.get("bond.txt"), "Dan's own");
   await click(page, "Replace it");
   await newest(page, "Replaced. Acknowledged");
+});
+
+test("nor does she if she opened it only in an earlier visit, or if her first replacement changed its ending", async () => {
+  for (const name of ["will.txt", "lease.txt"]) await dan.put(name, "the first");
+  const page = await claraFinds("will.txt");
+  await read(page, "will.txt", "the first");
+  await page.goto("about:blank");
+  await page.goto(library.page("writer"));
+  await sees(page, "#count", "in the library");
+  await read(page, "lease.txt", "the first");
+  for (const [stem, ending, acknowledged] of [["will", "txt", 1], ["lease", "html", 3]]) {
+    const name = `${stem}.${ending}`;
+    await findAfresh(page, stem);
+    await replace(page, `${stem}.txt`, file(`first.${ending}`, "<p>Clara's"));
+    await sees(page, "#batch-count", `${acknowledged} of `);
+    await dan.put(name, "<p>Dan's own");
+    await findAfresh(page, stem);
+    await replace(page, name, file(`second.${ending}`, "<p>Clara's second"));
+    await newest(page, "has been changed since you looked");
+    assert.equal(await dan.get(name), "<p>Dan's own");
+  }
+});
+
+test("she is told that readers will be refused a long file", async () => {
+  await dan.put("scan.txt", "the first");
+  const page = await claraFinds("scan.txt");
+  await choose(page, "Choose files", [file("long.txt", randomBytes(300_000).toString("base64"))]);
+  await newest(page, /Added\. Acknowledged.*But readers will be refused this file/);
 });
 
 test("the tab keeps the same snapshot for its later changes whether or not an opening found anything", async () => {

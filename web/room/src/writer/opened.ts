@@ -41,8 +41,8 @@ export class OpenedVersions {
   noteOwn(place: Place, snapshot: number, isOfBytes: boolean) {
     const { snapshots = [], isSettled = false } = this.#own.get(keyOf(place)) ?? {};
     this.#own.set(keyOf(place), { snapshots: [...snapshots, snapshot], isSettled: isSettled || isOfBytes });
-    // She may go on editing the file that she has just stored.
-    if (isOfBytes && this.#last.has(keyOf(place))) this.#last.set(keyOf(place), { snapshot, isText: false });
+    // She may go on editing the file that she has just stored, wherever her copy came from.
+    if (isOfBytes) this.#last.set(keyOf(place), { snapshot, isText: false });
   }
 
   /** The library has refused a change, perhaps for the snapshot of `asOfOtherVisits`. From now on this visit decides. */

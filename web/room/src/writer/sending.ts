@@ -107,7 +107,7 @@ async function store(library: Library, viewer: Viewer, file: File, change: Chang
     return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
   };
   const made = (receipt: Receipt, isRepeat = false): Outcome => {
-    const cautions = [caution, receipt.lacksText].filter((one) => one !== undefined);
+    const cautions = [caution, receipt.withheld, receipt.lacksText].filter((one) => one !== undefined);
     return { is: "made", receipt, cautions, isRepeat };
   };
   // Only the librarian can tell whether a name holds the same bytes, since an opening here would not be private.
