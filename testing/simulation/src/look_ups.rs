@@ -212,6 +212,45 @@ fn a_reader_that_may_have_been_copied_during_its_look_up_aims_a_new_set() {
     });
 }
 
+#[test]
+fn nor_does_it_aim_a_set_of_one_axis_that_it_has_sent_before_that_look_up() {
+    for is_copied in [false, true] {
+        holds(large_from(0), async |load| {
+            let (calls, has_looked_up) = <(Arc<Mutex<Vec<_>>>, AtomicBool)>::default();
+            let notes = calls.clone();
+            let client = tapped_with(load, Options::default(), move |_, request, reply| {
+                notes.lock().push(request.clone());
+                let has_parked = notes.lock().iter().any(|call| matches!(call, Request::Park(_)));
+                match request {
+                    Request::Retrieve(_) if !has_parked => ready(Err(Refusal::FewWhole)).boxed(),
+                    Request::Retrieve(Retrieve { span: LOOK_UP, .. }) => {
+                        has_looked_up.store(true, Relaxed);
+                        sleep(NEWS_PAUSE + ROUND_TRIP).then(|()| reply).boxed()
+                    }
+                    Request::GetNews(_) if is_copied && has_looked_up.load(Relaxed) => {
+                        ready(Err(Refusal::Broken)).boxed()
+                    }
+                    _ => reply,
+                }
+            });
+            client.refresh().await.unwrap();
+            sleep(2 * SECOND).await;
+            assert!(client.get(&load.name(0)).await.unwrap().bytes.is_some());
+            let (mut first, mut aimed) = (None, Vec::new());
+            for call in calls.lock().drain(..) {
+                match call {
+                    Request::Park(Park { id, .. }) => _ = first.get_or_insert(id),
+                    Request::Retrieve(Retrieve { span: Span::Documents, queries: Queries::Parked(id), .. }) => {
+                        aimed.push(Some(id) == first)
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!(aimed, [!is_copied], "whether each was the set from before the look-up");
+        });
+    }
+}
+
 /// A copy of a reader learns from this that the other has aimed them.
 #[test]
 fn a_relay_gives_a_look_ups_queries_out_once_and_then_says_that_it_lacks_the_set() {

@@ -26,6 +26,8 @@ pub struct LargeSet {
     parked: Option<ParkingId>,
     room: OwnedSemaphorePermit,
     made_for: (u64, usize),
+    /// The [run](super::continuity::Continuity::run) in which its making began.
+    pub run: u64,
 }
 
 impl NetworkHalf {
@@ -53,6 +55,7 @@ impl NetworkHalf {
         attempt.take_the_line(stride).await;
         let room = self.room.take(in_all).await;
 
+        let run = self.following.continuity.run();
         let prepare = offload(move || Prepared::with_axes(&members, &offers, span, Axes::One, stripes));
         let (prepared, id) = (attempt.preparing(prepare).await, fresh::random());
         if let Some(relay) = relay {
@@ -66,7 +69,7 @@ impl NetworkHalf {
             parts.map(park).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
         }
         attempt.note_upload(if relay.is_some() { aim } else { in_all }, stride);
-        Ok(LargeSet { prepared, parked: relay.map(|_| id), room, made_for })
+        Ok(LargeSet { prepared, parked: relay.map(|_| id), room, made_for, run })
     }
 }
 
