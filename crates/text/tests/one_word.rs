@@ -162,6 +162,21 @@ fn neither_what_is_beside_such_a_word_nor_a_part_of_it_decides() {
 }
 
 #[test]
+fn an_index_without_lists_of_sums_never_takes_the_parts_of_one_for_it() {
+    let Library(_, index) = Library::of(["75 of 1,000.", "A fine of $75,000."]);
+    let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
+    shelves[0].has_sums = false;
+    for (typed, matches) in [("$75,000", &[][..]), ("75,000", &[1])] {
+        let found = index.rank(&SearchPlan::new(shelves.clone(), &Question::typed(typed), 16)).unwrap().found;
+        assert_eq!(
+            Vec::from_iter(found.iter().filter(|it| it.doubt.is_none()).map(|it| it.number)),
+            matches,
+            "{typed}"
+        );
+    }
+}
+
+#[test]
 fn an_index_without_lists_of_sums_gives_their_digits_as_near_misses() {
     let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "See 500 U.S. 20."]);
     let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
