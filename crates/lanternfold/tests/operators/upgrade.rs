@@ -1,4 +1,4 @@
-//! Going from one release to another. The planted build stands in for the releases to come.
+//! Going from one release to another. The planted build stands in for the releases to come, and in the gate a script does.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -130,4 +130,55 @@ fn the_guide_leads_to_a_release_with_no_wire_version_in_common() {
     install(&mut shell, RELEASE_AFTER_NEXT);
     shell.follow("Upgrade");
     shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+}
+
+/// Has scripts stand in for this release and the guide's `NEW`, which claims these wire versions. A command that needs the
+/// nodes then fails unless it has a version in common with all that have been started.
+fn pretend(shell: &mut Shell, wires: &str) {
+    shell.run(&format!(
+        r#"mkdir old new; NEW=$PWD/new; PATH=$PWD/old:$PATH
+        {PROGRAM} --version >old/version; echo "the next release, wire versions {wires}" >new/version
+        cat >old/lanternfold <<'END'
+#!/bin/bash
+wires() {{ grep -oP 'wire versions? \K[0-9-]+' "$1" | tr - '\n'; }}
+[[ $1 = --version ]] && exec cat "${{0%/*}}/version"
+[[ $1 = serve ]] || for runs in */runs; do grep -qFxf <(wires "${{0%/*}}/version") <(wires $runs) || exit 9; done
+exec {PROGRAM} "$@"
+END
+        chmod +x old/lanternfold; cp old/lanternfold new/
+        for node in server-* relay librarian*; do cp old/version $node/runs; done
+        eval "really_$(declare -f start)"
+        while_it_is_down() {{ :; }}
+        start() {{ while_it_is_down $1; lanternfold --version >$1/runs; really_start $1; }}"#
+    ));
+}
+
+#[test]
+fn reads_and_writes_go_on_while_operators_upgrade_in_turn() {
+    let mut shell = Shell::with_library();
+    pretend(&mut shell, &format!("{}-9999", lanternfold_protocol::Versions::wire().newest));
+    shell.run(
+        r#"mkdir turns
+        while_it_is_down() {
+          [[ $1 = server-*[09] ]] || return 0
+          turn=$(ls turns | wc -l); echo "Turn $turn, of $1." >turns/$turn.txt
+          lanternfold --profile clerk.toml put turns/$turn.txt
+          lanternfold --profile ada.toml get $turn.txt | cmp - turns/$turn.txt
+        }"#,
+    );
+    shell.follow("Upgrade");
+    assert_eq!(shell.run("cat */runs").matches("the next release").count(), 42);
+    assert_eq!(shell.run("ls turns").lines().count(), 8);
+    shell.run("for file in turns/*; do lanternfold --profile ada.toml get --direct ${file#*/} | cmp - $file; done");
+}
+
+/// Bug 1408. The upgrade before has left copies to discard.
+#[test]
+fn the_guide_has_no_command_speak_to_nodes_that_share_no_wire_version_with_it() {
+    let mut shell = crate::mistakes::small_library(&["Upgrade"]);
+    pretend(&mut shell, "9999");
+    shell.follow("Upgrade");
+    assert_eq!(shell.run("cat */runs server-*/copied-for").matches("the next release").count(), 11 + 9);
+    shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+    shell.refuses("--profile ada.toml get iqbal.txt", 9, "");
 }
