@@ -56,30 +56,49 @@ impl Admin<'_> {
     /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Those
     /// that were found [`spoiled`](Self::spoiled) count too.
     pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
-        self.losses_up_to(usize::MAX, catalog, spoiled).await
-    }
-
-    /// The same, but it looks no further once it has found as many as can be [given up](Self::give_up) at a time.
-    pub async fn next_losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
-        self.losses_up_to(Lacking::MOST, catalog, spoiled).await
-    }
-
-    async fn losses_up_to(self, most: usize, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
-        let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.root);
-        let wide = catalog.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
-        let shelf = |shelf| catalog.archive().shelf(shelf).iter().map(|volume| volume.coded.root);
-        // In the order in which they must be given up.
-        let all = Vec::from_iter(shelf(Shelf::Log).chain(stripes).chain(wide).chain(shelf(Shelf::Versions)));
-        let (asked, versions) = (all.clone(), BTreeSet::from_iter(shelf(Shelf::Versions)));
-        let (mut roots, doubts) = self.0.ask(move |network| lost_among(network.members(), asked, most)).await?;
+        let asked = Vec::from_iter(all_roots(catalog));
+        let (count, versions) = (asked.len(), BTreeSet::from_iter(roots_on(catalog, Shelf::Versions)));
+        let (mut roots, doubts) = self.0.ask(move |network| lost_among(network.members(), asked, count)).await?;
         roots.extend(spoiled);
         if doubts.keys().any(|root| !versions.contains(root)) {
             roots.retain(|root| !versions.contains(root));
         }
-        let doubt = doubts.into_values().next();
+        Ok(Losses { doubt: doubts.into_values().next(), ..self.losses_of(catalog, &roots) })
+    }
 
-        let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
+    /// The same after a commit has [given up](Self::give_up) some `earlier` ones. While many of those are left, it asks again
+    /// only about the first, since the librarian will not get to the others.
+    pub async fn next_losses(
+        self,
+        catalog: &Catalog,
+        spoiled: &BTreeSet<Digest>,
+        earlier: &Losses,
+    ) -> Result<Losses, Error> {
+        let mut roots = BTreeSet::from_iter(earlier.roots.iter().copied());
+        // A stripe that was written anew may have the root that it had.
+        let first = log_and_stripes(catalog).filter(|root| roots.contains(root)).take(2 * Change::GIVEN_UP_AT_ONCE + 1);
+        let (first, count) = (Vec::from_iter(first), all_roots(catalog).count());
+        let asked = first.clone();
+        let (lost, doubts) = self.0.ask(move |network| lost_among(network.members(), asked, count)).await?;
+        let (still, whole): (Vec<_>, Vec<_>) = first.iter().partition(|it| lost.contains(it) || spoiled.contains(it));
+        if still.len() <= Change::GIVEN_UP_AT_ONCE || !doubts.is_empty() {
+            return self.losses(catalog, spoiled).await;
+        }
+        whole.into_iter().for_each(|root| _ = roots.remove(root));
+        Ok(self.losses_of(catalog, &roots))
+    }
+
+    /// A part of these losses that has all that the next commit can give up.
+    pub fn first_losses(self, catalog: &Catalog, losses: &Losses) -> Losses {
+        let all = BTreeSet::from_iter(losses.roots.iter().copied());
+        let first = log_and_stripes(catalog).filter(|root| all.contains(root)).take(Change::GIVEN_UP_AT_ONCE + 1);
+        let first = BTreeSet::from_iter(first);
+        self.losses_of(catalog, if first.len() > Change::GIVEN_UP_AT_ONCE { &first } else { &all })
+    }
+
+    fn losses_of(self, catalog: &Catalog, roots: &BTreeSet<Digest>) -> Losses {
+        let (mut losses, scheme) = (Losses::default(), self.0.members().roster.scheme);
         let rows = catalog.wide().iter().filter(|(_, row)| row.roots.iter().any(|root| roots.contains(root)));
         let (live, kept): (Vec<_>, Vec<_>) = rows.partition(|(_, row)| row.kept_by.is_none());
         let long = BTreeSet::from_iter(live.iter().flat_map(|(_, row)| &row.lodgers).map(|lodger| lodger.key));
@@ -97,7 +116,7 @@ impl Admin<'_> {
         let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| roots.contains(&volume.coded.root));
         losses.has_log = volumes(Shelf::Log).next().is_some();
         losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum::<usize>() + kept.len();
-        Ok(Losses { roots: all.into_iter().filter(|root| roots.contains(root)).collect(), ..losses })
+        Losses { roots: all_roots(catalog).filter(|root| roots.contains(root)).collect(), ..losses }
     }
 
     /// Reads every stripe and volume, and returns the roots of those that were coded wrongly, and how many could not be read.
@@ -169,13 +188,27 @@ impl Admin<'_> {
     }
 }
 
-/// The roots of the first of `all` that are lost, up to `most` of them, and why others may be.
+/// In the order in which they must be given up.
+fn all_roots(catalog: &Catalog) -> impl Iterator<Item = Digest> {
+    let wide = catalog.wide().iter().flat_map(|(_, row)| row.roots.iter().copied());
+    log_and_stripes(catalog).chain(wide).chain(roots_on(catalog, Shelf::Versions))
+}
+
+fn log_and_stripes(catalog: &Catalog) -> impl Iterator<Item = Digest> {
+    roots_on(catalog, Shelf::Log).chain(catalog.stripes().iter().flatten().map(|stripe| stripe.root))
+}
+
+fn roots_on(catalog: &Catalog, shelf: Shelf) -> impl Iterator<Item = Digest> {
+    catalog.archive().shelf(shelf).iter().map(|volume| volume.coded.root)
+}
+
+/// Those of `all` that are lost, and why others may be. The library has `count` roots.
 async fn lost_among(
     members: Arc<Members>,
     mut all: Vec<Digest>,
-    most: usize,
+    count: usize,
 ) -> (BTreeSet<Digest>, BTreeMap<Digest, Refusal>) {
-    let scarce = scarce_roots(&members, all.len()).await;
+    let scarce = scarce_roots(&members, count).await;
     all.retain(|root| scarce.contains(root));
     let check = |root: Digest| {
         let members = members.clone();
@@ -183,9 +216,7 @@ async fn lost_among(
     };
     let mut verdicts = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE);
     let (mut lost, mut doubts) = (BTreeSet::new(), BTreeMap::new());
-    while lost.len() < most
-        && let Some((root, verdict)) = verdicts.next().await
-    {
+    while let Some((root, verdict)) = verdicts.next().await {
         match verdict {
             Ok(is_lost) => lost.extend(is_lost.then_some(root)),
             Err(doubt) => _ = doubts.insert(root, doubt),

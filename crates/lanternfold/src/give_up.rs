@@ -6,7 +6,6 @@ use std::io::Write;
 use anyhow::{Result, bail};
 use lanternfold_client::{Catalog, Client, Losses, Name, Remnant};
 use lanternfold_protocol::catalog::{Keeping, NameTag};
-use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::Digest;
 
 use crate::exit::Outage;
@@ -64,15 +63,13 @@ async fn go_on_without(
     spoiled: &BTreeSet<Digest>,
 ) -> Result<()> {
     describe(&losses);
-    if losses.roots.len() > Lacking::MOST {
-        losses = client.admin().next_losses(&catalog, spoiled).await?;
-    }
     while !losses.roots.is_empty() {
-        let mut fates = fates(client, &catalog, &losses).await?;
-        let (entries, unreadable) = (catalog.archive().log.entries, losses.documents);
-        client.admin().give_up(losses.roots).await?;
+        let first = client.admin().first_losses(&catalog, &losses);
+        let mut fates = fates(client, &catalog, &first).await?;
+        let (entries, unreadable) = (catalog.archive().log.entries, std::mem::take(&mut losses.documents));
+        client.admin().give_up(losses.roots.clone()).await?;
         catalog = client.admin().catalog(Some(catalog)).await?;
-        losses = client.admin().next_losses(&catalog, spoiled).await?;
+        losses = client.admin().next_losses(&catalog, spoiled, &losses).await?;
         // After each commit, so that a later failure hides none. The librarian may have had more than the servers.
         let kept = catalog.archive().versions().filter(|kept| kept.entry > entries);
         let kept = BTreeSet::from_iter(kept.map(|kept| kept.tag));

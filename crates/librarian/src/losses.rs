@@ -16,7 +16,7 @@ use lanternfold_net::gather::{
     read_volume,
 };
 use lanternfold_protocol::catalog::{
-    Catalog, GenerationId, Item, Limits, Lodger, Name, Opened, Person, Seats, Shelf, TextIndex, Volume,
+    Catalog, Change, GenerationId, Item, Limits, Lodger, Name, Opened, Person, Seats, Shelf, TextIndex, Volume,
 };
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
@@ -29,7 +29,7 @@ use crate::wide::LostRow;
 
 /// A commit takes no further stripe once it has this many documents, or stripes. The admin asks again for the rest.
 const NAMES_IN_A_COMMIT: usize = 96;
-const STRIPES_IN_A_COMMIT: usize = 24;
+const STRIPES_IN_A_COMMIT: usize = Change::GIVEN_UP_AT_ONCE - VOLUMES_IN_A_COMMIT;
 const VOLUMES_IN_A_COMMIT: usize = 4;
 const CHECKED_AT_ONCE: usize = 8;
 

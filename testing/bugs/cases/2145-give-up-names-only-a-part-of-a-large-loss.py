@@ -7,9 +7,9 @@ import json
 import os
 import re
 
-from harness.programs import end, must, run, spawn
+from harness.programs import must, run
 from harness.rehearsal import Rehearsal
-from harness.scene import CONTROL, WORK, edit, text_of, verdict, wait_for, write
+from harness.scene import CONTROL, WORK, edit, verdict, write
 
 COUNT = 2_000 if CONTROL else 18_000
 # Its 50,000 files are quicker in memory.
@@ -25,17 +25,9 @@ library.fates()
 done = library.admin("give-up")
 named = set(re.findall(r"(?m)^lost\t(.*)", done.out))
 print(len(named), "are named.", done.err)
-
-
-def unnamed():
-    return set(re.findall(r"(?m)^lost\t(.*)\n", text_of("yes.log"))) - named
-
-
-giving_up = spawn(library.admin.words("give-up", "--yes"), "yes.log")
-wait_for(lambda: unnamed() or giving_up.poll() is not None, 60)
-end(giving_up)
+given_up = set(re.findall(r"(?m)^lost\t(.*)", library.admin("give-up", "--yes", patience=480).out))
 verdict(
-    len(named) == COUNT and not unnamed(),
-    f"a line for each of the {COUNT} lost documents",
-    f"{len(named)} lines, and --yes has given up {text_of('yes.log').count('lost' + chr(9))} so far, {len(unnamed())} of them never named",
+    len(named) == COUNT and given_up == named,
+    f"a line for each of the {COUNT} lost documents, before and as they are given up",
+    f"{len(named)} lines, and --yes has given up {len(given_up)}, {len(given_up - named)} of them never named",
 )

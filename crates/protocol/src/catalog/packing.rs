@@ -62,6 +62,9 @@ pub enum Change {
 const MOST_MARKS: usize = Change::MOST_MARKS;
 
 impl Change {
+    /// While more of the roots of a [`Self::GiveUp`] than so many are the log's or stripes', its commit takes none after those.
+    pub const GIVEN_UP_AT_ONCE: usize = 28;
+
     /// So many can come with a purge that is repeated.
     pub const MOST_MARKS: usize = 64;
 
