@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use lanternfold_wiretap::transcripts::{Errand, GROUPS, differences};
-use lanternfold_wiretap::{Experiment, Stage};
+use lanternfold_wiretap::{Experiment, Pair, Stage};
 
 #[derive(clap::Args)]
 pub struct Privacy {
@@ -28,6 +28,9 @@ impl Privacy {
         let is_long = self.long_documents || self.experiment.pairs.iter().any(|pair| pair.needs_long_documents());
         let program = self.program.map_or_else(std::env::current_exe, Ok)?;
         let stage = match self.experiment.pairs.iter().any(|pair| pair.is_of_words()) {
+            _ if self.experiment.pairs.contains(&Pair::OwnAndOtherPlace) => {
+                Stage::start_with_a_displaced_stripe(&program)?
+            }
             true => Stage::start_with_text(&program)?,
             false => Stage::start_with(&program, self.slot_bytes, is_long)?,
         };

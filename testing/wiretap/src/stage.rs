@@ -14,7 +14,7 @@ use itertools::Itertools;
 use lanternfold_client::{Class, Client, Error, Hint, Name, Options, Profile, Retrieved};
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
-use lanternfold_protocol::catalog::MAX_EXPANSION;
+use lanternfold_protocol::catalog::{MAX_EXPANSION, Region};
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
 use lanternfold_protocol::queries::Span;
@@ -81,6 +81,8 @@ pub struct Names {
     /// These exist only where it has collections. The reader is a member of the first one's, and not of the second's.
     pub privileged: Name,
     pub foreign: Name,
+    /// This exists only where it [has been sought](Stage::start_with_a_displaced_stripe).
+    pub displaced: Name,
 }
 
 impl Stage {
@@ -105,6 +107,37 @@ impl Stage {
     /// With texts, and with long and compressed documents.
     pub fn start_with_everything(program: &Path) -> Result<Self> {
         Self::start_with(program, 8192, true)?.with_text()
+    }
+
+    /// With texts, and a stripe of documents after those of their index. Its place in a query is then not its own number.
+    pub fn start_with_a_displaced_stripe(program: &Path) -> Result<Self> {
+        let mut stage = Self::start_with_text(program)?;
+        let scheme = stage.scheme;
+        for batch in 0..8 {
+            let names = (0..scheme.seats).map(|seat| Name::new(&format!("later {batch} {seat}")));
+            let names = names.collect::<Result<Vec<_>, _>>()?;
+            let noise = || rand::random_iter().take(scheme.slot_bytes).collect();
+            stage.documents.extend(names.iter().map(|name| (name.clone(), noise())));
+            let put =
+                async |name: &Name| patiently(|| stage.writer.put(name.clone(), stage.documents[name].clone())).await;
+            stage.runtime.block_on(try_join_all(names.iter().map(put)))?;
+            for name in names {
+                if !stage.is_at_its_own_place(&name)? {
+                    stage.names.displaced = name;
+                    return Ok(stage);
+                }
+            }
+        }
+        anyhow::bail!("every stripe of documents has its own number for its place")
+    }
+
+    /// Whether a query knows this document's stripe by that stripe's own number.
+    pub fn is_at_its_own_place(&self, name: &Name) -> Result<bool> {
+        let catalog = self.runtime.block_on(patiently(|| self.writer.admin().catalog(None)))?;
+        let (stripe, _) = self.scheme.stripe_and_seat(catalog.get(name).context("it is listed")?.slot);
+        let (_, (_, index)) = catalog.public().clone().into_parts();
+        let numbering = index.numbering_at(catalog.id())?.context("that is the index's snapshot")?;
+        Ok(numbering.of(Region::Documents).get(stripe) == Some(&Some(stripe as u32)))
     }
 
     fn with_text(self) -> Result<Self> {
@@ -184,6 +217,7 @@ impl Stage {
             forty_slots: "forty slots".parse()?,
             privileged: Name::new("brief")?.within(CollectionId(1)),
             foreign: Name::new("brief")?.within(CollectionId(2)),
+            displaced: "displaced".parse()?,
         };
         let mut documents: BTreeMap<_, _> =
             (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();

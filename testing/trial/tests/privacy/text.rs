@@ -26,6 +26,18 @@ fn no_search_of_the_text_can_be_told_from_another() {
 }
 
 #[test]
+fn nothing_shows_that_a_documents_stripe_has_another_place_than_its_number() {
+    let _turn = turn();
+    let stage = Stage::start_with_a_displaced_stripe(Path::new(TRIAL)).unwrap();
+    let (pairs, conditions) = (vec![Pair::OwnAndOtherPlace], vec![Healthy]);
+    let report = Experiment { rounds: 48, pairs, conditions, ..Experiment::default() }.run(&stage, |_| {}).unwrap();
+    assert!(report.is_conclusive() && report.alarms().is_empty(), "{report}");
+    report.comparisons.iter().for_each(assert_condition_had_its_effect);
+    let targets = [&stage.names.first, &stage.names.displaced];
+    assert_eq!(targets.map(|name| stage.is_at_its_own_place(name).unwrap()), [true, false]);
+}
+
+#[test]
 #[ignore = "needs the planted build"]
 fn every_planted_leak_of_a_search_is_caught() {
     with_text(|stage| {
