@@ -8,6 +8,7 @@ from pathlib import Path
 
 from cores import with_processes
 from jobs import Job
+from memory import in_memory_if_fit
 
 BUGS = Path("testing/bugs")
 LISTS = tomllib.loads((BUGS / "open.toml").read_text())
@@ -50,4 +51,6 @@ def _is_long(case: Path, *words: str) -> bool:
 
 def _job(case: Path, *words: str) -> Job:
     job = with_processes(" ".join(["bug", case.stem, *words]), [f"{BUGS}/run", f"^{case.name}$", *words], {})
-    return replace(job, is_quiet=bool(TIMED.search(case.read_text())))
+    source = case.read_text()
+    # One that retells another has that one's steps.
+    return in_memory_if_fit(replace(job, is_quiet=bool(TIMED.search(source))), "" if "retell" in source else source)

@@ -18,6 +18,8 @@ class Job:
     niceness: int = 10
     # It runs beside tests that meet a clock, so it gets only idle time, and keeps off the quiet half of the machine.
     is_filler: bool = False
+    # Its temporary folder is in memory, if the machine has room there.
+    is_in_memory: bool = False
     environment: Mapping[str, str] = field(default_factory=dict)
 
 

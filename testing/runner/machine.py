@@ -1,10 +1,12 @@
 """Runs jobs side by side, on the cores that the packing gives them."""
 
+import contextlib
 import os
 import queue
 import re
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Mapping, Sequence
@@ -12,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from jobs import Entry, Job, Times
+from memory import folder_in_memory
 from packing import Packing
 
 
@@ -75,7 +78,14 @@ class Machine:
     def _execute(self, job: Job, phase: str, placed: Sequence[str]) -> Outcome:
         log, start = self._logs / re.sub(r"[^\w.-]+", "_", job.name)[:200], time.monotonic()
         try:
-            passed, processor_seconds = self._run_to_its_end([*placed, *job.command], job.environment, log)
+            with contextlib.ExitStack() as cleanup:
+                environment = dict(job.environment)
+                if job.is_in_memory and (memory := folder_in_memory()):
+                    own = tempfile.TemporaryDirectory(dir=memory, prefix="", ignore_cleanup_errors=True)
+                    environment["TMPDIR"] = cleanup.enter_context(own)
+                    # As /tmp, since some tests run a node as another user.
+                    os.chmod(environment["TMPDIR"], 0o1777)
+                passed, processor_seconds = self._run_to_its_end([*placed, *job.command], environment, log)
         except OSError as error:
             # Such as a full disk, or no process to be had. The run must not wait for this job for ever.
             print(f"{job.name} could not be run: {error}", flush=True)

@@ -5,6 +5,7 @@ low their priority. The wiretap comes last: it looks for leaks of a millisecond 
 that fills the other cores.
 """
 
+import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -48,7 +49,7 @@ class Tier:
         self._of_the_wiretap: list[Job] = []
 
     def run(self) -> None:
-        side_by_side(self._install, self._build_rust, self._build_the_page)
+        side_by_side(self._install, self._build_rust, self._build_the_page, self._wait_for_lint)
         built = {outcome.job.name for outcome in self._machine.outcomes if outcome.passed}
         if "build" in built:
             self._prepare(has_page="build of the page" in built)
@@ -70,6 +71,11 @@ class Tier:
 
     def _install(self) -> None:
         self._build("installing", "scripts/install", niceness=0)
+
+    def _wait_for_lint(self) -> None:
+        """`.ci/run` lints beside the builds, and that takes compilers too."""
+        if process := os.environ.get("BESIDE_THE_BUILDS"):
+            self._build("waiting for lint", f"tail --pid={int(process)} --follow /dev/null")
 
     def _build_rust(self) -> None:
         tests = "--locked --workspace --tests"
@@ -120,7 +126,11 @@ class Gate(Tier):
         self._tests += [
             *(with_processes(name, shell(script), {}) for name, script in small.items()),
             Job("crates", rust.nextest("run", f"not ({WITH_PROCESSES} | {SIMULATION})"), cores=4, is_quiet=True),
-            Job("simulation", rust.nextest("run", SIMULATION, "--profile=idle"), is_filler=True, environment=fewer),
+            # Apart, so that the stories run beside the searches, and the longest of them does not begin last.
+            *(
+                Job(name, rust.nextest("run", selection, "--profile=idle"), is_filler=True, environment=fewer)
+                for name, selection in [("simulation: seeds", SEEDS), ("simulation", f"({SIMULATION}) - ({SEEDS})")]
+            ),
             *rust.each(f"({WITH_PROCESSES}) - ({WIRETAP})"),
             *cases.in_the_gate(),
         ]

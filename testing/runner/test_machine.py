@@ -7,6 +7,7 @@ from pathlib import Path
 
 from jobs import Job, Times, read_record, write_record
 from machine import Machine
+from memory import folder_in_memory
 
 CORES = len(os.sched_getaffinity(0))
 
@@ -40,6 +41,13 @@ class Scheduling(unittest.TestCase):
         machine = Machine(self.folder, {})
         self.assertTrue(machine.run("tests", Job("filler", ["sh", "-c", "nproc; chrt -p $$"], is_filler=True)))
         self.assertRegex(machine.outcomes[0].log.read_text(), rf"^{CORES - CORES // 2}\n.*SCHED_IDLE")
+
+    @unittest.skipUnless(folder_in_memory(), "this machine has too little room in memory")
+    def test_what_a_job_leaves_in_memory_is_removed(self):
+        machine = Machine(self.folder, {})
+        self.assertTrue(machine.run("tests", Job("untidy", ["mktemp"], cores=1, is_in_memory=True)))
+        left = Path(machine.outcomes[0].log.read_text().strip())
+        self.assertEqual((left.parent.parent, left.parent.exists()), (folder_in_memory(), False))
 
     def test_a_run_leaves_a_record_that_the_next_can_read(self):
         machine = Machine(self.folder, {})

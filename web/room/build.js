@@ -32,7 +32,7 @@ async function bundle(entryPoints, options) {
 /** As scripts/page has built it. Its fonts, character maps and decoders are all within it. */
 function viewerModule() {
   const target = resolve(here, "../..", process.env.CARGO_TARGET_DIR ?? "target");
-  const bytes = readFileSync(join(target, "wasm/wasm32-unknown-unknown/page/lanternfold_viewer.wasm"));
+  const bytes = readFileSync(join(target, "viewer/wasm/wasm32-unknown-unknown/page/lanternfold_viewer.wasm"));
   const imports = WebAssembly.Module.imports(new WebAssembly.Module(bytes)).map(({ name }) => name);
   if (imports.join() !== "memory") throw new Error(`The viewer is given only its memory, but imports ${imports}`);
   return bytes;
